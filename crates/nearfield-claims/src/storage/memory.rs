@@ -1,0 +1,146 @@
+//! An in-memory [`Storage`] that models lost writes, for tests, simulation and model checking.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use bytes::Bytes;
+
+use super::{ScanVisitor, Storage, StorageError, SyncId, Table};
+
+/// Restores the value that one unsynced write replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct UndoRecord {
+    table: Table,
+    key: Bytes,
+    previous_value: Option<Bytes>,
+}
+
+/// A simulated disk. Syncs complete only when the caller says so. A clone is a disk snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryStorage {
+    tables: [BTreeMap<Bytes, Bytes>; Table::ALL.len()],
+    /// One record per unsynced write, oldest first.
+    undo_log: VecDeque<UndoRecord>,
+    /// The length of the prefix of `undo_log` that survives a process crash.
+    logged_count: usize,
+    /// Each requested sync, with the length of the prefix of `undo_log` that it covers.
+    pending_syncs: VecDeque<(SyncId, usize)>,
+    is_full: bool,
+}
+
+impl MemoryStorage {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns the newest sync that has been requested and not completed.
+    pub fn get_pending_sync(&self) -> Option<SyncId> {
+        self.pending_syncs.back().map(|(id, _)| *id)
+    }
+
+    /// Completes every sync up to `id`. The caller then passes `id` to the engine.
+    pub fn complete_sync(&mut self, id: SyncId) {
+        let mut synced_count = 0;
+        while let Some((_, count)) = self.pending_syncs.pop_front_if(|sync| sync.0 <= id) {
+            synced_count = count;
+        }
+        self.undo_log.drain(..synced_count);
+        self.logged_count -= synced_count;
+        for (_, count) in &mut self.pending_syncs {
+            *count -= synced_count;
+        }
+    }
+
+    /// Simulates the death of the process: writes after the last `write_log` are lost.
+    pub fn crash_process(&mut self) {
+        self.truncate_unsynced_writes(self.logged_count);
+    }
+
+    /// Simulates a power loss, which at most the first `surviving_count` unsynced writes survive.
+    pub fn lose_power(&mut self, surviving_count: usize) {
+        self.truncate_unsynced_writes(surviving_count.min(self.logged_count));
+        self.undo_log.clear();
+        self.logged_count = 0;
+    }
+
+    pub fn get_unsynced_count(&self) -> usize {
+        self.undo_log.len()
+    }
+
+    pub fn get_entry_count(&self, table: Table) -> usize {
+        self.tables[table as usize].len()
+    }
+
+    /// Sets whether the disk reports that it has reached its free-space floor.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
+    }
+
+    fn truncate_unsynced_writes(&mut self, surviving_count: usize) {
+        for record in self.undo_log.drain(surviving_count..).rev() {
+            let table = &mut self.tables[record.table as usize];
+            match record.previous_value {
+                Some(value) => table.insert(record.key, value),
+                None => table.remove(&record.key),
+            };
+        }
+        self.pending_syncs.clear();
+    }
+
+    fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        let key = Bytes::copy_from_slice(key);
+        let entries = &mut self.tables[table as usize];
+        let previous_value = match value {
+            Some(value) => entries.insert(key.clone(), Bytes::copy_from_slice(value)),
+            None => entries.remove(&key),
+        };
+        self.undo_log.push_back(UndoRecord {
+            table,
+            key,
+            previous_value,
+        });
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.tables[table as usize].get(key).cloned())
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        self.write_entry(table, key, Some(value));
+        Ok(())
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        self.write_entry(table, key, None);
+        Ok(())
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<(), StorageError> {
+        let _ = self.tables[table as usize]
+            .range::<[u8], _>((Bound::Included(start), Bound::Unbounded))
+            .take_while(|(key, _)| key.as_ref() < end)
+            .try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn write_log(&mut self) -> Result<(), StorageError> {
+        self.logged_count = self.undo_log.len();
+        Ok(())
+    }
+
+    fn request_sync(&mut self, id: SyncId) {
+        self.pending_syncs.push_back((id, self.logged_count));
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        if self.is_full { 0 } else { u64::MAX }
+    }
+}
