@@ -1,0 +1,57 @@
+//! The request and response of `POST /v1/admin/inspect`, which every compute node serves.
+
+use serde::{Deserialize, Serialize};
+
+pub const INSPECT_PATH: &str = "/v1/admin/inspect";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InspectRequest {
+    pub function: String,
+    /// Defaults to the function's active version.
+    pub version: Option<String>,
+    /// The identity's parameter bytes (canonical CBOR, or the reference to them), in hex.
+    pub params_hex: String,
+}
+
+/// One node's local view of an identity. Producing it changes nothing and contacts no other node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Inspection {
+    pub version: String,
+    pub shard: u16,
+    /// Names of the shard's replicas in this node's cluster map.
+    pub replicas: Vec<String>,
+    /// `None` unless this node is a caught-up replica of the shard.
+    pub record: Option<ReplicaRecord>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaRecord {
+    pub grants: Vec<GrantSummary>,
+    /// The highest attempt number that this replica knows of, or 0.
+    pub attempts: u32,
+    pub outcome: Option<OutcomeSummary>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GrantSummary {
+    /// The holder's node name, or its incarnation if the map no longer names it.
+    pub holder: String,
+    pub holder_is_alive: bool,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OutcomeSummary {
+    /// `result`, `function-error`, `attempts-exhausted` or `reset`.
+    pub kind: String,
+    /// Equal on two replicas exactly when they stored the outcome under one ballot.
+    pub ballot: String,
+    /// Length of a result.
+    pub size_bytes: u64,
+    /// The error message of a failure.
+    pub message: Option<String>,
+}

@@ -1,0 +1,100 @@
+//! The body of `GET /v1/status`.
+//!
+//! Every struct tolerates missing and unknown fields, so that a cluster stays observable during a
+//! rolling upgrade. Counters are cumulative since the process started.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub const STATUS_PATH: &str = "/v1/status";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    /// Why `/readyz` fails, or `None` when the node is ready.
+    pub not_ready_reason: Option<String>,
+    #[serde(flatten)]
+    pub detail: RoleStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleStatus {
+    Router(RouterStatus),
+    Compute(ComputeStatus),
+    Controller(ControllerStatus),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RouterStatus {
+    pub pit_entries: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ComputeStatus {
+    pub short_slots: SlotUsage,
+    pub long_slots: SlotUsage,
+    /// Identities that this node is looking up, queueing, running or saving.
+    pub pending_identities: u64,
+    pub counters: ComputeCounters,
+    /// Size of the store on disk.
+    pub store_bytes: u64,
+    /// Bytes that the store can still write before the node refuses claims.
+    pub disk_available_bytes: u64,
+    /// Executions that have run for at least a second.
+    pub executions: Vec<RunningExecution>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SlotUsage {
+    pub used: u64,
+    pub total: u64,
+    pub queued: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ComputeCounters {
+    pub requests: u64,
+    pub executions_started: u64,
+    /// Executions started with an attempt number above 1.
+    pub reruns: u64,
+    /// Requests answered from a saved outcome.
+    pub storage_hits: u64,
+    /// Requests that joined work already pending on this node or on the claim's holder.
+    pub merged: u64,
+    pub busy: u64,
+    pub failures: u64,
+    pub identity_mismatches: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RunningExecution {
+    pub function: String,
+    pub params_sha256: String,
+    pub attempt: u32,
+    pub elapsed_ms: u64,
+    /// The fraction, from 0 to 1, that the function last reported.
+    pub fraction: Option<f32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ControllerStatus {
+    /// Name of the Raft leader, as far as this controller knows.
+    pub leader: Option<String>,
+    pub map_version: u64,
+    /// Shards with fewer live, caught-up replicas than their configuration calls for.
+    pub under_replicated_shards: u64,
+    /// Shards that lack a quorum of live, caught-up replicas.
+    pub unavailable_shards: u64,
+    /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.
+    pub inactive_nodes: BTreeMap<String, String>,
+    /// Active version, by function name.
+    pub function_versions: BTreeMap<String, String>,
+}
