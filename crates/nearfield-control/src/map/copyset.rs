@@ -1,0 +1,124 @@
+//! Shard configurations and the steps that replace them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Incarnation, Members, NodeId};
+
+/// The index of a copyset in the map. Indexes are dense and never reused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct CopysetId(pub u16);
+
+/// Numbers a shard's configurations in increasing order, with gaps: it is the map version that
+/// proposed the configuration. The number of an abandoned proposal is never opened or reused.
+pub type ConfigurationNumber = u64;
+
+/// The replicas of a shard. Any two of them are a quorum.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Configuration {
+    pub number: ConfigurationNumber,
+    /// Three incarnations, or two in a two-node cluster. Some may be dead.
+    pub members: Members,
+}
+
+/// Where the state of a new configuration comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Recovery {
+    /// The sources are live members of the current configuration. Merge any two of them.
+    Quorum,
+    /// Two members are dead. Merge every source: the first is the surviving member, and any others
+    /// are later incarnations of the dead members. Live executors reassert their claims.
+    Survivor,
+    /// Too few members are alive, but their disks hold every saved outcome, or an operator has given
+    /// up the rest. Merge every source. Live executors reassert their claims.
+    Disks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// The current configuration serves while the receivers copy outcomes in bulk.
+    Copying,
+    /// The current configuration is sealed while the receivers merge the rest.
+    Sealing,
+}
+
+/// A pending replacement of a copyset's configuration.
+///
+/// Only the controllers open a configuration. They abandon or replace a reconfiguration, in either
+/// phase, when a participant is lost, so a replica is sealed exactly while its map says `Sealing`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reconfiguration {
+    pub configuration: Configuration,
+    pub phase: Phase,
+    pub recovery: Recovery,
+    /// Live incarnations to copy and merge from; `recovery` says how many are needed.
+    pub sources: Members,
+    /// Live incarnations of nodes in `Copyset::missing_disks`. Merge every one of them as well.
+    pub returned_disks: Members,
+    /// The live members of `configuration`. Each reports `Copied`, then `Merged`.
+    pub receivers: Members,
+    /// The value of `Copyset::missing_disks` once `configuration` opens.
+    pub missing_disks: Vec<NodeId>,
+}
+
+/// A contiguous range of shards that share their replicas and are reconfigured together.
+///
+/// A copyset without a pending reconfiguration may be split: its range shrinks, and a new copyset
+/// with the same configuration takes the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Copyset {
+    pub id: CopysetId,
+    pub shards: Range<u16>,
+    pub current: Configuration,
+    pub next: Option<Reconfiguration>,
+    /// Lost nodes that may hold the only copies of saved outcomes. While there are any, identities
+    /// that had a dead holder's grant and no outcome in a `Survivor` recovery stay unavailable.
+    pub missing_disks: Vec<NodeId>,
+    /// Members of `current` that reported `StepKind::SurvivorIncomplete`.
+    pub incomplete_members: Members,
+}
+
+impl Copyset {
+    pub fn is_sealed(&self) -> bool {
+        self.next
+            .as_ref()
+            .is_some_and(|next| next.phase == Phase::Sealing)
+    }
+
+    pub fn has_member(&self, incarnation: Incarnation) -> bool {
+        self.current.members.contains(&incarnation)
+    }
+
+    /// Returns the members that the copyset has once its pending reconfiguration opens.
+    pub fn get_target_members(&self) -> &Members {
+        self.next
+            .as_ref()
+            .map_or(&self.current.members, |next| &next.configuration.members)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StepKind {
+    /// A receiver has finished its bulk copy.
+    Copied,
+    /// A receiver has merged and synced the state of the sealed sources.
+    Merged,
+    /// An executor has seen `Sealing` with a recovery other than `Quorum`, and the receivers have
+    /// recorded every claim that it holds in these shards. Every incarnation reports this.
+    Reasserted,
+    /// The survivor may have missed claims, so the shards must wait for another disk.
+    SurvivorIncomplete,
+}
+
+/// A node's report on the reconfiguration of `copyset` to configuration `number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Step {
+    pub copyset: CopysetId,
+    pub number: ConfigurationNumber,
+    pub kind: StepKind,
+}

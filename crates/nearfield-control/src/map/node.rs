@@ -1,0 +1,164 @@
+//! Compute nodes and their incarnations.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The index of a compute node in the map. Indexes are dense and never reused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// One start of a compute process. Generation 0 stands for "never started" and is always dead.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub node: NodeId,
+    pub generation: u32,
+}
+
+impl Incarnation {
+    pub const fn new(node: NodeId, generation: u32) -> Self {
+        Self { node, generation }
+    }
+}
+
+impl fmt::Display for Incarnation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}#{}", self.node.0, self.generation)
+    }
+}
+
+impl fmt::Debug for Incarnation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Up to three incarnations of distinct nodes.
+pub type Members = SmallVec<[Incarnation; 3]>;
+
+/// What the cluster file says about a compute node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    pub name: String,
+    pub zone: String,
+    /// The `host:port` that peers dial.
+    pub address: String,
+}
+
+/// Identifies an exclusive kernel lock that a node's processes hold until the last of them exits.
+///
+/// The identifier covers the host's boot, so acquiring the lock proves that every earlier launch
+/// with the same identifier is dead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HostLockId(pub [u8; 16]);
+
+/// Identifies one start of a compute process before the controllers assign its incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Launch {
+    pub host_lock: HostLockId,
+    /// Increases with each launch under `host_lock`.
+    pub sequence: u64,
+}
+
+/// The state of an incarnation that is not dead. It only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Liveness {
+    Active,
+    /// Makes no new claim while its shards move to other nodes.
+    Draining,
+    /// Has moved every shard that can move, and exits once it holds no claim.
+    Drained,
+    /// Gets no further lease renewal, but may still be running.
+    Evicting,
+}
+
+/// The witnesses that may renew one incarnation's lease.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessSet {
+    /// The map version that introduced this set.
+    pub since_version: u64,
+    pub members: Members,
+}
+
+/// An incarnation that the map has not declared dead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IncarnationRecord {
+    pub incarnation: Incarnation,
+    pub launch: Launch,
+    pub liveness: Liveness,
+    /// The last set that the holder acknowledged, followed by every later one.
+    pub witness_sets: Vec<WitnessSet>,
+}
+
+/// Whether an operator has removed a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    Member,
+    Removed,
+    /// Removed with `--force`: no shard waits for its disk.
+    ForceRemoved,
+}
+
+/// A compute node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: String,
+    /// The `host:port` that peers dial.
+    pub address: String,
+    pub state: NodeState,
+    /// The generation of the latest incarnation.
+    pub generation: u32,
+    /// The earlier generations that wrote to the latest incarnation's disk.
+    pub disk_generations: Vec<u32>,
+    /// The incarnations that are not dead, oldest first. All but the latest are evicting.
+    pub records: Vec<IncarnationRecord>,
+}
+
+impl Node {
+    pub(crate) fn new(id: NodeId, descriptor: NodeDescriptor) -> Self {
+        Self {
+            id,
+            name: descriptor.name,
+            zone: descriptor.zone,
+            address: descriptor.address,
+            state: NodeState::Member,
+            generation: 0,
+            disk_generations: Vec::new(),
+            records: Vec::new(),
+        }
+    }
+
+    /// Returns the latest incarnation, which may be dead.
+    pub fn get_latest_incarnation(&self) -> Incarnation {
+        Incarnation::new(self.id, self.generation)
+    }
+
+    /// Returns the liveness of the latest incarnation, or `None` if it is dead.
+    pub fn get_liveness(&self) -> Option<Liveness> {
+        let record = self.records.last()?;
+        (record.incarnation.generation == self.generation).then_some(record.liveness)
+    }
+
+    /// Returns whether the node may receive shards and witness duties.
+    pub fn is_active(&self) -> bool {
+        self.get_liveness() == Some(Liveness::Active)
+    }
+
+    /// Returns the latest incarnation unless it is evicting or dead.
+    pub fn get_live_incarnation(&self) -> Option<Incarnation> {
+        (self.get_liveness()? != Liveness::Evicting).then(|| self.get_latest_incarnation())
+    }
+}
