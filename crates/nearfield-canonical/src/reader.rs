@@ -1,0 +1,153 @@
+//! Tokenizer for well-formed CBOR in any encoding, restricted to the parameter data model.
+
+use std::borrow::Cow;
+
+use crate::Reason;
+use crate::head::{self, Head};
+use crate::number::decode_float;
+
+pub enum Token<'a> {
+    /// The initial byte of `false`, `true` or `null`.
+    Simple(u8),
+    /// An integer in range, in its shortest encoding.
+    Integer(Head),
+    /// A finite float.
+    Float(f64),
+    Bytes(Cow<'a, [u8]>),
+    /// Valid UTF-8.
+    Text(Cow<'a, [u8]>),
+    /// An array or a map; `length` is `None` if it is indefinite.
+    Container {
+        major: u8,
+        length: Option<u64>,
+    },
+}
+
+pub struct Reader<'a> {
+    input_size: usize,
+    remaining: &'a [u8],
+    /// Offset of the most recently read token, for error messages.
+    pub token_offset: usize,
+}
+
+impl<'a> Reader<'a> {
+    /// Fails unless `input` starts with a map.
+    pub fn new(input: &'a [u8]) -> Result<Self, Reason> {
+        match input.first().map(|initial| initial & head::MAJOR_MASK) {
+            Some(head::MAP) => Ok(Self {
+                input_size: input.len(),
+                remaining: input,
+                token_offset: 0,
+            }),
+            Some(head::TAG) => Err(Reason::Tag),
+            _ => Err(Reason::NotAMap),
+        }
+    }
+
+    pub fn read_token(&mut self) -> Result<Token<'a>, Reason> {
+        self.token_offset = self.input_size - self.remaining.len();
+        let initial = *self.remaining.first().ok_or(Reason::UnexpectedEnd)?;
+        let major = initial & head::MAJOR_MASK;
+        Ok(match major {
+            head::UNSIGNED | head::NEGATIVE => {
+                let argument = self.read_head()?.argument;
+                if major == head::NEGATIVE && i64::try_from(argument).is_err() {
+                    return Err(Reason::IntegerOutOfRange);
+                }
+                Token::Integer(Head::new(major, argument))
+            }
+            head::BYTES => Token::Bytes(self.read_string(major)?),
+            head::TEXT => Token::Text(self.read_string(major)?),
+            head::ARRAY | head::MAP if self.consume_byte(major | head::INDEFINITE) => {
+                Token::Container {
+                    major,
+                    length: None,
+                }
+            }
+            head::ARRAY | head::MAP => Token::Container {
+                major,
+                length: Some(self.read_head()?.argument),
+            },
+            head::TAG => return Err(Reason::Tag),
+            _ => match decode_float(self.read_head()?) {
+                Some(value) if value.is_finite() => Token::Float(value),
+                Some(_) => return Err(Reason::NotFinite),
+                None if (head::FALSE..=head::NULL).contains(&initial) => Token::Simple(initial),
+                None => return Err(Reason::UnsupportedItem(initial)),
+            },
+        })
+    }
+
+    pub fn read_key(&mut self) -> Result<Cow<'a, [u8]>, Reason> {
+        match self.read_token()? {
+            Token::Text(key) => Ok(key),
+            _ => Err(Reason::Expected("a text key")),
+        }
+    }
+
+    /// Advances to the next element of a container that has `length` elements left. Returns false
+    /// at the container's end.
+    pub fn advance_element(&mut self, length: &mut Option<u64>) -> bool {
+        match length {
+            None => !self.consume_byte(head::BREAK),
+            Some(0) => false,
+            Some(count) => {
+                *count -= 1;
+                true
+            }
+        }
+    }
+
+    pub fn expect_end(&mut self) -> Result<(), Reason> {
+        self.token_offset = self.input_size - self.remaining.len();
+        if self.remaining.is_empty() {
+            Ok(())
+        } else {
+            Err(Reason::TrailingData)
+        }
+    }
+
+    fn consume_byte(&mut self, expected: u8) -> bool {
+        let is_match = self.remaining.first() == Some(&expected);
+        self.remaining = &self.remaining[is_match.into()..];
+        is_match
+    }
+
+    fn read_head(&mut self) -> Result<Head, Reason> {
+        let (head, remaining) =
+            Head::split(self.remaining).ok_or_else(|| match self.remaining {
+                [initial, ..] if initial & !head::MAJOR_MASK > 27 => {
+                    Reason::UnsupportedItem(*initial)
+                }
+                _ => Reason::UnexpectedEnd,
+            })?;
+        self.remaining = remaining;
+        Ok(head)
+    }
+
+    fn read_string(&mut self, major: u8) -> Result<Cow<'a, [u8]>, Reason> {
+        if !self.consume_byte(major | head::INDEFINITE) {
+            return self.read_chunk(major).map(Cow::Borrowed);
+        }
+        let mut content = Vec::new();
+        while !self.consume_byte(head::BREAK) {
+            content.extend_from_slice(self.read_chunk(major)?);
+        }
+        Ok(Cow::Owned(content))
+    }
+
+    fn read_chunk(&mut self, major: u8) -> Result<&'a [u8], Reason> {
+        let head = self.read_head()?;
+        if head.major() != major {
+            return Err(Reason::Expected("a string chunk of the same type"));
+        }
+        let chunk = usize::try_from(head.argument)
+            .ok()
+            .and_then(|length| self.remaining.split_off(..length))
+            .ok_or(Reason::UnexpectedEnd)?;
+        if major == head::TEXT && str::from_utf8(chunk).is_err() {
+            return Err(Reason::InvalidUtf8);
+        }
+        Ok(chunk)
+    }
+}
