@@ -1,0 +1,139 @@
+//! The interface between a protocol state machine and the driver of its connections.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, FunctionName, Time, encode_message};
+
+slotmap::new_key_type! {
+    /// One connection. A reconnection is a new face, and an identifier is never reused.
+    pub struct FaceId;
+}
+
+/// What a peer is allowed to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    Device,
+    Edge,
+    ZoneRouter,
+    Compute,
+    Controller,
+    Admin,
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Device => "device",
+            Self::Edge => "edge",
+            Self::ZoneRouter => "zone-router",
+            Self::Compute => "compute",
+            Self::Controller => "controller",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+/// The authenticated other end of a face.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Peer {
+    /// The node's name, the name in the device's credential, or the device's socket address.
+    pub name: String,
+    pub role: Role,
+    /// Empty for devices.
+    pub zone: String,
+    /// The name prefixes that a device may request. `None` allows every name.
+    pub prefixes: Option<Vec<FunctionName>>,
+}
+
+impl Peer {
+    pub fn new_node(name: impl Into<String>, role: Role, zone: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            zone: zone.into(),
+            prefixes: None,
+        }
+    }
+
+    /// Creates a device that may request every name.
+    pub fn new_device(name: impl Into<String>) -> Self {
+        Self::new_node(name, Role::Device, "")
+    }
+
+    /// Returns whether the peer may request `function`, given as encoded name components.
+    #[inline]
+    pub fn may_request(&self, function: &[u8]) -> bool {
+        self.prefixes.as_ref().is_none_or(|prefixes| {
+            prefixes
+                .iter()
+                .any(|prefix| function.starts_with(prefix.as_bytes()))
+        })
+    }
+}
+
+/// The actions of a state machine on its connections. Sending on a closed face does nothing.
+pub trait Outbox {
+    /// Queues the whole frames that `write` appends to the buffer.
+    fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>));
+
+    /// Like [`send`](Self::send) and in order with it, but the frames may wait a few milliseconds
+    /// to share a later write.
+    fn send_lazy(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.send(face, write);
+    }
+
+    /// Queues frames at low priority: later frames from [`send`](Self::send) may overtake them.
+    fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.send(face, write);
+    }
+
+    /// Queues one [`Packet::Message`](crate::Packet::Message).
+    fn send_message(&mut self, face: FaceId, channel: Channel, message: &impl Serialize) {
+        self.send(face, |buffer| encode_message(buffer, channel, message));
+    }
+
+    /// Returns the number of bytes queued on `face` that the socket has not yet accepted.
+    fn get_queued_bytes(&self, face: FaceId) -> usize;
+
+    /// Closes `face` after one attempt to write its queue. [`Endpoint::handle_close`] follows, and
+    /// no frame arrives in between.
+    fn close(&mut self, face: FaceId);
+
+    /// Keeps a connection to the node `name` open, dialing again whenever it closes. Repeating the
+    /// call does nothing unless `address` has changed.
+    fn connect(&mut self, name: &str, address: &str);
+
+    /// Undoes [`connect`](Self::connect) and closes that connection.
+    fn disconnect(&mut self, name: &str);
+}
+
+/// A protocol state machine. It reads no clock and performs no I/O, so that the socket driver and
+/// the simulator run the same code.
+pub trait Endpoint {
+    /// A connection, dialed or accepted, has completed its handshake.
+    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox);
+
+    /// One whole TLV has arrived.
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox);
+
+    /// The connection has closed. Any suffix of the frames sent on it may be lost.
+    fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox);
+
+    /// The time from [`poll_timeout`](Self::poll_timeout) has passed. Early calls are harmless.
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox);
+
+    /// A batch of events has ended. None of its output has reached a socket yet.
+    fn handle_batch_end(&mut self, _now: Time, _out: &mut impl Outbox) {}
+
+    /// Returns when to call [`handle_timeout`](Self::handle_timeout). It runs after every batch.
+    fn poll_timeout(&self) -> Option<Time>;
+}

@@ -1,0 +1,29 @@
+//! The types that every node shares: names, request identities, the NDN packet codec and the
+//! interface between a protocol state machine and its driver.
+//!
+//! This crate performs no I/O and depends on no other Nearfield crate.
+
+mod endpoint;
+mod failure;
+mod identity;
+pub mod limits;
+pub mod link;
+mod memory_outbox;
+mod name;
+mod packet;
+mod time;
+pub mod tlv;
+
+pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
+pub use failure::{ErrorCode, Failure};
+pub use identity::{
+    BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,
+    compute_sha256, get_shard,
+};
+pub use memory_outbox::MemoryOutbox;
+pub use name::{FunctionName, NameError, format_name};
+pub use packet::{
+    Channel, Content, Data, Envelope, Interest, InterestFlags, Nack, OutgoingInterest, Packet,
+    PacketError, Signature, decode_message, encode_message, encode_name,
+};
+pub use time::Time;

@@ -1,0 +1,33 @@
+//! Protocol limits and the relations between them.
+
+use std::time::Duration;
+
+/// The wire format version that nodes exchange when they connect.
+pub const WIRE_VERSION: u32 = 1;
+/// The number of shards that identities hash to.
+pub const SHARD_COUNT: usize = 4096;
+/// Canonical parameters above this size travel as a [`BlobReference`](crate::BlobReference).
+pub const MAX_INLINE_PARAMS_BYTES: usize = 4 << 10;
+/// The largest parameter map, in any encoding.
+pub const MAX_PARAMS_BYTES: usize = 16 << 20;
+/// The largest result, and the largest total of one request's blobs.
+pub const MAX_BLOB_BYTES: usize = 64 << 20;
+/// The largest frame that a node reads: an Interest with inline parameters of the largest size.
+pub const MAX_FRAME_BYTES: usize = MAX_PARAMS_BYTES + (64 << 10);
+/// The largest encoded function name.
+pub const MAX_FUNCTION_NAME_BYTES: usize = 1024;
+/// The largest function version.
+pub const MAX_VERSION_BYTES: usize = 64;
+/// The largest PIT token, as NDNLPv2 defines it.
+pub const MAX_TOKEN_BYTES: usize = 32;
+/// Waiters get a failure notice when their execution has reported no progress for this long.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The period at which a compute node reports the progress of long executions.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The deadline of a request whose caller names none.
+pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
+
+// A 1.5 s pause, with a report lost on either side of it, must not reach the timeout.
+const _: () = assert!(1500 + 4 * PROGRESS_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis());
+const _: () = assert!(MAX_PARAMS_BYTES <= MAX_BLOB_BYTES);
+const _: () = assert!(SHARD_COUNT.is_power_of_two() && SHARD_COUNT <= 1 << 16);

@@ -1,0 +1,1 @@
+//! Messages between neighbours on the Link channel.

@@ -1,0 +1,92 @@
+//! The NDNLPv2 headers around a packet.
+
+use super::{PacketError, read_only_element};
+use crate::limits::MAX_TOKEN_BYTES;
+use crate::tlv::{self, types};
+
+bitflags::bitflags! {
+    /// Hop-by-hop options of an Interest. An unmodified NDN client sets none.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+    pub struct InterestFlags: u8 {
+        /// The sender speaks the Link channel and needs no signature on Data.
+        const NATIVE = 1;
+        /// The sender wants progress reports.
+        const PROGRESS = 1 << 1;
+        /// The Interest has crossed a zone boundary and must not cross another.
+        const CROSSED_ZONE = 1 << 2;
+        /// The compute node may queue the request when it has no free slot.
+        const MAY_QUEUE = 1 << 3;
+    }
+}
+
+/// The link-layer headers of one frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Envelope<'a> {
+    /// Empty when absent.
+    pub token: &'a [u8],
+    pub flags: InterestFlags,
+    pub load: Option<u32>,
+}
+
+impl<'a> Envelope<'a> {
+    /// Returns the headers and the enclosed packet. A bare packet has default headers.
+    #[inline]
+    pub fn parse(frame: &'a [u8]) -> Result<(Self, &'a [u8]), PacketError> {
+        let mut envelope = Self::default();
+        let (types::LP_PACKET, mut fields) = read_only_element(frame)? else {
+            return Ok((envelope, frame));
+        };
+        while !fields.is_empty() {
+            match tlv::read_element(&mut fields)? {
+                (types::FRAGMENT, fragment) if fields.is_empty() => {
+                    return Ok((envelope, fragment));
+                }
+                (types::FRAGMENT, _) => return Err(PacketError::TrailingBytes),
+                (types::PIT_TOKEN, token) if token.len() > MAX_TOKEN_BYTES => {
+                    return Err(PacketError::TokenLength(token.len()));
+                }
+                (types::PIT_TOKEN, token) => envelope.token = token,
+                (types::INTEREST_FLAGS, value) => {
+                    envelope.flags =
+                        InterestFlags::from_bits_truncate(tlv::read_integer(value)? as u8);
+                }
+                (types::LOAD, value) => envelope.load = tlv::read_integer(value)?.try_into().ok(),
+                (types::SEQUENCE, _) => {}
+                (tlv_type @ 800..=959, _) if tlv_type % 4 == 0 => {}
+                (tlv_type, _) => return Err(PacketError::UnexpectedType(tlv_type)),
+            }
+        }
+        Ok((envelope, &[]))
+    }
+
+    /// Writes everything that precedes the `length` value bytes of a packet of type `packet_type`.
+    #[inline]
+    pub fn encode_headers(&self, buffer: &mut Vec<u8>, packet_type: u64, length: usize) {
+        let packet_size = tlv::get_element_size(packet_type, length);
+        let token = Some(self.token).filter(|token| !token.is_empty());
+        let flags = Some(u64::from(self.flags.bits())).filter(|&bits| bits != 0);
+        let headers_size = token.map_or(0, |token| {
+            tlv::get_element_size(types::PIT_TOKEN, token.len())
+        }) + flags
+            .map_or(0, |bits| tlv::get_integer_size(types::INTEREST_FLAGS, bits))
+            + self
+                .load
+                .map_or(0, |load| tlv::get_integer_size(types::LOAD, load.into()));
+        let fields_size = headers_size + tlv::get_element_size(types::FRAGMENT, packet_size);
+        buffer.reserve(tlv::get_element_size(types::LP_PACKET, fields_size));
+        if headers_size > 0 {
+            tlv::write_header(buffer, types::LP_PACKET, fields_size);
+            if let Some(token) = token {
+                tlv::write_element(buffer, types::PIT_TOKEN, token);
+            }
+            if let Some(bits) = flags {
+                tlv::write_integer(buffer, types::INTEREST_FLAGS, bits);
+            }
+            if let Some(load) = self.load {
+                tlv::write_integer(buffer, types::LOAD, load.into());
+            }
+            tlv::write_header(buffer, types::FRAGMENT, packet_size);
+        }
+        tlv::write_header(buffer, packet_type, length);
+    }
+}

@@ -1,0 +1,176 @@
+//! Interests.
+//!
+//! A device names `<function>/<parameters digest>`. Between nodes the name is
+//! `<function>/<version>/<parameters digest>`.
+
+use super::{Envelope, InterestFlags, PacketError, reject_critical_type};
+use crate::tlv::{self, types};
+use crate::{IdentityRef, Sha256Digest, compute_sha256};
+
+/// The InterestLifetime that the packet format assumes when the field is absent.
+const DEFAULT_LIFETIME_MS: u64 = 4000;
+
+/// A received Interest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interest<'a> {
+    /// Empty when absent.
+    pub token: &'a [u8],
+    pub flags: InterestFlags,
+    /// Every name component. The reply carries exactly this name.
+    pub name: &'a [u8],
+    /// The components before the parameters digest: from a device, the function name.
+    pub prefix: &'a [u8],
+    /// The digest as the sender stated it. See [`has_valid_digest`](Self::has_valid_digest).
+    pub digest: Option<&'a Sha256Digest>,
+    /// The value of ApplicationParameters, or empty when absent.
+    pub params: &'a [u8],
+    pub lifetime_ms: u64,
+    /// The offset in `prefix` of its last component.
+    last_component_offset: usize,
+    /// The bytes from ApplicationParameters to the end of the Interest.
+    digest_input: &'a [u8],
+}
+
+impl<'a> Interest<'a> {
+    #[inline]
+    pub(super) fn parse(envelope: Envelope<'a>, mut fields: &'a [u8]) -> Result<Self, PacketError> {
+        let (types::NAME, name) = tlv::read_element(&mut fields)? else {
+            return Err(PacketError::MissingField("Name"));
+        };
+        let mut interest = Self {
+            token: envelope.token,
+            flags: envelope.flags,
+            name,
+            prefix: name,
+            digest: None,
+            params: &[],
+            lifetime_ms: DEFAULT_LIFETIME_MS,
+            last_component_offset: 0,
+            digest_input: &[],
+        };
+        let mut components = name;
+        while !components.is_empty() {
+            let offset = name.len() - components.len();
+            match tlv::read_element(&mut components)? {
+                (types::PARAMETERS_DIGEST, digest)
+                    if components.is_empty() && digest.len() == 32 =>
+                {
+                    interest.prefix = &name[..offset];
+                    interest.digest = digest.first_chunk();
+                }
+                _ => interest.last_component_offset = offset,
+            }
+        }
+        while !fields.is_empty() {
+            let remainder = fields;
+            match tlv::read_element(&mut fields)? {
+                (types::APPLICATION_PARAMETERS, params) if interest.digest_input.is_empty() => {
+                    interest.params = params;
+                    interest.digest_input = remainder;
+                }
+                (repeated @ types::APPLICATION_PARAMETERS, _) => {
+                    return Err(PacketError::UnexpectedType(repeated));
+                }
+                (types::INTEREST_LIFETIME, value) => {
+                    interest.lifetime_ms = tlv::read_integer(value)?
+                }
+                (
+                    types::NONCE
+                    | types::CAN_BE_PREFIX
+                    | types::MUST_BE_FRESH
+                    | types::FORWARDING_HINT
+                    | types::HOP_LIMIT,
+                    _,
+                ) => {}
+                (tlv_type, _) => reject_critical_type(tlv_type)?,
+            }
+        }
+        Ok(interest)
+    }
+
+    /// Returns the identity of an Interest from a node, whose prefix ends in the version.
+    #[inline]
+    pub fn get_identity(&self) -> Option<IdentityRef<'a>> {
+        self.digest?;
+        let (function, mut last_component) =
+            self.prefix.split_at_checked(self.last_component_offset)?;
+        let (_, version) = tlv::read_element(&mut last_component).ok()?;
+        Some(IdentityRef {
+            function,
+            version,
+            params: self.params,
+        })
+    }
+
+    /// Hashes the parameters and any signature, and compares the result with the name's digest.
+    pub fn has_valid_digest(&self) -> bool {
+        match self.digest {
+            Some(digest) => *digest == compute_sha256(self.digest_input),
+            None => self.digest_input.is_empty(),
+        }
+    }
+
+    /// Returns whether the digest covers only minimally encoded ApplicationParameters, so that a
+    /// valid one equals [`compute_parameters_digest`](crate::compute_parameters_digest) of `params`.
+    #[inline]
+    pub fn is_unsigned(&self) -> bool {
+        self.digest_input.len()
+            == tlv::get_element_size(types::APPLICATION_PARAMETERS, self.params.len())
+    }
+}
+
+/// An Interest to send.
+#[derive(Clone, Copy, Debug)]
+pub struct OutgoingInterest<'a> {
+    pub token: &'a [u8],
+    pub flags: InterestFlags,
+    /// A device leaves the version empty, which omits that name component.
+    pub identity: IdentityRef<'a>,
+    /// [`compute_parameters_digest`](crate::compute_parameters_digest) of the parameters.
+    pub digest: &'a Sha256Digest,
+    /// A device's deadline. Nodes omit it, because progress keeps their entries alive.
+    pub lifetime_ms: Option<u64>,
+}
+
+impl OutgoingInterest<'_> {
+    #[inline]
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        let name_length = get_name_length(self.identity);
+        let length = tlv::get_element_size(types::NAME, name_length)
+            + self.lifetime_ms.map_or(0, |lifetime| {
+                tlv::get_integer_size(types::INTEREST_LIFETIME, lifetime)
+            })
+            + tlv::get_element_size(types::APPLICATION_PARAMETERS, self.identity.params.len());
+        Envelope {
+            token: self.token,
+            flags: self.flags,
+            load: None,
+        }
+        .encode_headers(buffer, types::INTEREST, length);
+        tlv::write_header(buffer, types::NAME, name_length);
+        encode_name(buffer, self.identity, self.digest);
+        if let Some(lifetime) = self.lifetime_ms {
+            tlv::write_integer(buffer, types::INTEREST_LIFETIME, lifetime);
+        }
+        tlv::write_element(buffer, types::APPLICATION_PARAMETERS, self.identity.params);
+    }
+}
+
+#[inline]
+fn get_name_length(identity: IdentityRef<'_>) -> usize {
+    let version_size = match identity.version.len() {
+        0 => 0,
+        length => tlv::get_element_size(types::GENERIC_COMPONENT, length),
+    };
+    identity.function.len() + version_size + tlv::get_element_size(types::PARAMETERS_DIGEST, 32)
+}
+
+/// Appends the name components under which an [`OutgoingInterest`] for `identity` travels.
+#[inline]
+pub fn encode_name(buffer: &mut Vec<u8>, identity: IdentityRef<'_>, digest: &Sha256Digest) {
+    buffer.extend_from_slice(identity.function);
+    if !identity.version.is_empty() {
+        tlv::write_element(buffer, types::GENERIC_COMPONENT, identity.version);
+    }
+    tlv::write_element(buffer, types::PARAMETERS_DIGEST, digest);
+}
