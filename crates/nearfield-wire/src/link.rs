@@ -1,1 +1,200 @@
-//! Messages between neighbours on the Link channel.
+//! Messages between two neighbours: prefix announcements, probes, progress and segment transfer.
+//!
+//! They travel as postcard values on [`Channel::Link`]. Postcard identifies a variant by its index,
+//! so new variants go at the end of an enum.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{Channel, FaceId, FunctionName, Outbox, PacketError, Sha256Digest};
+
+/// A router trusts the active versions that it knows for this long after a round trip to a next
+/// hop.
+pub const VERSION_LEASE: Duration = Duration::from_secs(5);
+
+/// Results above this size travel as a [`Content::Reference`](crate::Content::Reference) and are
+/// pulled in segments.
+pub const MAX_INLINE_RESULT_BYTES: usize = 32 << 10;
+
+/// Decodes the PIT token of a node or a native device: a `u64` in eight big-endian bytes.
+#[inline]
+pub fn decode_token(token: &[u8]) -> Option<u64> {
+    token.try_into().ok().map(u64::from_be_bytes)
+}
+
+/// One message on [`Channel::Link`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkMessage<'a> {
+    /// Sent downstream when a face opens and after every change. It replaces the sender's previous
+    /// announcement.
+    Announcement(Announcement),
+    /// Asks the neighbour for a [`LinkMessage::ProbeReply`] with the same value.
+    Probe(u64),
+    /// Answers a [`LinkMessage::Probe`].
+    ProbeReply(u64),
+    /// Progress of Interests that the receiver has pending on this link.
+    Progress(Vec<ProgressReport>),
+    /// Part of the transfer of a blob or a large result.
+    Transfer(#[serde(borrow)] TransferMessage<'a>),
+}
+
+impl<'a> LinkMessage<'a> {
+    /// Decodes the payload of a message on [`Channel::Link`].
+    pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
+        crate::decode_message(payload)
+    }
+
+    /// Appends the message to `buffer` as one frame.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        crate::encode_message(buffer, Channel::Link, self);
+    }
+
+    /// Whether the message must queue behind small packets.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Transfer(TransferMessage::Segment(_)))
+    }
+
+    /// Sends the message on `face`, with low priority if it is a segment.
+    pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
+        if self.is_bulk() {
+            out.send_bulk(face, |buffer| self.encode(buffer));
+        } else {
+            out.send(face, |buffer| self.encode(buffer));
+        }
+    }
+}
+
+/// The functions that a compute node or router can reach.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Every function that the sender knows, including those that it cannot reach.
+    pub functions: Vec<FunctionRoute>,
+    /// The shards that a compute node replicates. Empty from a router.
+    pub shards: Vec<u16>,
+    /// A compute node's total slots for short functions. Free slots travel in the load header of
+    /// its replies.
+    pub short_slots: u32,
+    /// A compute node's total slots for long functions.
+    pub long_slots: u32,
+    /// The sender is about to stop. It finishes its pending work; new Interests should go
+    /// elsewhere.
+    pub draining: bool,
+}
+
+/// One function in an [`Announcement`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionRoute {
+    /// The function's name, such as `/port/ocr-container-id`.
+    pub function: FunctionName,
+    /// The active version.
+    pub version: String,
+    /// An epoch of the cluster map in which `version` is active. Routers adopt the version with the
+    /// highest epoch.
+    pub epoch: u64,
+    /// The slots that the function uses.
+    pub class: FunctionClass,
+    /// Router hops to a node that runs the function: 0 from that node, `None` if the sender has no
+    /// route.
+    pub cost: Option<u8>,
+    /// How long compute nodes retain a result, if an operator limits it.
+    pub retention: Option<Duration>,
+}
+
+/// Short and long functions have separate slots and queues.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum FunctionClass {
+    /// Runs for milliseconds.
+    #[default]
+    Short,
+    /// Runs for seconds or minutes.
+    Long,
+}
+
+/// The latest progress of one pending Interest.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProgressReport {
+    /// The PIT token of the receiver's Interest.
+    pub token: u64,
+    /// Milliseconds since the execution last advanced. The 3 s timeout counts from then, not from
+    /// this report.
+    pub age_ms: u32,
+    /// The completed fraction, from 0 to 1, if the function reports one.
+    pub fraction: Option<f32>,
+}
+
+/// A step of one transfer. The fetching side chooses `transfer`, which is unique among its
+/// transfers on the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferMessage<'a> {
+    /// To the source: send a byte range.
+    Request(RangeRequest),
+    /// To the source: the transfer has ended.
+    Close {
+        /// The transfer that has ended.
+        transfer: u64,
+        /// Why it has ended.
+        reason: CloseReason,
+    },
+    /// To the fetcher: the next bytes.
+    Segment(#[serde(borrow)] Segment<'a>),
+    /// To the fetcher: nobody behind this link has the content.
+    Missing {
+        /// The transfer that has ended.
+        transfer: u64,
+    },
+    /// To the fetcher: the selected device has left or lacks the content. A new transfer selects
+    /// another device.
+    Interrupted {
+        /// The transfer that has ended.
+        transfer: u64,
+    },
+}
+
+/// Asks for the part of the range `offset..offset + length` that lies within the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRequest {
+    /// The transfer. All its requests reach the same device.
+    pub transfer: u64,
+    /// The PIT token, on this link, of the Interest that the content belongs to.
+    pub token: u64,
+    /// The SHA-256 of the whole content.
+    pub digest: Sha256Digest,
+    /// The first byte.
+    pub offset: u64,
+    /// The number of bytes.
+    pub length: u32,
+}
+
+/// Consecutive bytes of the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment<'a> {
+    /// The transfer that asked for the bytes.
+    pub transfer: u64,
+    /// The position of `bytes` in the content.
+    pub offset: u64,
+    /// The length of the whole content.
+    pub total_length: u64,
+    /// The bytes.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// Why a fetcher ended a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseReason {
+    /// The content is complete or no longer needed.
+    Finished,
+    /// No segment arrived in time. The next transfer should prefer another device.
+    Stalled,
+    /// The device's bytes do not match the digest. It must not be selected for this digest again.
+    Corrupt,
+}
+
+/// Serde's default for a slice writes one element at a time.
+fn serialize_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}

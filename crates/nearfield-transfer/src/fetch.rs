@@ -1,0 +1,140 @@
+//! The state of one fetch: its buffer, window and candidate sources.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use nearfield_wire::link::{RangeRequest, Segment};
+use nearfield_wire::{Sha256Digest, Time};
+use sha2::{Digest as _, Sha256};
+
+use crate::WINDOW_BYTES;
+
+/// Why a fetch failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// Every source answered that it lacks the content.
+    #[error("no source has the content")]
+    Missing,
+    /// A source sent other bytes than the digest names, and no other source has the content.
+    #[error("the received bytes do not match the SHA-256")]
+    Corrupt,
+    /// No source sent a segment for several seconds.
+    #[error("the transfer stalled")]
+    Stalled,
+    /// The only content on offer is longer than the fetch allows.
+    #[error("the content has {length} bytes, above the limit of {max_length}")]
+    TooLarge {
+        /// The length that the source reported.
+        length: u64,
+        /// The fetch's limit.
+        max_length: u64,
+    },
+    /// Other fetches hold the fetcher's memory. The caller should answer busy.
+    #[error("no transfer memory is free for {length} bytes")]
+    OutOfMemory {
+        /// The length that the source reported.
+        length: u64,
+    },
+}
+
+/// One attempt to pull the rest of the content from one source.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transfer<L> {
+    pub id: u64,
+    pub link: L,
+    pub token: u64,
+    /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
+    pub start_offset: u64,
+    pub requested_end: u64,
+    pub last_activity: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Fetch<L> {
+    pub max_length: u64,
+    /// Sources to try after the current transfer's, each a link and a PIT token.
+    pub sources: VecDeque<(L, u64)>,
+    pub transfer: Option<Transfer<L>>,
+    /// Known, and reserved in the fetcher's budget, from the first segment.
+    pub total_length: Option<u64>,
+    pub last_advance: Time,
+    /// Reported if the sources run out.
+    pub final_error: FetchError,
+    pub discard_count: u32,
+    buffer: Vec<u8>,
+    hasher: Sha256,
+}
+
+impl<L: Copy> Fetch<L> {
+    pub fn new(now: Time, max_length: u64, sources: VecDeque<(L, u64)>) -> Self {
+        Self {
+            max_length,
+            sources,
+            transfer: None,
+            total_length: None,
+            last_advance: now,
+            final_error: FetchError::Missing,
+            discard_count: 0,
+            buffer: Vec::new(),
+            hasher: Sha256::new(),
+        }
+    }
+
+    pub fn get_received_length(&self) -> u64 {
+        self.buffer.len() as u64
+    }
+
+    /// Returns the request that refills the window, once half of it has arrived.
+    pub fn poll_request(&mut self, digest: Sha256Digest) -> Option<(L, RangeRequest)> {
+        let received = self.get_received_length();
+        let transfer = self.transfer.as_mut()?;
+        let offset = transfer.requested_end;
+        let end = (received + u64::from(WINDOW_BYTES)).min(self.total_length.unwrap_or(u64::MAX));
+        if end <= offset || offset - received > u64::from(WINDOW_BYTES / 2) {
+            return None;
+        }
+        transfer.requested_end = end;
+        let length = (end - offset) as u32;
+        Some((
+            transfer.link,
+            RangeRequest {
+                transfer: transfer.id,
+                token: transfer.token,
+                digest,
+                offset,
+                length,
+            },
+        ))
+    }
+
+    /// Whether `segment` was requested and continues the buffer.
+    pub fn is_continued_by(&self, transfer: &Transfer<L>, segment: &Segment<'_>) -> bool {
+        let end = self.get_received_length() + segment.bytes.len() as u64;
+        segment.offset == self.get_received_length()
+            && self
+                .total_length
+                .is_none_or(|length| length == segment.total_length)
+            && end <= segment.total_length.min(transfer.requested_end)
+            && (!segment.bytes.is_empty() || segment.total_length == 0)
+    }
+
+    /// Hashing each segment as it arrives keeps the event loop from blocking on the whole content.
+    pub fn append_segment(&mut self, now: Time, segment: &Segment<'_>) {
+        self.buffer
+            .reserve_exact(segment.total_length as usize - self.buffer.len());
+        self.buffer.extend_from_slice(segment.bytes);
+        self.hasher.update(segment.bytes);
+        self.last_advance = now;
+        if let Some(transfer) = &mut self.transfer {
+            transfer.last_activity = now;
+        }
+    }
+
+    /// Empties the buffer, and returns its bytes with their SHA-256.
+    pub fn take_content(&mut self) -> (Bytes, Sha256Digest) {
+        (
+            std::mem::take(&mut self.buffer).into(),
+            self.hasher.finalize_reset().into(),
+        )
+    }
+}

@@ -1,0 +1,399 @@
+//! The pulling side of a transfer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nearfield_wire::link::{CloseReason, Segment, TransferMessage};
+use nearfield_wire::{Sha256Digest, Time};
+
+use crate::fetch::{Fetch, FetchError, Transfer};
+use crate::{IDLE_TIMEOUT, STALL_TIMEOUT};
+
+/// How often fetches are checked for a stall.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
+
+/// A fetch fails after this many invalid copies, even if more sources remain.
+const MAX_DISCARD_COUNT: u32 = 64;
+
+/// What happened to a fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FetchEvent<K> {
+    /// A segment arrived for one of `key`'s fetches, which counts as progress.
+    Advanced {
+        /// The owner of the fetch.
+        key: K,
+    },
+    /// The fetch has ended and its state is freed. The other fetches of `key` continue.
+    Finished {
+        /// The owner of the fetch.
+        key: K,
+        /// The content's SHA-256.
+        digest: Sha256Digest,
+        /// The verified content.
+        result: Result<Bytes, FetchError>,
+    },
+}
+
+/// Pulls content over links of type `L` for owners of type `K`, within a memory budget.
+///
+/// An owner, such as an execution or a PIT entry, may fetch several digests at once. A source is a
+/// link and the PIT token of the Interest on that link. Call [`Fetcher::poll_event`] after every
+/// `handle_*` method.
+#[derive(Debug)]
+pub struct Fetcher<L, K> {
+    fetches: BTreeMap<(K, Sha256Digest), Fetch<L>>,
+    transfers: BTreeMap<(L, u64), (K, Sha256Digest)>,
+    events: VecDeque<FetchEvent<K>>,
+    next_transfer_id: u64,
+    reserved_bytes: u64,
+    capacity_bytes: u64,
+    next_sweep: Option<Time>,
+}
+
+impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
+    /// Creates a fetcher whose incomplete fetches hold at most `capacity_bytes`.
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            fetches: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            events: VecDeque::new(),
+            next_transfer_id: 0,
+            reserved_bytes: 0,
+            capacity_bytes,
+            next_sweep: None,
+        }
+    }
+
+    /// Starts to fetch `digest`, of at most `max_length` bytes, for `key`, unless that fetch is
+    /// already running.
+    pub fn start(
+        &mut self,
+        now: Time,
+        key: K,
+        digest: Sha256Digest,
+        max_length: u64,
+        sources: impl IntoIterator<Item = (L, u64)>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let id = (key, digest);
+        if self.fetches.contains_key(&id) {
+            return;
+        }
+        let fetch = Fetch::new(
+            now,
+            max_length.min(MAX_BLOB_BYTES as u64),
+            sources.into_iter().collect(),
+        );
+        self.fetches.insert(id.clone(), fetch);
+        self.next_sweep.get_or_insert(now + STALL_TIMEOUT);
+        self.open_transfer(now, &id, send);
+    }
+
+    /// Adds a source to every fetch of `key`, for example when another waiter joins.
+    pub fn add_source(
+        &mut self,
+        now: Time,
+        key: &K,
+        link: L,
+        token: u64,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        for id in self.list_fetches(key) {
+            let fetch = self.get_fetch(&id);
+            if !fetch.sources.contains(&(link, token)) {
+                fetch.sources.push_back((link, token));
+            }
+            if fetch.transfer.is_none() {
+                self.open_transfer(now, &id, send);
+            }
+        }
+    }
+
+    /// Ends every fetch of `key` and discards its undelivered events.
+    pub fn cancel(&mut self, key: &K, send: &mut impl FnMut(L, TransferMessage<'_>)) {
+        for id in self.list_fetches(key) {
+            self.remove_fetch(&id, send);
+        }
+        self.events.retain(|event| {
+            let (FetchEvent::Advanced { key: owner } | FetchEvent::Finished { key: owner, .. }) =
+                event;
+            owner != key
+        });
+    }
+
+    /// Handles a message from `link`. Messages for a source or for an ended transfer are ignored.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        link: L,
+        message: &TransferMessage<'_>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let transfer = match *message {
+            TransferMessage::Segment(Segment { transfer, .. })
+            | TransferMessage::Missing { transfer }
+            | TransferMessage::Interrupted { transfer } => transfer,
+            TransferMessage::Request(_) | TransferMessage::Close { .. } => return,
+        };
+        let Some(id) = self.transfers.get(&(link, transfer)).cloned() else {
+            return;
+        };
+        match message {
+            TransferMessage::Segment(segment) => self.handle_segment(now, id, segment, send),
+            TransferMessage::Missing { .. } => {
+                self.take_transfer(&id);
+                let fetch = self.get_fetch(&id);
+                if fetch.sources.is_empty() {
+                    let error = fetch.final_error;
+                    return self.finish_fetch(id, Err(error), send);
+                }
+                self.open_transfer(now, &id, send);
+            }
+            _ => self.rotate_source(now, &id, CloseReason::Finished, send),
+        }
+    }
+
+    /// Moves the transfers on a closed link to other sources. A fetch without one waits for
+    /// [`Fetcher::add_source`].
+    pub fn handle_close(
+        &mut self,
+        now: Time,
+        link: L,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        for fetch in self.fetches.values_mut() {
+            fetch.sources.retain(|source| source.0 != link);
+        }
+        let ids: Vec<_> = self
+            .transfers
+            .range((link, 0)..=(link, u64::MAX))
+            .map(|(_, id)| id.clone())
+            .collect();
+        for id in ids {
+            self.take_transfer(&id);
+            self.open_transfer(now, &id, send);
+        }
+    }
+
+    /// Moves stalled transfers and fails idle fetches. It does nothing before
+    /// [`Fetcher::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: Time, send: &mut impl FnMut(L, TransferMessage<'_>)) {
+        if self.next_sweep.is_none_or(|time| now < time) {
+            return;
+        }
+        for id in self.fetches.keys().cloned().collect::<Vec<_>>() {
+            let fetch = self.get_fetch(&id);
+            if fetch.last_advance + IDLE_TIMEOUT <= now {
+                self.finish_fetch(id, Err(FetchError::Stalled), send);
+            } else if fetch
+                .transfer
+                .is_some_and(|transfer| transfer.last_activity + STALL_TIMEOUT <= now)
+            {
+                self.rotate_source(now, &id, CloseReason::Stalled, send);
+            }
+        }
+        self.next_sweep = (!self.fetches.is_empty()).then(|| now + SWEEP_INTERVAL);
+    }
+
+    /// When [`Fetcher::handle_timeout`] is due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next_sweep
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<FetchEvent<K>> {
+        self.events.pop_front()
+    }
+
+    /// The number of fetches that have not ended.
+    pub fn get_fetch_count(&self) -> usize {
+        self.fetches.len()
+    }
+
+    /// The bytes that incomplete fetches have reserved.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
+    }
+
+    fn handle_segment(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        segment: &Segment<'_>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self
+            .fetches
+            .get_mut(&id)
+            .expect("a transfer belongs to a fetch");
+        let transfer = fetch
+            .transfer
+            .expect("an indexed transfer is its fetch's current one");
+        let (length, max_length) = (segment.total_length, fetch.max_length);
+        if length > max_length {
+            return self.discard_content(
+                now,
+                id,
+                FetchError::TooLarge { length, max_length },
+                send,
+            );
+        }
+        if !fetch.is_continued_by(&transfer, segment) {
+            return self.discard_content(now, id, FetchError::Corrupt, send);
+        }
+        if fetch.total_length.is_none() {
+            if self.reserved_bytes + length > self.capacity_bytes {
+                return self.finish_fetch(id, Err(FetchError::OutOfMemory { length }), send);
+            }
+            self.reserved_bytes += length;
+            fetch.total_length = Some(length);
+        }
+        fetch.append_segment(now, segment);
+        if fetch.get_received_length() < length {
+            if let Some((link, request)) = fetch.poll_request(id.1) {
+                send(link, TransferMessage::Request(request));
+            }
+            return self.events.push_back(FetchEvent::Advanced { key: id.0 });
+        }
+        match fetch.take_content() {
+            (content, digest) if digest == id.1 => self.finish_fetch(id, Ok(content), send),
+            _ => self.discard_content(now, id, FetchError::Corrupt, send),
+        }
+    }
+
+    /// Restarts a fetch from its first byte after invalid content.
+    fn discard_content(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        error: FetchError,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.fetches.get_mut(&id).expect("the fetch is running");
+        self.reserved_bytes -= fetch.total_length.take().unwrap_or(0);
+        fetch.take_content();
+        fetch.final_error = error;
+        fetch.discard_count += 1;
+        if fetch.discard_count > MAX_DISCARD_COUNT {
+            return self.finish_fetch(id, Err(error), send);
+        }
+        // After a takeover the invalid bytes may have come from an earlier device.
+        let is_only_source = fetch
+            .transfer
+            .is_some_and(|transfer| transfer.start_offset == 0);
+        let reason = if is_only_source {
+            CloseReason::Corrupt
+        } else {
+            CloseReason::Finished
+        };
+        self.rotate_source(now, &id, reason, send);
+    }
+
+    /// Closes the current transfer and opens one to the next source, which may be the same link.
+    fn rotate_source(
+        &mut self,
+        now: Time,
+        id: &(K, Sha256Digest),
+        reason: CloseReason,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        if let Some(transfer) = self.take_transfer(id) {
+            send(
+                transfer.link,
+                TransferMessage::Close {
+                    transfer: transfer.id,
+                    reason,
+                },
+            );
+            self.get_fetch(id)
+                .sources
+                .push_back((transfer.link, transfer.token));
+        }
+        self.open_transfer(now, id, send);
+    }
+
+    fn open_transfer(
+        &mut self,
+        now: Time,
+        id: &(K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.fetches.get_mut(id).expect("the fetch is running");
+        let Some((link, token)) = fetch.sources.pop_front() else {
+            return;
+        };
+        self.next_transfer_id += 1;
+        self.transfers
+            .insert((link, self.next_transfer_id), id.clone());
+        let start_offset = fetch.get_received_length();
+        fetch.transfer = Some(Transfer {
+            id: self.next_transfer_id,
+            link,
+            token,
+            start_offset,
+            requested_end: start_offset,
+            last_activity: now,
+        });
+        let (_, request) = fetch
+            .poll_request(id.1)
+            .expect("an incomplete fetch has bytes to request");
+        send(link, TransferMessage::Request(request));
+    }
+
+    fn take_transfer(&mut self, id: &(K, Sha256Digest)) -> Option<Transfer<L>> {
+        let transfer = self.get_fetch(id).transfer.take()?;
+        self.transfers.remove(&(transfer.link, transfer.id));
+        Some(transfer)
+    }
+
+    fn finish_fetch(
+        &mut self,
+        id: (K, Sha256Digest),
+        result: Result<Bytes, FetchError>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        self.remove_fetch(&id, send);
+        self.events.push_back(FetchEvent::Finished {
+            key: id.0,
+            digest: id.1,
+            result,
+        });
+    }
+
+    fn remove_fetch(
+        &mut self,
+        id: &(K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        if let Some(transfer) = self.take_transfer(id) {
+            send(
+                transfer.link,
+                TransferMessage::Close {
+                    transfer: transfer.id,
+                    reason: CloseReason::Finished,
+                },
+            );
+        }
+        self.reserved_bytes -= self
+            .fetches
+            .remove(id)
+            .and_then(|fetch| fetch.total_length)
+            .unwrap_or(0);
+    }
+
+    fn get_fetch(&mut self, id: &(K, Sha256Digest)) -> &mut Fetch<L> {
+        self.fetches.get_mut(id).expect("the fetch is running")
+    }
+
+    fn list_fetches(&self, key: &K) -> Vec<(K, Sha256Digest)> {
+        let range: RangeInclusive<(K, Sha256Digest)> =
+            (key.clone(), [0; 32])..=(key.clone(), [u8::MAX; 32]);
+        self.fetches
+            .range(range)
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+}
