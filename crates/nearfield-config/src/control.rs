@@ -1,0 +1,15 @@
+//! The `[control]` table of the cluster file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::InvalidKey;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ControlSettings {}
+
+impl ControlSettings {
+    pub(crate) fn validate(&self) -> Result<(), InvalidKey> {
+        Ok(())
+    }
+}
