@@ -1,0 +1,18 @@
+//! Checks a recorded [`History`] against Nearfield's five promises.
+//!
+//! The load generator, the fault tests and the simulator record what devices sent and received,
+//! which executions started and which processes exited. Each promise has one pure checker over the
+//! records of one identity. The checkers trust none of the system's own counters.
+//!
+//! The crate does no I/O and may depend only on `nearfield-wire`.
+
+mod history;
+mod promises;
+mod verdict;
+
+pub use history::{
+    ExecutionRecord, History, IdentityHistory, IdentityId, Outcome, ProcessExit, ProcessId,
+    ReplyRecord, RequestRecord, ResultRecord, hash_bytes,
+};
+pub use promises::Tolerances;
+pub use verdict::{Verdict, Violation, ViolationKind, check_history};
