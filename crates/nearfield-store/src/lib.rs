@@ -1,0 +1,22 @@
+//! [`DiskStorage`], the durable implementation of [`nearfield_claims::Storage`].
+//!
+//! A write goes to an in-memory buffer and to a write-ahead log. A sync thread commits the log in
+//! groups. A maintenance thread flushes full buffers into an LSM tree and compacts it. The event
+//! loop shares no lock with either thread that is held during a sync.
+//!
+//! The crate depends on `nearfield-claims` for the trait, and on no async runtime.
+
+mod disk_storage;
+mod error;
+mod format;
+mod log;
+mod maintenance;
+mod options;
+mod space;
+mod syncer;
+mod tree;
+mod write_buffer;
+
+pub use disk_storage::DiskStorage;
+pub use options::StoreOptions;
+pub use space::DiskUsage;

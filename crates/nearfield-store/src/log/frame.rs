@@ -1,0 +1,81 @@
+//! The encoding of log frames and of the records in them.
+//!
+//! A frame is five little-endian `u64` words (checksum, segment XOR salt, payload length, synced
+//! segment, synced offset) and a payload of records. A record is a `u8` key length, a `u32` value
+//! length (`u32::MAX` for a deletion), the key and the value.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::LogPosition;
+
+const WORD_LENGTH: usize = 8;
+pub(super) const HEADER_LENGTH: usize = 5 * WORD_LENGTH;
+/// The offset of the tag in a frame. The checksum covers the frame from here on.
+pub(super) const TAG_OFFSET: usize = WORD_LENGTH;
+const DELETION_LENGTH: u32 = u32::MAX;
+
+pub(super) struct FrameHeader {
+    pub position: LogPosition,
+    /// Everything before this position was durable when the frame was written.
+    pub synced_position: LogPosition,
+}
+
+/// Returns the bytes that every frame of `segment` has at [`TAG_OFFSET`].
+pub(super) fn compute_tag(segment: u64, salt: u64) -> [u8; WORD_LENGTH] {
+    (segment ^ salt).to_le_bytes()
+}
+
+impl FrameHeader {
+    /// Fills in the first [`HEADER_LENGTH`] bytes of `frame`.
+    pub fn encode(&self, salt: u64, frame: &mut [u8]) {
+        let words = [
+            compute_tag(self.position.segment, salt),
+            ((frame.len() - HEADER_LENGTH) as u64).to_le_bytes(),
+            self.synced_position.segment.to_le_bytes(),
+            self.synced_position.offset.to_le_bytes(),
+        ];
+        frame[TAG_OFFSET..HEADER_LENGTH].copy_from_slice(words.as_flattened());
+        let checksum = xxh3_64_with_seed(&frame[TAG_OFFSET..], self.position.offset);
+        frame[..TAG_OFFSET].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    /// Returns the header and payload at `offset` of a log file, if an intact frame starts there.
+    pub fn decode(file: &[u8], offset: usize, salt: u64) -> Option<(Self, &[u8])> {
+        let frame = file.get(offset..)?;
+        let (words, _) = frame.get(..HEADER_LENGTH)?.as_chunks::<WORD_LENGTH>();
+        let [checksum, tag, length, synced_segment, synced_offset] =
+            std::array::from_fn(|index| u64::from_le_bytes(words[index]));
+        let payload = frame[HEADER_LENGTH..].get(..usize::try_from(length).ok()?)?;
+        let covered_bytes = &frame[TAG_OFFSET..HEADER_LENGTH + payload.len()];
+        let header = Self {
+            position: LogPosition {
+                segment: tag ^ salt,
+                offset: offset as u64,
+            },
+            synced_position: LogPosition {
+                segment: synced_segment,
+                offset: synced_offset,
+            },
+        };
+        (xxh3_64_with_seed(covered_bytes, offset as u64) == checksum).then_some((header, payload))
+    }
+}
+
+pub(super) fn encode_record(key: &[u8], value: Option<&[u8]>, frame: &mut Vec<u8>) {
+    frame.push(u8::try_from(key.len()).expect("keys are at most 65 bytes long"));
+    let value_length = value.map_or(DELETION_LENGTH, |value| value.len() as u32);
+    frame.extend_from_slice(&value_length.to_le_bytes());
+    frame.extend_from_slice(key);
+    frame.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Removes the first record from `payload`, and returns its key and value.
+pub(super) fn decode_record<'a>(payload: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+    let key_length = usize::from(*payload.split_off_first()?);
+    let value_length = u32::from_le_bytes(payload.split_off(..4)?.try_into().ok()?);
+    let key = payload.split_off(..key_length)?;
+    if value_length == DELETION_LENGTH {
+        return Some((key, None));
+    }
+    Some((key, Some(payload.split_off(..value_length as usize)?)))
+}

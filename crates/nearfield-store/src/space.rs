@@ -1,0 +1,69 @@
+//! Tracks disk space, so that the event loop reads it without a system call.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use nix::sys::statvfs::statvfs;
+use walkdir::WalkDir;
+
+use crate::StoreOptions;
+use crate::error::{PathContext, Result};
+use crate::log::FILE_COUNT;
+use crate::tree::Tree;
+
+/// A store's disk space, measured about once a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskUsage {
+    pub used_bytes: u64,
+    /// What may be written before the store reaches its free-space floor or its `max_bytes`.
+    pub free_bytes: u64,
+}
+
+pub(crate) struct SpaceMonitor {
+    directory: PathBuf,
+    options: StoreOptions,
+    used_bytes: AtomicU64,
+    free_bytes: AtomicU64,
+}
+
+impl SpaceMonitor {
+    pub fn new(directory: &Path, options: StoreOptions) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            options,
+            used_bytes: AtomicU64::new(0),
+            free_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_usage(&self) -> DiskUsage {
+        DiskUsage {
+            used_bytes: self.used_bytes.load(Ordering::Relaxed),
+            free_bytes: self.free_bytes.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Updates the usage, and returns the file system's available bytes, including the floor.
+    pub fn measure_usage(&self, tree: &Tree) -> Result<u64> {
+        let statistics = statvfs(&self.directory).with_path(&self.directory)?;
+        let available_bytes = statistics.blocks_available() * statistics.fragment_size();
+        let mut free_bytes = available_bytes.saturating_sub(self.options.free_space_floor_bytes);
+        let mut used_bytes = tree.get_used_bytes() + FILE_COUNT * self.options.log_segment_bytes;
+        if let Some(max_bytes) = self.options.max_bytes {
+            used_bytes = sum_file_lengths(&self.directory);
+            free_bytes = free_bytes.min(max_bytes.saturating_sub(used_bytes));
+        }
+        self.used_bytes.store(used_bytes, Ordering::Relaxed);
+        self.free_bytes.store(free_bytes, Ordering::Relaxed);
+        Ok(available_bytes)
+    }
+}
+
+fn sum_file_lengths(directory: &Path) -> u64 {
+    WalkDir::new(directory)
+        .into_iter()
+        .filter_map(|entry| entry.ok()?.metadata().ok())
+        .filter(|metadata| metadata.is_file())
+        .map(|metadata| metadata.len())
+        .sum()
+}

@@ -1,0 +1,170 @@
+//! Damages a store's files as a power loss or a bad disk would.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nearfield_claims::{Storage, StorageError, Table};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+use crate::fixture::{Entries, TestStore, read_table};
+
+fn build_entry(index: u32) -> (Vec<u8>, Vec<u8>) {
+    let value = format!("<value {index:06}>").repeat(15);
+    (index.to_be_bytes().to_vec(), value.into_bytes())
+}
+
+fn write_entry(store: &mut TestStore, index: u32) {
+    let (key, value) = build_entry(index);
+    store.storage.put(Table::Outcomes, &key, &value).unwrap();
+    store.storage.write_log().unwrap();
+}
+
+fn reopen_and_read(directory: &Path) -> Result<Entries, StorageError> {
+    read_table(&TestStore::open(directory)?.storage, Table::Outcomes)
+}
+
+/// Flips one bit of entry `index` in the first log segment.
+fn damage_logged_entry(directory: &Path, index: u32) {
+    let path = directory.join("log-1");
+    let mut contents = fs::read(&path).unwrap();
+    let offset = memchr::memmem::find(&contents, &build_entry(index).1).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+}
+
+fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = WalkDir::new(directory)
+        .into_iter()
+        .map(|entry| entry.unwrap().into_path());
+    paths
+        .filter(|path| path.is_file())
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect()
+}
+
+fn restore_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
+    fs::remove_dir_all(directory).unwrap();
+    for (path, contents) in files {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, contents).unwrap();
+    }
+}
+
+#[test]
+fn a_torn_unsynced_frame_ends_the_log_permanently() {
+    let directory = TempDir::new().unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    write_entry(&mut store, 0);
+    store.sync_writes();
+    (1..6).for_each(|index| write_entry(&mut store, index));
+    drop(store);
+    damage_logged_entry(directory.path(), 2);
+
+    // These frames end exactly where the intact frame of entry 3 begins.
+    let mut store = TestStore::open(directory.path()).unwrap();
+    (10..13).for_each(|index| write_entry(&mut store, index));
+    drop(store);
+    let expected = [0, 1, 10, 11, 12].map(build_entry);
+    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
+}
+
+#[test]
+fn a_damaged_synced_frame_is_corruption() {
+    let directory = TempDir::new().unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    for index in 0..4 {
+        write_entry(&mut store, index);
+        store.sync_writes();
+    }
+    drop(store);
+    damage_logged_entry(directory.path(), 2);
+    assert!(matches!(
+        reopen_and_read(directory.path()),
+        Err(StorageError::Corrupt(_))
+    ));
+}
+
+#[test]
+fn a_crash_before_a_flush_replays_both_segments_or_a_prefix() {
+    let directory = TempDir::new().unwrap();
+    let tree_directory = directory.path().join("tree");
+    let mut store = TestStore::open(directory.path()).unwrap();
+    // The first compaction moves the initial table and ends with manifest 2.
+    crate::fixture::wait_until("the tree is idle", || !tree_directory.join("v1").exists());
+    let unflushed_tree = read_files(&tree_directory);
+    let mut entry_count = 0;
+    while fs::read(directory.path().join("log-0")).unwrap()[..16] == [0; 16] {
+        write_entry(&mut store, entry_count);
+        entry_count += 1;
+    }
+    drop(store);
+
+    restore_files(&tree_directory, &unflushed_tree);
+    let expected: Entries = (0..entry_count).map(build_entry).collect();
+    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
+
+    restore_files(&tree_directory, &unflushed_tree);
+    damage_logged_entry(directory.path(), 5);
+    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected[..5]);
+
+    write_entry(&mut TestStore::open(directory.path()).unwrap(), 0);
+    restore_files(&tree_directory, &unflushed_tree);
+    let error = reopen_and_read(directory.path()).unwrap_err();
+    assert!(
+        error.to_string().contains("the tree is older than the log"),
+        "{error}"
+    );
+}
+
+#[test]
+fn damage_to_any_file_is_reported_or_harmless() {
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    let expected: Entries = (0..700).map(build_entry).collect();
+    for index in 0..700 {
+        write_entry(&mut store, index);
+        store.sync_writes();
+    }
+    // A later frame records that the last entry was synced.
+    write_entry(&mut store, 0);
+    drop(store);
+
+    let files = read_files(directory.path());
+    let mut corruption_count = 0;
+    for (path, contents) in &files {
+        let mut variants = vec![None, Some(Vec::new())];
+        for offset in (0..contents.len()).step_by(contents.len().div_ceil(40)) {
+            let mut damaged_contents = contents.clone();
+            damaged_contents[offset] ^= 0x80;
+            variants.push(Some(damaged_contents));
+        }
+        for variant in variants {
+            restore_files(directory.path(), &files);
+            match &variant {
+                Some(contents) => fs::write(path, contents).unwrap(),
+                None => fs::remove_file(path).unwrap(),
+            }
+            match reopen_and_read(directory.path()) {
+                Err(StorageError::Corrupt(_)) => corruption_count += 1,
+                result => assert!(
+                    result.as_ref() == Ok(&expected),
+                    "{path:?}: {:?}",
+                    result.err()
+                ),
+            }
+        }
+    }
+    assert!(corruption_count > 100, "{corruption_count}");
+}
+
+#[test]
+fn a_newer_format_is_refused_without_counting_as_corruption() {
+    let directory = TempDir::new().unwrap();
+    drop(TestStore::open(directory.path()).unwrap());
+    fs::write(directory.path().join("format"), "nearfield-store 2\n").unwrap();
+    let Err(StorageError::Io(message)) = reopen_and_read(directory.path()) else {
+        panic!("expected an I/O error");
+    };
+    assert!(message.contains("format version 2"), "{message}");
+}

@@ -1,0 +1,86 @@
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use nearfield_claims::{Storage, StorageError, SyncId, Table};
+use nearfield_store::{DiskStorage, StoreOptions};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub type Entries = Vec<(Vec<u8>, Vec<u8>)>;
+
+pub struct TestStore {
+    pub storage: DiskStorage,
+    completions: Receiver<Result<SyncId, StorageError>>,
+    last_sync: SyncId,
+}
+
+/// Returns options with small segments, so that a test soon causes flushes and compactions.
+pub fn build_options() -> StoreOptions {
+    StoreOptions {
+        free_space_floor_bytes: 0,
+        log_segment_bytes: 64 * 1024,
+        ..StoreOptions::default()
+    }
+}
+
+impl TestStore {
+    pub fn open(directory: &Path) -> Result<Self, StorageError> {
+        Self::open_with_options(directory, build_options())
+    }
+
+    pub fn open_with_options(
+        directory: &Path,
+        options: StoreOptions,
+    ) -> Result<Self, StorageError> {
+        let (sender, completions) = mpsc::channel();
+        let storage =
+            DiskStorage::open(directory, options, move |result| drop(sender.send(result)))?;
+        Ok(Self {
+            storage,
+            completions,
+            last_sync: SyncId(0),
+        })
+    }
+
+    pub fn request_sync(&mut self) {
+        self.last_sync.0 += 1;
+        self.storage.write_log().unwrap();
+        self.storage.request_sync(self.last_sync);
+    }
+
+    pub fn sync_writes(&mut self) {
+        self.request_sync();
+        while self.completions.recv_timeout(TIMEOUT).unwrap().unwrap() < self.last_sync {}
+    }
+}
+
+pub fn read_range(
+    storage: &impl Storage,
+    table: Table,
+    start: &[u8],
+    end: &[u8],
+) -> Result<Entries, StorageError> {
+    let mut entries = Vec::new();
+    storage.scan(table, start, end, &mut |key, value| {
+        entries.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    })?;
+    Ok(entries)
+}
+
+pub fn read_table(storage: &impl Storage, table: Table) -> Result<Entries, StorageError> {
+    read_range(storage, table, &[], &[u8::MAX; 65])
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}

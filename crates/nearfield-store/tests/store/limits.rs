@@ -1,0 +1,78 @@
+//! Disk space accounting and exclusive access.
+
+use std::fs;
+
+use nearfield_claims::{Storage, StorageError, Table};
+use nearfield_store::StoreOptions;
+use tempfile::TempDir;
+
+use crate::fixture::{TestStore, build_options, wait_until};
+
+#[test]
+fn writes_succeed_below_the_free_space_floor() {
+    let directory = TempDir::new().unwrap();
+    let options = StoreOptions {
+        free_space_floor_bytes: u64::MAX,
+        ..build_options()
+    };
+    let mut store = TestStore::open_with_options(directory.path(), options).unwrap();
+    assert_eq!(store.storage.get_free_bytes(), 0);
+    store
+        .storage
+        .put(Table::Outcomes, b"key", b"value")
+        .unwrap();
+    store.sync_writes();
+    assert_eq!(
+        store.storage.get(Table::Outcomes, b"key").unwrap().unwrap(),
+        "value"
+    );
+}
+
+#[test]
+fn the_quota_counts_other_files_and_recovers() {
+    let directory = TempDir::new().unwrap();
+    let options = StoreOptions {
+        max_bytes: Some(1 << 20),
+        ..build_options()
+    };
+    let store = TestStore::open_with_options(directory.path(), options).unwrap();
+    assert!(store.storage.get_free_bytes() > 0);
+    let filler_path = directory.path().join("filler");
+    fs::write(&filler_path, vec![0; 1 << 20]).unwrap();
+    wait_until("the store is full", || store.storage.get_free_bytes() == 0);
+    fs::remove_file(filler_path).unwrap();
+    wait_until("space returns", || store.storage.get_free_bytes() > 0);
+}
+
+#[test]
+fn deleted_values_release_disk_space() {
+    const LIVE_COUNT: u64 = 500;
+    const VALUE: [u8; 600] = [7; 600];
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    let build_key = |index: u64| index.reverse_bits().to_be_bytes();
+    for index in LIVE_COUNT..60 * LIVE_COUNT {
+        store
+            .storage
+            .put(Table::Outcomes, &build_key(index), &VALUE)
+            .unwrap();
+        store
+            .storage
+            .delete(Table::Outcomes, &build_key(index - LIVE_COUNT))
+            .unwrap();
+        store.sync_writes();
+    }
+    wait_until("deleted values are collected", || {
+        store.storage.get_usage().used_bytes < 10 * LIVE_COUNT * VALUE.len() as u64
+    });
+}
+
+#[test]
+fn a_directory_opens_only_once() {
+    let directory = TempDir::new().unwrap();
+    let _store = TestStore::open(directory.path()).unwrap();
+    let Err(StorageError::Io(message)) = TestStore::open(directory.path()) else {
+        panic!("expected an I/O error");
+    };
+    assert!(message.contains("in use"), "{message}");
+}

@@ -1,0 +1,67 @@
+//! Compares the store with `MemoryStorage` across flushes, compactions and restarts.
+
+use nearfield_claims::{MemoryStorage, Storage, Table};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use crate::fixture::{TestStore, read_range, read_table};
+
+fn run_random_operations(directory: TempDir, seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut store = TestStore::open(directory.path()).unwrap();
+    let mut model = MemoryStorage::new();
+    for _ in 0..30_000 {
+        let table = *Table::ALL.choose(&mut random).unwrap();
+        let key = vec![random.random(); *[1, 2, 32, 64].choose(&mut random).unwrap()];
+        match random.random_range(0..4000) {
+            0 => {
+                drop(store);
+                model.crash_process();
+                store = TestStore::open(directory.path()).unwrap();
+            }
+            1..20 => {
+                store.sync_writes();
+                model.write_log().unwrap();
+            }
+            20..400 => {
+                store.request_sync();
+                model.write_log().unwrap();
+            }
+            400..500 => {
+                let end = [random.random()];
+                assert_eq!(
+                    read_range(&store.storage, table, &key, &end),
+                    read_range(&model, table, &key, &end)
+                );
+            }
+            500..1200 => {
+                store.storage.delete(table, &key).unwrap();
+                model.delete(table, &key).unwrap();
+            }
+            1200..2600 => {
+                let mut value = vec![0; *[0, 8, 127, 128, 600].choose(&mut random).unwrap()];
+                random.fill(&mut value[..]);
+                store.storage.put(table, &key, &value).unwrap();
+                model.put(table, &key, &value).unwrap();
+            }
+            _ => assert_eq!(store.storage.get(table, &key), model.get(table, &key)),
+        }
+    }
+    for table in Table::ALL {
+        assert_eq!(read_table(&store.storage, table), read_table(&model, table));
+    }
+}
+
+#[test]
+fn matches_the_model_on_disk() {
+    run_random_operations(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), 1);
+}
+
+#[test]
+fn matches_the_model_on_tmpfs() {
+    for seed in 2..6 {
+        run_random_operations(TempDir::new_in("/dev/shm").unwrap(), seed);
+    }
+}
