@@ -1,0 +1,197 @@
+//! A device's connections: which edge router is active, when to probe it, and when to dial another.
+
+use std::time::Duration;
+
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{FaceId, Outbox, Time};
+
+use crate::Edge;
+
+/// While calls wait without a healthy edge router, the device dials one more at this interval.
+const DIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// A restarted edge router gets this long to learn its routes before its devices return to it.
+const FAILBACK_DELAY: Duration = Duration::from_secs(2);
+/// A connection that stays silent this long is closed and dialed again, because TCP's
+/// retransmission back-off would notice a healed partition much later.
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Links {
+    /// In order of preference.
+    edges: Vec<Edge>,
+    /// One element for each dialed edge. Those are always a prefix of `edges`.
+    connections: Vec<Option<Connection>>,
+    /// The index of the edge that gets new Interests.
+    active: usize,
+    next_dial: Time,
+    /// The silence before a probe, and the time allowed for its answer.
+    probe_interval: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Connection {
+    face: FaceId,
+    opened: Time,
+    liveness: Liveness,
+    liveness_changed: Time,
+    is_draining: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Liveness {
+    Responsive,
+    Probed,
+    Silent,
+}
+
+impl Connection {
+    fn is_healthy(self) -> bool {
+        self.liveness != Liveness::Silent && !self.is_draining
+    }
+}
+
+impl Links {
+    pub fn new(edges: Vec<Edge>, silence_timeout: Duration) -> Self {
+        Self {
+            edges,
+            connections: vec![None],
+            active: 0,
+            next_dial: Time::ZERO,
+            probe_interval: silence_timeout / 2,
+        }
+    }
+
+    /// Dials the last edge that has an element in `connections`.
+    pub fn dial_edge(&mut self, now: Time, out: &mut impl Outbox) {
+        let edge = &self.edges[self.connections.len() - 1];
+        out.connect(&edge.name, &edge.address);
+        self.next_dial = now + DIAL_INTERVAL;
+    }
+
+    pub fn get_name(&self, edge: usize) -> &str {
+        &self.edges[edge].name
+    }
+
+    pub fn get_active_edge(&self) -> usize {
+        self.active
+    }
+
+    /// Returns the face for new Interests. A silent edge still gets them, as it may only be slow.
+    pub fn get_active_face(&self) -> Option<FaceId> {
+        let connection = self.connections[self.active]?;
+        (!connection.is_draining).then_some(connection.face)
+    }
+
+    pub fn is_healthy(&self, edge: usize) -> bool {
+        self.connections[edge].is_some_and(Connection::is_healthy)
+    }
+
+    pub fn find_edge(&self, face: FaceId) -> Option<usize> {
+        self.connections
+            .iter()
+            .position(|entry| entry.is_some_and(|open| open.face == face))
+    }
+
+    pub fn handle_open(&mut self, now: Time, face: FaceId, name: &str, out: &mut impl Outbox) {
+        let mut dialed = self.connections.iter_mut().zip(&self.edges);
+        let Some((entry, _)) = dialed.find(|(entry, edge)| entry.is_none() && edge.name == name)
+        else {
+            return out.close(face);
+        };
+        *entry = Some(Connection {
+            face,
+            opened: now,
+            liveness: Liveness::Responsive,
+            liveness_changed: now,
+            is_draining: false,
+        });
+        self.next_dial = now;
+    }
+
+    pub fn handle_close(&mut self, edge: usize) {
+        self.connections[edge] = None;
+    }
+
+    pub fn record_frame(&mut self, now: Time, edge: usize) {
+        if let Some(connection) = &mut self.connections[edge] {
+            (connection.liveness, connection.liveness_changed) = (Liveness::Responsive, now);
+        }
+    }
+
+    pub fn set_draining(&mut self, edge: usize, is_draining: bool) {
+        if let Some(connection) = &mut self.connections[edge] {
+            connection.is_draining = is_draining;
+        }
+    }
+
+    /// Activates the most preferred healthy edge. Returns whether there is one.
+    pub fn activate_healthy_edge(&mut self, now: Time) -> bool {
+        let Some(edge) = (0..self.connections.len()).find(|&edge| self.is_healthy(edge)) else {
+            return false;
+        };
+        self.active = edge;
+        self.record_frame(now, edge);
+        true
+    }
+
+    /// Ends a period without calls: returns to the preferred edge if it has recovered, closes the
+    /// spare connections, and restarts the silence timer, since an idle link is silent by right.
+    pub fn end_idle_period(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_settled = |entry: &Option<Connection>| {
+            entry.is_some_and(|open| open.is_healthy() && open.opened + FAILBACK_DELAY <= now)
+        };
+        let preferred = self.connections[..self.active].iter().position(is_settled);
+        self.active = preferred.unwrap_or(self.active);
+        if self.is_healthy(self.active) {
+            for edge in &self.edges[self.active + 1..self.connections.len()] {
+                out.disconnect(&edge.name);
+            }
+            self.connections.truncate(self.active + 1);
+            self.record_frame(now, self.active);
+        }
+    }
+
+    /// Probes and suspects the active edge. The device calls it only while it has calls pending.
+    pub fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.get_liveness_timeout() <= now
+            && let Some(connection) = &mut self.connections[self.active]
+        {
+            connection.liveness_changed = now;
+            match connection.liveness {
+                Liveness::Responsive => {
+                    LinkMessage::Probe(0).send(connection.face, out);
+                    connection.liveness = Liveness::Probed;
+                }
+                Liveness::Probed => connection.liveness = Liveness::Silent,
+                Liveness::Silent => out.close(connection.face),
+            }
+        }
+    }
+
+    /// Dials the next edge, if none is healthy and the previous dial has had its time.
+    pub fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.get_dial_timeout() <= now {
+            self.connections.push(None);
+            self.dial_edge(now, out);
+        }
+    }
+
+    pub fn get_timeout(&self) -> Time {
+        self.get_liveness_timeout().min(self.get_dial_timeout())
+    }
+
+    fn get_liveness_timeout(&self) -> Time {
+        self.connections[self.active].map_or(Time::MAX, |connection| match connection.liveness {
+            Liveness::Silent => connection.liveness_changed + REDIAL_TIMEOUT,
+            _ => connection.liveness_changed + self.probe_interval,
+        })
+    }
+
+    fn get_dial_timeout(&self) -> Time {
+        let dialed_count = self.connections.len();
+        if dialed_count == self.edges.len() || (0..dialed_count).any(|edge| self.is_healthy(edge)) {
+            Time::MAX
+        } else {
+            self.next_dial
+        }
+    }
+}

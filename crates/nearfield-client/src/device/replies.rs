@@ -1,0 +1,208 @@
+//! What a device does with the packets that an edge router sends.
+
+use bytes::Bytes;
+use nearfield_transfer::{FetchEvent, send_to, serve_range};
+use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
+use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, decode_token};
+use nearfield_wire::{Channel, Content, Data, ErrorCode, FaceId, Failure, Outbox, Packet, Time};
+
+use super::{Device, Download, Event, ReplyOrigin};
+use crate::{CallResult, Progress};
+
+/// The connection on which a packet arrived.
+#[derive(Clone, Copy)]
+pub(super) struct Source {
+    pub edge: usize,
+    pub face: FaceId,
+}
+
+impl Device {
+    pub(super) fn handle_packet(
+        &mut self,
+        now: Time,
+        source: Source,
+        frame: &[u8],
+        out: &mut impl Outbox,
+    ) {
+        match Packet::parse(frame) {
+            Ok(Packet::Data(data)) => {
+                if let Some(id) = self.match_reply(source, data.token) {
+                    self.handle_data(now, source, id, &data, out);
+                }
+            }
+            Ok(Packet::Nack(nack)) => {
+                if let Some(id) = self.match_reply(source, nack.token) {
+                    self.handle_failure(source.edge, id, nack.parse_failure(), out);
+                }
+            }
+            Ok(Packet::Message(Channel::Link, payload)) => {
+                // A later release may add messages, so an undecodable one is not an error.
+                if let Ok(message) = LinkMessage::decode(payload) {
+                    self.handle_link_message(now, source, message, out);
+                }
+            }
+            Ok(_) => {}
+            // The frame may have been a reply. Closing makes the device ask again.
+            Err(_) => out.close(source.face),
+        }
+    }
+
+    /// Returns the call that awaits a reply with `token` from `source`.
+    fn match_reply(&mut self, source: Source, token: &[u8]) -> Option<u64> {
+        let id = decode_token(token)?;
+        let is_awaited = self.calls.get(&id).is_some_and(|call| {
+            call.is_asked(source.edge) && !call.is_downloading_from(source.edge)
+        });
+        if !is_awaited {
+            self.events.push_back(Event::ExtraReply { id });
+        }
+        is_awaited.then_some(id)
+    }
+
+    fn handle_data(
+        &mut self,
+        now: Time,
+        source: Source,
+        id: u64,
+        data: &Data,
+        out: &mut impl Outbox,
+    ) {
+        let Some(call) = self.calls.get_mut(&id) else {
+            return;
+        };
+        if !call.request.has_identity(data.identity) {
+            self.events.push_back(Event::RejectedResult { id });
+            let message = format!("the edge router sent the result of {:?}", data.identity);
+            return self.handle_edge_error(source.edge, id, message, out);
+        }
+        let version = String::from_utf8_lossy(data.identity.version).into_owned();
+        match data.content {
+            Content::Inline(content) => {
+                self.deliver_result(id, version, Bytes::copy_from_slice(content), out)
+            }
+            Content::Reference(reference) => {
+                call.download = Some(Box::new(Download {
+                    edge: source.edge,
+                    version,
+                }));
+                let send = &mut send_to(out);
+                self.fetcher.cancel(&id, send);
+                let length = u64::from(reference.length).min(MAX_BLOB_BYTES as u64);
+                self.fetcher
+                    .start(now, id, reference.sha256, length, [(source.face, id)], send);
+            }
+        }
+    }
+
+    fn deliver_result(&mut self, id: u64, version: String, content: Bytes, out: &mut impl Outbox) {
+        let request = &self.calls[&id].request;
+        let result = CallResult {
+            content,
+            function: request.get_function().clone(),
+            version,
+            params_sha256: request.get_params_sha256(),
+        };
+        self.finish_call(id, Ok(result), ReplyOrigin::Network, out);
+    }
+
+    fn handle_edge_error(&mut self, edge: usize, id: u64, message: String, out: &mut impl Outbox) {
+        let failure =
+            Failure::new(ErrorCode::Unavailable, message).with_node(self.links.get_name(edge));
+        self.handle_failure(edge, id, failure, out);
+    }
+
+    /// An edge that the call has left, or is leaving, may report its own trouble: a paused router
+    /// times its entries out when it resumes. Only a permanent failure from there is final.
+    fn handle_failure(&mut self, edge: usize, id: u64, failure: Failure, out: &mut impl Outbox) {
+        let is_serving = edge == self.links.get_active_edge() && self.links.is_healthy(edge);
+        if is_serving || !failure.retryable {
+            self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
+        } else if let Some(call) = self.calls.get_mut(&id) {
+            call.forget_edge(edge);
+        }
+    }
+
+    fn handle_link_message(
+        &mut self,
+        now: Time,
+        source: Source,
+        message: LinkMessage,
+        out: &mut impl Outbox,
+    ) {
+        match message {
+            LinkMessage::Announcement(announcement) => {
+                self.links.set_draining(source.edge, announcement.draining);
+            }
+            LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
+            LinkMessage::Progress(reports) => {
+                reports
+                    .iter()
+                    .for_each(|report| self.handle_progress(now, report));
+            }
+            LinkMessage::Transfer(TransferMessage::Request(range)) => {
+                let call = self.calls.get(&range.token);
+                let content = call.and_then(|call| call.request.find_content(&range.digest));
+                serve_range(source.face, &range, content, &mut send_to(out));
+            }
+            LinkMessage::Transfer(message) => {
+                self.fetcher
+                    .handle_message(now, source.face, &message, &mut send_to(out));
+                self.handle_fetch_events(now, out);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_progress(&mut self, now: Time, report: &ProgressReport) {
+        let Some(call) = self.calls.get_mut(&report.token) else {
+            return;
+        };
+        let advanced = now - std::time::Duration::from_millis(report.age_ms.into());
+        call.last_progress = call.last_progress.max(advanced);
+        let progress = Progress {
+            fraction: report.fraction,
+        };
+        self.events.push_back(Event::Progress {
+            id: report.token,
+            progress,
+        });
+    }
+
+    pub(super) fn handle_fetch_events(&mut self, now: Time, out: &mut impl Outbox) {
+        while let Some(event) = self.fetcher.poll_event() {
+            match event {
+                FetchEvent::Advanced { key: token } => {
+                    let call = self.calls.get(&token);
+                    if call.is_some_and(|call| call.last_progress + PROGRESS_INTERVAL <= now) {
+                        self.handle_progress(
+                            now,
+                            &ProgressReport {
+                                token,
+                                age_ms: 0,
+                                fraction: None,
+                            },
+                        );
+                    }
+                }
+                FetchEvent::Finished {
+                    key: id, result, ..
+                } => {
+                    let download = self
+                        .calls
+                        .get_mut(&id)
+                        .and_then(|call| call.download.take());
+                    match (download, result) {
+                        (Some(download), Ok(content)) => {
+                            self.deliver_result(id, download.version, content, out)
+                        }
+                        (Some(download), Err(error)) => {
+                            let message = format!("cannot fetch the result: {error}");
+                            self.handle_edge_error(download.edge, id, message, out);
+                        }
+                        (None, _) => {}
+                    }
+                }
+            }
+        }
+    }
+}

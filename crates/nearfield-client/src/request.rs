@@ -1,0 +1,186 @@
+//! Requests and results. Building a request does all of its canonicalization and hashing, so that
+//! the thread that drives the connections does none.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES};
+use nearfield_wire::{
+    BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags, OutgoingInterest,
+    Sha256Digest, compute_parameters_digest, compute_sha256,
+};
+
+/// Bytes that a request's parameters name by SHA-256. The executor pulls them only if it needs them.
+#[derive(Clone, Debug)]
+pub struct Blob {
+    sha256: Sha256Digest,
+    content: Bytes,
+}
+
+impl Blob {
+    /// Hashes `content`. Fails with `too-large` above 64 MiB.
+    pub fn new(content: impl Into<Bytes>) -> Result<Self, Failure> {
+        let content = content.into();
+        check_blob_size(content.len())?;
+        Ok(Self {
+            sha256: compute_sha256(&content),
+            content,
+        })
+    }
+
+    /// Returns the SHA-256 in hex, as parameters spell it.
+    pub fn to_hex_digest(&self) -> String {
+        hex::encode(self.sha256)
+    }
+}
+
+fn check_blob_size(size: usize) -> Result<(), Failure> {
+    if size > MAX_BLOB_BYTES {
+        let message =
+            format!("the blobs of one request exceed the limit of {MAX_BLOB_BYTES} bytes");
+        return Err(Failure::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
+}
+
+/// A function name with canonical parameters, blobs and a deadline. Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct Request {
+    function: FunctionName,
+    params: Blob,
+    name_digest: Sha256Digest,
+    blobs: Vec<Blob>,
+    deadline: Duration,
+}
+
+impl Request {
+    /// Builds a request from `params` in JSON or CBOR, with the default deadline of 120 s.
+    pub fn new(function: &str, params: impl AsRef<[u8]>) -> Result<Self, Failure> {
+        let function = function.parse().map_err(|error| {
+            Failure::new(
+                ErrorCode::UnknownFunction,
+                format!("invalid function name: {error}"),
+            )
+        })?;
+        let params = nearfield_canonical::canonicalize(params.as_ref()).map_err(|error| {
+            let code = match error {
+                nearfield_canonical::Error::TooLarge { .. } => ErrorCode::TooLarge,
+                nearfield_canonical::Error::Invalid { .. } => ErrorCode::InvalidParams,
+            };
+            Failure::new(code, error.to_string())
+        })?;
+        Ok(Self::from_canonical(function, params.into_owned().into()))
+    }
+
+    /// Builds a request without checking `params`. The network refuses them if they are not
+    /// canonical CBOR.
+    pub fn from_canonical(function: FunctionName, params: Bytes) -> Self {
+        let mut request = Self {
+            function,
+            params: Blob {
+                sha256: compute_sha256(&params),
+                content: params,
+            },
+            name_digest: [0; 32],
+            blobs: Vec::new(),
+            deadline: DEFAULT_DEADLINE,
+        };
+        request.name_digest = request.with_wire_params(compute_parameters_digest);
+        request
+    }
+
+    /// Sets how long after its submission the request must have a reply.
+    pub fn with_deadline(self, deadline: Duration) -> Self {
+        Self { deadline, ..self }
+    }
+
+    /// Attaches `blob`. Fails with `too-large` if the request's blobs exceed 64 MiB in total.
+    pub fn with_blob(mut self, blob: Blob) -> Result<Self, Failure> {
+        if self.find_content(&blob.sha256).is_none() {
+            self.blobs.push(blob);
+            check_blob_size(self.blobs.iter().map(|blob| blob.content.len()).sum())?;
+        }
+        Ok(self)
+    }
+
+    pub fn get_function(&self) -> &FunctionName {
+        &self.function
+    }
+
+    pub fn get_canonical_params(&self) -> &[u8] {
+        &self.params.content
+    }
+
+    pub fn get_params_sha256(&self) -> Sha256Digest {
+        self.params.sha256
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    pub(crate) fn find_content(&self, digest: &Sha256Digest) -> Option<&[u8]> {
+        let mut blobs = self.blobs.iter().chain([&self.params]);
+        blobs
+            .find(|blob| blob.sha256 == *digest)
+            .map(|blob| &blob.content[..])
+    }
+
+    /// Compares every byte of the function name and the parameters. The edge chooses the version.
+    pub(crate) fn has_identity(&self, identity: IdentityRef) -> bool {
+        identity.function == self.function.as_bytes()
+            && self.with_wire_params(|params| identity.params == params)
+    }
+
+    pub(crate) fn encode_interest(&self, token: u64, lifetime: Duration, buffer: &mut Vec<u8>) {
+        self.with_wire_params(|params| {
+            let interest = OutgoingInterest {
+                token: &token.to_be_bytes(),
+                flags: InterestFlags::NATIVE | InterestFlags::PROGRESS,
+                identity: IdentityRef {
+                    function: self.function.as_bytes(),
+                    version: &[],
+                    params,
+                },
+                digest: &self.name_digest,
+                lifetime_ms: Some(lifetime.as_millis() as u64),
+            };
+            interest.encode(buffer);
+        });
+    }
+
+    /// Calls `visit` with the parameters as packets carry them: inline, or a reference if large.
+    fn with_wire_params<T>(&self, visit: impl FnOnce(&[u8]) -> T) -> T {
+        let Blob {
+            sha256,
+            ref content,
+        } = self.params;
+        if content.len() <= MAX_INLINE_PARAMS_BYTES {
+            visit(content)
+        } else {
+            visit(
+                &BlobReference {
+                    sha256,
+                    length: content.len() as u32,
+                }
+                .encode(),
+            )
+        }
+    }
+}
+
+/// A function's output, with the identity that it was computed from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallResult {
+    pub content: Bytes,
+    pub function: FunctionName,
+    pub version: String,
+    pub params_sha256: Sha256Digest,
+}
+
+/// A sign that a request's execution is advancing.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Progress {
+    /// The completed fraction, from 0 to 1, if the function reports one.
+    pub fraction: Option<f32>,
+}
