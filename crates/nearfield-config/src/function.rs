@@ -1,11 +1,18 @@
 //! The functions file, and the `[stand_ins]` table of the cluster file.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use nearfield_wire::FunctionName;
+use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_VERSION_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterConfig, ConfigError, InvalidKey, require};
+use crate::{ClusterConfig, ConfigError, InvalidKey, load_document, require};
+
+pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
+pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
+const STAND_IN_MAX_RUNTIME: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,42 +29,272 @@ impl StandInSettings {
             "must be from 0 to 1",
         )
     }
+
+    /// Returns the declarations of the OCR stand-in and the stack plan stand-in.
+    pub fn list_functions(&self) -> [FunctionConfig; 2] {
+        let cpu_share = self.cpu_share;
+        let declare = |name: &str, kind, class| FunctionConfig {
+            class,
+            max_runtime: STAND_IN_MAX_RUNTIME,
+            ..FunctionConfig::new(name.parse().expect("the name is valid"), "1", kind)
+        };
+        [
+            declare(
+                OCR_STAND_IN_NAME,
+                FunctionKind::OcrStandIn { cpu_share },
+                FunctionClass::Short,
+            ),
+            declare(
+                STACK_PLAN_STAND_IN_NAME,
+                FunctionKind::StackPlanStandIn { cpu_share },
+                FunctionClass::Long,
+            ),
+        ]
+    }
 }
 
 /// The slots that a function runs in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FunctionClass {
+    #[default]
     Short,
     Long,
 }
 
-/// One version of one function.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FunctionKind {
+    /// Persistent processes that speak the worker protocol.
+    Worker,
+    /// One process per execution: parameters on stdin, the result on stdout.
+    Program,
+    /// A built-in for fault tests, whose parameters make it stall, fail or crash its node.
+    Fault,
+    #[serde(skip)]
+    OcrStandIn { cpu_share: f64 },
+    #[serde(skip)]
+    StackPlanStandIn { cpu_share: f64 },
+}
+
+/// What counts as an execution's progress.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProgressMode {
+    /// Its process is alive and within `max_runtime`.
+    #[default]
+    Automatic,
+    /// Only the function's own reports.
+    Reported,
+}
+
+/// One version of one function. Of a function's versions, a new cluster activates the first listed.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FunctionConfig {
     pub name: FunctionName,
     pub version: String,
+    pub kind: FunctionKind,
+    /// The executable and its arguments. No shell interprets them.
+    #[serde(default)]
+    pub command: Vec<String>,
+    /// The command's working directory, relative to the functions file. Loading makes it absolute.
+    #[serde(default)]
+    pub directory: PathBuf,
+    /// Variables added to the node's environment.
+    #[serde(default)]
+    pub environment: BTreeMap<String, String>,
+    /// The most executions at once on one node. With `None`, only the node's slots limit them.
+    /// Loading sets it for every worker function.
+    pub concurrency: Option<u32>,
+    #[serde(default)]
     pub class: FunctionClass,
-    #[serde(with = "humantime_serde")]
+    #[serde(default = "get_default_timeout", with = "humantime_serde")]
     pub max_runtime: Duration,
+    /// How long a worker may take to become ready.
+    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    pub startup_timeout: Duration,
+    #[serde(default)]
+    pub progress: ProgressMode,
+    /// The compute nodes that run the function, or `None` for all of them.
+    pub nodes: Option<Vec<String>>,
+    /// The parameters that hold blob digests, as dot-separated keys. An array at any step stands
+    /// for each of its elements.
+    #[serde(default)]
+    pub blobs: Vec<String>,
+    /// How long outcomes are stored, or `None` for ever.
+    #[serde(default, with = "humantime_serde")]
+    pub retention: Option<Duration>,
 }
 
+fn get_default_timeout() -> Duration {
+    DEFAULT_DEADLINE
+}
+
+impl FunctionConfig {
+    const MAX_CONCURRENCY: u32 = 1024;
+    const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
+
+    /// Returns a declaration with every optional key at its default.
+    pub fn new(name: FunctionName, version: &str, kind: FunctionKind) -> Self {
+        Self {
+            name,
+            version: version.into(),
+            kind,
+            command: Vec::new(),
+            directory: ".".into(),
+            environment: BTreeMap::new(),
+            concurrency: None,
+            class: FunctionClass::default(),
+            max_runtime: get_default_timeout(),
+            startup_timeout: get_default_timeout(),
+            progress: ProgressMode::default(),
+            nodes: None,
+            blobs: Vec::new(),
+            retention: None,
+        }
+    }
+
+    pub fn runs_on_node(&self, node_name: &str) -> bool {
+        (self.nodes.as_ref()).is_none_or(|nodes| nodes.iter().any(|node| node == node_name))
+    }
+
+    fn validate(&self, cluster: &ClusterConfig) -> Result<(), InvalidKey> {
+        let is_version_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.+".contains(&byte);
+        require(
+            (1..=MAX_VERSION_BYTES).contains(&self.version.len())
+                && self.version.bytes().all(is_version_byte),
+            "version",
+            format!("must be 1 to {MAX_VERSION_BYTES} ASCII letters, digits, '-', '_', '.' or '+'"),
+        )?;
+        self.validate_command()?;
+        require(
+            (1..=Self::MAX_CONCURRENCY).contains(&self.concurrency.unwrap_or(1)),
+            "concurrency",
+            format!("must be from 1 to {}", Self::MAX_CONCURRENCY),
+        )?;
+        for (key, duration) in [
+            ("max_runtime", Some(self.max_runtime)),
+            ("startup_timeout", Some(self.startup_timeout)),
+            ("retention", self.retention),
+        ] {
+            require(
+                duration
+                    .is_none_or(|duration| !duration.is_zero() && duration <= Self::MAX_DURATION),
+                key,
+                "must be more than zero and at most 100 years",
+            )?;
+        }
+        require(
+            self.nodes.as_ref().is_none_or(|nodes| !nodes.is_empty()),
+            "nodes",
+            "must name a node; omit the key to run the function on every compute node",
+        )?;
+        for (index, name) in self.nodes.iter().flatten().enumerate() {
+            require(
+                (cluster.list_nodes(nearfield_wire::Role::Compute)).any(|node| node.name == *name),
+                format!("nodes[{index}]"),
+                format!("the cluster has no compute node named {name:?}"),
+            )?;
+        }
+        for (index, path) in self.blobs.iter().enumerate() {
+            require(
+                path.split('.')
+                    .all(|key| !key.is_empty() && !key.contains(['[', ']', '*', '/', '$'])),
+                format!("blobs[{index}]"),
+                "must be parameter keys joined by dots, such as \"image.chunks\"; arrays need no index",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn validate_command(&self) -> Result<(), InvalidKey> {
+        if self.kind == FunctionKind::Fault {
+            return require(
+                self.command.is_empty(),
+                "command",
+                "does not apply to kind \"fault\"",
+            );
+        }
+        require(
+            self.command
+                .first()
+                .is_some_and(|executable| !executable.is_empty())
+                && !self.command.concat().contains('\0'),
+            "command",
+            "must list an executable and its arguments, such as [\"python3\", \"ocr.py\"]",
+        )?;
+        for (name, value) in &self.environment {
+            require(
+                !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0'),
+                "environment",
+                format!("{name:?} = {value:?} is not a valid environment variable"),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FunctionsFile {
+    #[serde(default, rename = "function")]
+    functions: Vec<FunctionConfig>,
+}
+
+impl FunctionsFile {
+    fn validate(&self, cluster: &ClusterConfig) -> Result<(), InvalidKey> {
+        for (index, function) in self.functions.iter().enumerate() {
+            let table = format!("function[{index}]");
+            function
+                .validate(cluster)
+                .map_err(|error| error.within(&table))?;
+            let FunctionConfig { name, version, .. } = function;
+            require(
+                !self.functions[..index]
+                    .iter()
+                    .any(|other| other.name == *name && other.version == *version),
+                format!("{table}.version"),
+                format!("version {version:?} of {name} is declared twice"),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn load_functions_file(
+    path: &Path,
+    cluster: &ClusterConfig,
+) -> Result<Vec<FunctionConfig>, ConfigError> {
+    let mut file = load_document(path, |file: &FunctionsFile| file.validate(cluster))?;
+    for function in &mut file.functions {
+        function.directory = path
+            .with_file_name(&function.directory)
+            .components()
+            .collect();
+        if function.kind == FunctionKind::Worker {
+            function.concurrency.get_or_insert(1);
+        }
+    }
+    Ok(file.functions)
+}
+
+/// Returns the stand-ins and the declared functions. A declaration replaces a stand-in of its name.
 pub(crate) fn load_cluster_functions(
     config: &ClusterConfig,
 ) -> Result<Vec<FunctionConfig>, ConfigError> {
-    let stand_ins = [
-        ("/port/ocr-container-id", FunctionClass::Short),
-        ("/port/stack-plan", FunctionClass::Long),
-    ];
-    Ok(stand_ins
-        .into_iter()
-        .filter(|_| config.stand_ins.is_some())
-        .map(|(name, class)| FunctionConfig {
-            name: name.parse().expect("the stand-ins have valid names"),
-            version: "1".into(),
-            class,
-            max_runtime: Duration::from_secs(3600),
+    let declared_functions = match &config.functions_file {
+        Some(path) => load_functions_file(path, config)?,
+        None => Vec::new(),
+    };
+    let mut functions: Vec<_> = (config.stand_ins.iter())
+        .flat_map(StandInSettings::list_functions)
+        .filter(|stand_in| {
+            declared_functions
+                .iter()
+                .all(|function| function.name != stand_in.name)
         })
-        .collect())
+        .collect();
+    functions.extend(declared_functions);
+    Ok(functions)
 }

@@ -8,8 +8,10 @@ use std::thread::{self, JoinHandle};
 use bytes::Bytes;
 use lsm_tree::Slice;
 use nearfield_claims::{ScanVisitor, Storage, StorageError, SyncId, Table};
+use nearfield_config::StoreSettings;
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
+use crate::DiskUsage;
 use crate::error::{PathContext, Result};
 use crate::format::{check_format, write_format};
 use crate::log::{Checkpoint, FILE_COUNT, LogFiles, LogWriter, replay_log};
@@ -18,7 +20,6 @@ use crate::space::SpaceMonitor;
 use crate::syncer::{SyncRequest, Syncer};
 use crate::tree::Tree;
 use crate::write_buffer::{WriteBuffer, apply_buffer, encode_key};
-use crate::{DiskUsage, StoreOptions};
 
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.
@@ -42,14 +43,14 @@ impl DiskStorage {
     /// called from another thread or from inside [`Storage::request_sync`].
     pub fn open(
         directory: &Path,
-        options: StoreOptions,
+        settings: StoreSettings,
         on_synced: impl Fn(Result<SyncId>) + Send + Sync + 'static,
     ) -> Result<Self> {
         let directory_lock = lock_directory(directory)?;
         let (tree, files, checkpoint) = if check_format(directory)? {
-            recover_store(directory, &options)?
+            recover_store(directory, &settings)?
         } else {
-            create_store(directory, &options)?
+            create_store(directory, &settings)?
         };
         let files = Arc::new(files);
         let is_in_memory = statfs(directory).with_path(directory)?.filesystem_type() == TMPFS_MAGIC;
@@ -58,13 +59,13 @@ impl DiskStorage {
             is_in_memory,
             Box::new(on_synced),
         ));
-        let space = SpaceMonitor::new(directory, options.clone());
+        let space = SpaceMonitor::new(directory, settings.clone());
         space.measure_usage(&tree)?;
         let maintenance = Arc::new(Maintenance::new(tree, space, files.clone(), syncer.clone()));
         let mut storage = Self {
             buffer: WriteBuffer::new(),
             log: LogWriter::new(files, checkpoint),
-            max_segment_length: MAX_SEGMENT_GROWTH * options.log_segment_bytes,
+            max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
             threads: Vec::new(),
@@ -199,9 +200,12 @@ fn lock_directory(directory: &Path) -> Result<fs::File> {
     Ok(lock)
 }
 
-fn create_store(directory: &Path, options: &StoreOptions) -> Result<(Tree, LogFiles, Checkpoint)> {
-    let tree = Tree::create(directory, options.cache_bytes)?;
-    let files = LogFiles::open(directory, options.log_segment_bytes, true)?;
+fn create_store(
+    directory: &Path,
+    settings: &StoreSettings,
+) -> Result<(Tree, LogFiles, Checkpoint)> {
+    let tree = Tree::create(directory, settings.cache_bytes)?;
+    let files = LogFiles::open(directory, settings.log_segment_bytes, true)?;
     let checkpoint = Checkpoint {
         next_segment: 1,
         salt: rand::random(),
@@ -211,9 +215,12 @@ fn create_store(directory: &Path, options: &StoreOptions) -> Result<(Tree, LogFi
     Ok((tree, files, checkpoint))
 }
 
-fn recover_store(directory: &Path, options: &StoreOptions) -> Result<(Tree, LogFiles, Checkpoint)> {
-    let tree = Tree::open(directory, options.cache_bytes)?;
-    let files = LogFiles::open(directory, options.log_segment_bytes, false)?;
+fn recover_store(
+    directory: &Path,
+    settings: &StoreSettings,
+) -> Result<(Tree, LogFiles, Checkpoint)> {
+    let tree = Tree::open(directory, settings.cache_bytes)?;
+    let files = LogFiles::open(directory, settings.log_segment_bytes, false)?;
     let mut checkpoint = tree.read_checkpoint()?;
     let buffer = replay_log(&files, checkpoint)?;
     // Fresh segment numbers keep intact frames beyond a torn one from ever being replayed.

@@ -4,19 +4,19 @@
 //! groups. A maintenance thread flushes full buffers into an LSM tree and compacts it. The event
 //! loop shares no lock with either thread that is held during a sync.
 //!
-//! The crate depends on `nearfield-claims` for the trait, and on no async runtime.
+//! The crate depends on `nearfield-claims` for the trait and `nearfield-config` for its settings,
+//! and on no async runtime.
 
 mod disk_storage;
 mod error;
 mod format;
 mod log;
 mod maintenance;
-mod options;
 mod space;
 mod syncer;
 mod tree;
 mod write_buffer;
 
 pub use disk_storage::DiskStorage;
-pub use options::StoreOptions;
+
 pub use space::DiskUsage;

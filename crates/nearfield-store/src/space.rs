@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use nearfield_config::StoreSettings;
 use nix::sys::statvfs::statvfs;
 use walkdir::WalkDir;
 
-use crate::StoreOptions;
 use crate::error::{PathContext, Result};
 use crate::log::FILE_COUNT;
 use crate::tree::Tree;
@@ -21,16 +21,16 @@ pub struct DiskUsage {
 
 pub(crate) struct SpaceMonitor {
     directory: PathBuf,
-    options: StoreOptions,
+    settings: StoreSettings,
     used_bytes: AtomicU64,
     free_bytes: AtomicU64,
 }
 
 impl SpaceMonitor {
-    pub fn new(directory: &Path, options: StoreOptions) -> Self {
+    pub fn new(directory: &Path, settings: StoreSettings) -> Self {
         Self {
             directory: directory.to_owned(),
-            options,
+            settings,
             used_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
         }
@@ -47,9 +47,9 @@ impl SpaceMonitor {
     pub fn measure_usage(&self, tree: &Tree) -> Result<u64> {
         let statistics = statvfs(&self.directory).with_path(&self.directory)?;
         let available_bytes = statistics.blocks_available() * statistics.fragment_size();
-        let mut free_bytes = available_bytes.saturating_sub(self.options.free_space_floor_bytes);
-        let mut used_bytes = tree.get_used_bytes() + FILE_COUNT * self.options.log_segment_bytes;
-        if let Some(max_bytes) = self.options.max_bytes {
+        let mut free_bytes = available_bytes.saturating_sub(self.settings.free_space_floor_bytes);
+        let mut used_bytes = tree.get_used_bytes() + FILE_COUNT * self.settings.log_segment_bytes;
+        if let Some(max_bytes) = self.settings.max_bytes {
             used_bytes = sum_file_lengths(&self.directory);
             free_bytes = free_bytes.min(max_bytes.saturating_sub(used_bytes));
         }

@@ -4,7 +4,8 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use nearfield_claims::{Storage, StorageError, SyncId, Table};
-use nearfield_store::{DiskStorage, StoreOptions};
+use nearfield_config::StoreSettings;
+use nearfield_store::DiskStorage;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -16,27 +17,27 @@ pub struct TestStore {
     last_sync: SyncId,
 }
 
-/// Returns options with small segments, so that a test soon causes flushes and compactions.
-pub fn build_options() -> StoreOptions {
-    StoreOptions {
+/// Returns settings with small segments, so that a test soon causes flushes and compactions.
+pub fn build_settings() -> StoreSettings {
+    StoreSettings {
         free_space_floor_bytes: 0,
         log_segment_bytes: 64 * 1024,
-        ..StoreOptions::default()
+        ..StoreSettings::default()
     }
 }
 
 impl TestStore {
     pub fn open(directory: &Path) -> Result<Self, StorageError> {
-        Self::open_with_options(directory, build_options())
+        Self::open_with_settings(directory, build_settings())
     }
 
-    pub fn open_with_options(
+    pub fn open_with_settings(
         directory: &Path,
-        options: StoreOptions,
+        settings: StoreSettings,
     ) -> Result<Self, StorageError> {
         let (sender, completions) = mpsc::channel();
         let storage =
-            DiskStorage::open(directory, options, move |result| drop(sender.send(result)))?;
+            DiskStorage::open(directory, settings, move |result| drop(sender.send(result)))?;
         Ok(Self {
             storage,
             completions,

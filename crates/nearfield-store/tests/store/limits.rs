@@ -3,19 +3,19 @@
 use std::fs;
 
 use nearfield_claims::{Storage, StorageError, Table};
-use nearfield_store::StoreOptions;
+use nearfield_config::StoreSettings;
 use tempfile::TempDir;
 
-use crate::fixture::{TestStore, build_options, wait_until};
+use crate::fixture::{TestStore, build_settings, wait_until};
 
 #[test]
 fn writes_succeed_below_the_free_space_floor() {
     let directory = TempDir::new().unwrap();
-    let options = StoreOptions {
+    let settings = StoreSettings {
         free_space_floor_bytes: u64::MAX,
-        ..build_options()
+        ..build_settings()
     };
-    let mut store = TestStore::open_with_options(directory.path(), options).unwrap();
+    let mut store = TestStore::open_with_settings(directory.path(), settings).unwrap();
     assert_eq!(store.storage.get_free_bytes(), 0);
     store
         .storage
@@ -31,11 +31,11 @@ fn writes_succeed_below_the_free_space_floor() {
 #[test]
 fn the_quota_counts_other_files_and_recovers() {
     let directory = TempDir::new().unwrap();
-    let options = StoreOptions {
+    let settings = StoreSettings {
         max_bytes: Some(1 << 20),
-        ..build_options()
+        ..build_settings()
     };
-    let store = TestStore::open_with_options(directory.path(), options).unwrap();
+    let store = TestStore::open_with_settings(directory.path(), settings).unwrap();
     assert!(store.storage.get_free_bytes() > 0);
     let filler_path = directory.path().join("filler");
     fs::write(&filler_path, vec![0; 1 << 20]).unwrap();
