@@ -1,0 +1,67 @@
+//! The revocations that a node knows. The list only grows, so any two lists merge.
+
+use std::collections::BTreeMap;
+
+use nearfield_wire::{Sha256Digest, compute_sha256};
+
+use crate::tokens::Revocation;
+use crate::{Grant, SecurityError, TokenVerifier};
+
+#[derive(Default)]
+pub struct RevocationList {
+    /// The time and signed text of the latest revocation of each name.
+    latest: BTreeMap<String, (u64, String)>,
+    /// The XOR of the SHA-256 of every signed text in `latest`.
+    digest: Sha256Digest,
+}
+
+impl RevocationList {
+    /// Verifies and adds a `signed` revocation. Returns the revoked name if the list changed.
+    pub fn insert(
+        &mut self,
+        verifier: &TokenVerifier,
+        signed: &str,
+    ) -> Result<Option<String>, SecurityError> {
+        // Every neighbour relays the same revocation, so a repeat must not cost a signature check.
+        let Revocation {
+            revoked_name,
+            revoked_unix_us,
+        } = jsonwebtoken::dangerous::insecure_decode(signed)?.claims;
+        if self.covers(&revoked_name, revoked_unix_us) {
+            return Ok(None);
+        }
+        verifier.verify::<Revocation>(signed)?;
+        let replaced = self
+            .latest
+            .insert(revoked_name.clone(), (revoked_unix_us, signed.into()));
+        for text in replaced
+            .iter()
+            .map(|(_, text)| text.as_str())
+            .chain([signed])
+        {
+            for (byte, mask) in self.digest.iter_mut().zip(compute_sha256(text.as_bytes())) {
+                *byte ^= mask;
+            }
+        }
+        Ok(Some(revoked_name))
+    }
+
+    pub fn is_revoked(&self, grant: &Grant) -> bool {
+        self.covers(&grant.name, grant.issued_unix_us)
+    }
+
+    fn covers(&self, name: &str, unix_us: u64) -> bool {
+        self.latest
+            .get(name)
+            .is_some_and(|(revoked_unix_us, _)| unix_us <= *revoked_unix_us)
+    }
+
+    /// Returns a value that is equal for equal lists.
+    pub fn get_digest(&self) -> Sha256Digest {
+        self.digest
+    }
+
+    pub fn list_signed(&self) -> impl Iterator<Item = &str> {
+        self.latest.values().map(|(_, signed)| signed.as_str())
+    }
+}

@@ -1,0 +1,112 @@
+//! TLS 1.3 configurations, and the certificate names that state a node's name and role.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use nearfield_wire::Role;
+use rustls::client::WantsClientCert;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+
+use crate::SecurityError;
+
+/// The TLS configurations of one node.
+pub struct NodeTls {
+    /// Dials other nodes with this node's certificate.
+    pub node_client: Arc<ClientConfig>,
+    /// Accepts only peers that have a node certificate.
+    pub node_server: Arc<ServerConfig>,
+    /// Accepts peers without a certificate, which then present a token.
+    pub token_server: Arc<ServerConfig>,
+    pub certificate_expiry: SystemTime,
+}
+
+impl NodeTls {
+    pub(crate) fn from_pem(authority_pem: &str, node_pem: &str) -> Result<Self, SecurityError> {
+        let roots = load_roots(authority_pem)?;
+        let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(node_pem.as_bytes())?;
+        let bad_encoding = || rustls::Error::from(CertificateError::BadEncoding);
+        let (_, parsed) =
+            x509_parser::parse_x509_certificate(&certificate).map_err(|_| bad_encoding())?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider())
+                .build()
+                .map_err(|_| bad_encoding())?;
+        let create_server = |verifier| {
+            let builder = ServerConfig::builder_with_provider(create_provider())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier);
+            builder
+                .with_single_cert(vec![certificate.clone()], key.clone_key())
+                .map(Arc::new)
+        };
+        let client = start_client_config(roots)?;
+        Ok(Self {
+            node_client: Arc::new(
+                client.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?,
+            ),
+            node_server: create_server(verifier)?,
+            token_server: create_server(WebPkiClientVerifier::no_client_auth())?,
+            certificate_expiry: parsed.validity().not_after.to_datetime().into(),
+        })
+    }
+}
+
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+fn load_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, SecurityError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority_pem.as_bytes())?)?;
+    Ok(Arc::new(roots))
+}
+
+fn start_client_config(
+    roots: Arc<RootCertStore>,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
+    let builder = ClientConfig::builder_with_provider(create_provider());
+    Ok(builder
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots))
+}
+
+/// Creates the configuration of a client that trusts only the cluster's authority.
+pub fn create_client_config(authority_pem: &str) -> Result<Arc<ClientConfig>, SecurityError> {
+    Ok(Arc::new(
+        start_client_config(load_roots(authority_pem)?)?.with_no_client_auth(),
+    ))
+}
+
+/// Returns the certificate name that every node of `role` has. Every node also has the role `node`.
+pub fn get_role_name(role: impl Display) -> ServerName<'static> {
+    ServerName::try_from(format!("{role}.nearfield.internal")).expect("a role is a DNS label")
+}
+
+/// Returns the certificate name that only the node `name` of `role` has.
+pub fn get_server_name(name: &str, role: Role) -> Result<ServerName<'static>, SecurityError> {
+    ServerName::try_from(format!("{name}.{}", get_role_name(role).to_str()))
+        .ok()
+        .filter(|_| nearfield_config::is_valid_label(name))
+        .ok_or_else(|| SecurityError::InvalidName(name.into()))
+}
+
+/// Checks that the `chain` which a handshake has validated belongs to the node `name` of `role`.
+pub fn verify_node_certificate(
+    chain: Option<&[CertificateDer<'_>]>,
+    name: &str,
+    role: Role,
+) -> Result<(), SecurityError> {
+    let certificate = chain
+        .and_then(<[_]>::first)
+        .ok_or(rustls::Error::NoCertificatesPresented)?;
+    Ok(rustls::client::verify_server_name(
+        &ParsedCertificate::try_from(certificate)?,
+        &get_server_name(name, role)?,
+    )?)
+}

@@ -1,0 +1,175 @@
+//! The HTTP client of status and administration commands.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use nearfield_config::{ClusterConfig, NodeConfig};
+use nearfield_security::{
+    CredentialsDirectory, SecurityError, create_client_config, get_server_name,
+};
+use nearfield_wire::Failure;
+use rustls::ClientConfig;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio_rustls::TlsConnector;
+
+use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::{BoxedStream, NodeContext, http};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("no answer from {node} at {address}: {reason}")]
+    Unreachable {
+        node: String,
+        address: String,
+        reason: String,
+    },
+    #[error("{node} answered {failure}")]
+    Refused {
+        node: String,
+        status: StatusCode,
+        failure: Failure,
+    },
+    #[error("{node} sent an unexpected response: {error}")]
+    InvalidResponse {
+        node: String,
+        error: serde_json::Error,
+    },
+}
+
+/// Sends JSON requests to the `http_address` of nodes, one connection per request.
+#[derive(Clone)]
+pub struct AdminClient {
+    tls: Option<Arc<ClientConfig>>,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+}
+
+impl AdminClient {
+    /// Creates the operator's client, which reads `admin.token` if the cluster has credentials.
+    pub fn new(config: &ClusterConfig) -> Result<Self, SecurityError> {
+        let mut client = Self {
+            tls: None,
+            authorization: None,
+            timeout: DEFAULT_TIMEOUT,
+        };
+        if let Some(credentials) = config.credentials.as_ref().map(CredentialsDirectory::new) {
+            client.tls = Some(create_client_config(&credentials.read_authority()?)?);
+            client.authorization = format!("Bearer {}", credentials.read_admin_token()?)
+                .try_into()
+                .ok();
+        }
+        Ok(client)
+    }
+
+    /// Creates a client with which a node acts for the sender of `request`. Nodes hold no token.
+    pub fn for_caller(context: &NodeContext, request: &http::Request) -> Self {
+        Self {
+            tls: context
+                .authenticator
+                .as_ref()
+                .map(|authenticator| authenticator.tls.node_client.clone()),
+            authorization: request.headers().get(header::AUTHORIZATION).cloned(),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+    ) -> Result<T, AdminError> {
+        parse_response(
+            node,
+            self.send_request(node, Method::GET, path, Vec::new())
+                .await?,
+        )
+    }
+
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AdminError> {
+        let body = serde_json::to_vec(body).expect("request types have text keys");
+        parse_response(
+            node,
+            self.send_request(node, Method::POST, path, body).await?,
+        )
+    }
+
+    /// Returns the status and body of the response, whatever the status.
+    pub async fn send_request(
+        &self,
+        node: &NodeConfig,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<(StatusCode, Bytes), AdminError> {
+        let exchange = async {
+            let mut stream: BoxedStream =
+                Box::new(connect_stream(&node.http_address, None, DEVICE_SILENCE_TIMEOUT).await?);
+            if let Some(tls) = &self.tls {
+                let server_name = get_server_name(&node.name, node.role)?;
+                stream = Box::new(
+                    TlsConnector::from(tls.clone())
+                        .connect(server_name, stream)
+                        .await?,
+                );
+            }
+            let mut request = Request::builder()
+                .method(method)
+                .uri(path)
+                .header(header::HOST, &node.http_address)
+                .header(header::CONTENT_TYPE, "application/json")
+                .body(Full::<Bytes>::from(body))?;
+            request.headers_mut().extend(
+                self.authorization
+                    .clone()
+                    .map(|value| (header::AUTHORIZATION, value)),
+            );
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+            tokio::spawn(connection);
+            let response = sender.send_request(request).await?;
+            anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
+        };
+        let reason = match tokio::time::timeout(self.timeout, exchange).await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => format!("{error:#}"),
+            Err(_) => format!("timed out after {:?}", self.timeout),
+        };
+        Err(AdminError::Unreachable {
+            node: node.name.clone(),
+            address: node.http_address.clone(),
+            reason,
+        })
+    }
+}
+
+fn parse_response<T: DeserializeOwned>(
+    node: &NodeConfig,
+    (status, body): (StatusCode, Bytes),
+) -> Result<T, AdminError> {
+    let node = node.name.clone();
+    if !status.is_success() {
+        return Err(AdminError::Refused {
+            node,
+            status,
+            failure: Failure::from_json(&body),
+        });
+    }
+    serde_json::from_slice(&body).map_err(|error| AdminError::InvalidResponse { node, error })
+}

@@ -1,0 +1,187 @@
+//! Admits the holders of tokens, and ends their connections on revocation.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use nearfield_config::NodeConfig;
+use nearfield_security::{
+    Access, CredentialsDirectory, Grant, NodeTls, RevocationList, SecurityError, TokenVerifier,
+    write_private_file,
+};
+use nearfield_wire::{ErrorCode, Failure, Peer};
+use tokio::sync::{Mutex, Notify};
+
+/// Keeps one faulty device from using up a node's file descriptors.
+pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
+const REVOCATIONS_FILE_NAME: &str = "revocations-v1.txt";
+
+pub(crate) struct Authenticator {
+    pub tls: NodeTls,
+    verifier: TokenVerifier,
+    pub revocations: RefCell<RevocationList>,
+    /// The lock orders writes, so that an older list never replaces a newer one.
+    revocations_path: Mutex<PathBuf>,
+    unannounced: RefCell<Vec<String>>,
+    has_unannounced: Notify,
+    /// Signals a revocation to the connections of a name, each of which holds a reference.
+    connections: RefCell<HashMap<String, Rc<Notify>>>,
+}
+
+impl Authenticator {
+    pub fn load(
+        credentials: &CredentialsDirectory,
+        node_name: &str,
+        node_directory: &Path,
+    ) -> Result<Self, SecurityError> {
+        let verifier = credentials.load_token_verifier()?;
+        let path = node_directory.join(REVOCATIONS_FILE_NAME);
+        let saved = match std::fs::read(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(SecurityError::File { path, error });
+            }
+            saved => saved.unwrap_or_default(),
+        };
+        let mut revocations = RevocationList::default();
+        for signed in String::from_utf8_lossy(&saved).lines() {
+            if let Err(error) = revocations.insert(&verifier, signed) {
+                tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");
+            }
+        }
+        Ok(Self {
+            tls: credentials.load_node_tls(node_name)?,
+            verifier,
+            revocations: revocations.into(),
+            revocations_path: path.into(),
+            unannounced: RefCell::default(),
+            has_unannounced: Notify::new(),
+            connections: RefCell::default(),
+        })
+    }
+
+    pub fn authenticate_token(self: &Rc<Self>, token: &str) -> Result<Caller, Failure> {
+        let refuse =
+            |error: SecurityError| Failure::new(ErrorCode::Unauthenticated, error.to_string());
+        let grant = self.verifier.verify_token(token).map_err(refuse)?;
+        if self.revocations.borrow().is_revoked(&grant) {
+            return Err(refuse(SecurityError::Revoked(grant.name)));
+        }
+        let mut connections = self.connections.borrow_mut();
+        let signal = connections.entry(grant.name.clone()).or_default();
+        if grant.access != Access::Admin
+            && count_connections(signal) >= MAX_CONNECTIONS_PER_CREDENTIAL
+        {
+            let message = format!(
+                "{} already has {MAX_CONNECTIONS_PER_CREDENTIAL} connections to this node",
+                grant.name
+            );
+            return Err(Failure::new_busy(message, 1000));
+        }
+        let peer = grant.to_peer();
+        Ok(Caller {
+            peer,
+            credential: Some(Credential {
+                grant,
+                signal: signal.clone(),
+                authenticator: self.clone(),
+            }),
+        })
+    }
+
+    pub fn add_revocation(&self, signed: &str) -> Result<(), SecurityError> {
+        let revoked_name = self
+            .revocations
+            .borrow_mut()
+            .insert(&self.verifier, signed)?;
+        if let Some(name) = revoked_name {
+            tracing::info!(name, "credential revoked");
+            if let Some(signal) = self.connections.borrow().get(&name) {
+                signal.notify_waiters();
+            }
+            self.unannounced.borrow_mut().push(signed.into());
+            self.has_unannounced.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Waits for revocations that have not been sent to this node's neighbours.
+    pub async fn take_unannounced(&self) -> Vec<String> {
+        self.has_unannounced.notified().await;
+        self.unannounced.take()
+    }
+
+    pub async fn save_revocations(&self) -> Result<(), SecurityError> {
+        let guard = self.revocations_path.lock().await;
+        let (path, content) = (
+            guard.clone(),
+            Vec::from_iter(self.revocations.borrow().list_signed()).join("\n"),
+        );
+        tokio::task::spawn_blocking(move || write_private_file(&path, &content))
+            .await
+            .expect("writing a file does not panic")
+    }
+}
+
+/// The device or operator behind one connection.
+pub struct Caller {
+    pub peer: Peer,
+    credential: Option<Credential>,
+}
+
+struct Credential {
+    grant: Grant,
+    signal: Rc<Notify>,
+    authenticator: Rc<Authenticator>,
+}
+
+impl Caller {
+    pub(crate) fn new_anonymous(node: &NodeConfig, address: SocketAddr) -> Self {
+        Self {
+            peer: Peer {
+                prefixes: node.open_prefixes.clone(),
+                ..Peer::new_device(address.to_string())
+            },
+            credential: None,
+        }
+    }
+
+    /// Returns `None` on a listener that needs no credential.
+    pub(crate) fn get_access(&self) -> Option<&Access> {
+        self.credential
+            .as_ref()
+            .map(|credential| &credential.grant.access)
+    }
+
+    /// Returns when the caller's credential is revoked, which for an anonymous caller is never.
+    pub async fn wait_until_revoked(&self) {
+        let Some(Credential {
+            grant,
+            signal,
+            authenticator,
+        }) = &self.credential
+        else {
+            return std::future::pending().await;
+        };
+        while !authenticator.revocations.borrow().is_revoked(grant) {
+            signal.notified().await;
+        }
+    }
+}
+
+impl Drop for Credential {
+    fn drop(&mut self) {
+        if count_connections(&self.signal) == 1 {
+            self.authenticator
+                .connections
+                .borrow_mut()
+                .remove(&self.grant.name);
+        }
+    }
+}
+
+fn count_connections(signal: &Rc<Notify>) -> usize {
+    Rc::strong_count(signal) - 1
+}

@@ -1,0 +1,21 @@
+//! What every node process runs on: a one-thread event loop that drives an
+//! [`Endpoint`](nearfield_wire::Endpoint) over TCP or TLS, and an authenticated HTTP server.
+//!
+//! This crate knows no protocol state machine.
+
+mod admin_client;
+mod authenticator;
+mod clock;
+mod handshake;
+pub mod http;
+mod node;
+mod reactor;
+mod socket;
+
+pub use admin_client::{AdminClient, AdminError};
+pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
+pub use clock::{PreciseTimer, read_clock};
+pub use handshake::{DeviceCredentials, connect_device};
+pub use node::{NodeContext, create_runtime, init_logging, raise_file_limit, run_node};
+pub use reactor::{Dialer, Links, Reactor};
+pub use socket::{BoxedStream, Stream};

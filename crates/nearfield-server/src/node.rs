@@ -1,0 +1,167 @@
+//! Starts a node process: configuration, logging, credentials and the runtime.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use nearfield_config::{ClusterConfig, Listener, NodeArguments, NodeConfig, split_address};
+use nearfield_security::CredentialsDirectory;
+use nearfield_wire::Role;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+use crate::authenticator::Authenticator;
+use crate::socket;
+
+/// What a node knows about itself.
+pub struct NodeContext {
+    pub config: ClusterConfig,
+    pub config_path: PathBuf,
+    pub node: NodeConfig,
+    /// The node's own data directory, which exists.
+    pub directory: PathBuf,
+    pub(crate) authenticator: Option<Rc<Authenticator>>,
+}
+
+impl NodeContext {
+    /// Loads the node that `arguments` name, which must have one of `roles`.
+    pub fn load(arguments: &NodeArguments, roles: &[Role]) -> anyhow::Result<Rc<Self>> {
+        let config = ClusterConfig::load(&arguments.config)?;
+        let node = config
+            .find_node(&arguments.node)
+            .with_context(|| {
+                format!(
+                    "{} has no node named {:?}",
+                    arguments.config.display(),
+                    arguments.node
+                )
+            })?
+            .clone();
+        ensure!(
+            roles.contains(&node.role),
+            "node {} has role {}, which this command does not run",
+            node.name,
+            node.role
+        );
+        let directory = config.get_node_directory(&node.name);
+        std::fs::create_dir_all(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let authenticator = match &config.credentials {
+            Some(path) => Some(Rc::new(Authenticator::load(
+                &CredentialsDirectory::new(path),
+                &node.name,
+                &directory,
+            )?)),
+            None => None,
+        };
+        Ok(Rc::new(Self {
+            config,
+            config_path: arguments.config.clone(),
+            node,
+            directory,
+            authenticator,
+        }))
+    }
+
+    /// Binds `listener`. Off loopback it needs credentials, unless `open_listeners` names it.
+    pub fn bind_listener(&self, listener: Listener) -> anyhow::Result<TcpListener> {
+        let (key, text) = (listener.as_str(), self.node.get_address(listener));
+        let address = match self.node.listen_ip.zip(split_address(text)) {
+            Some((ip, (_, port))) => SocketAddr::new(ip, port),
+            None => text
+                .to_socket_addrs()
+                .and_then(|mut addresses| addresses.next().ok_or(io::ErrorKind::NotFound.into()))
+                .with_context(|| format!("cannot resolve {key}_address {text}"))?,
+        };
+        ensure!(
+            address.ip().is_loopback()
+                || self.authenticator.is_some()
+                || self.node.open_listeners.contains(&listener),
+            "node {} refuses to listen on {address} without credentials: set `credentials` in the cluster file, \
+             or add {key:?} to the node's `open_listeners` to accept anyone",
+            self.node.name
+        );
+        socket::bind_listener(address)
+            .with_context(|| format!("cannot listen on {key}_address {address}"))
+    }
+
+    /// Returns `None` in a cluster without credentials.
+    pub fn get_certificate_expiry(&self) -> Option<SystemTime> {
+        self.authenticator
+            .as_ref()
+            .map(|authenticator| authenticator.tls.certificate_expiry)
+    }
+
+    /// Handles SIGTERM and SIGINT from this call on. The future ends at the first of them.
+    pub fn watch_termination(&self) -> io::Result<impl Future<Output = ()> + use<>> {
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
+        Ok(async move {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        })
+    }
+}
+
+/// Runs `main` on a one-thread runtime as the node that `arguments` name.
+pub fn run_node(
+    arguments: &NodeArguments,
+    roles: &[Role],
+    main: impl AsyncFnOnce(Rc<NodeContext>) -> anyhow::Result<ExitCode>,
+) -> anyhow::Result<ExitCode> {
+    // A panicking task must not leave a half-working node: a crash is the fault that peers handle.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        report_panic(info);
+        std::process::abort();
+    }));
+    init_logging();
+    raise_file_limit()?;
+    let context = NodeContext::load(arguments, roles)?;
+    let runtime = create_runtime()?;
+    let outcome = runtime.block_on(main(context));
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Creates the one-thread runtime that a [`Reactor`](crate::Reactor) needs.
+///
+/// Waking the future given to `block_on` costs a system call, so hot paths belong in `spawn_local`.
+pub fn create_runtime() -> io::Result<LocalRuntime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .build_local(LocalOptions::default())
+}
+
+/// Logs JSON lines to standard error, at the level in `NEARFIELD_LOG` or else `info`.
+pub fn init_logging() {
+    let level = std::env::var("NEARFIELD_LOG")
+        .ok()
+        .and_then(|level| level.parse().ok())
+        .unwrap_or(LevelFilter::INFO);
+    // A full disk fails the log's writes, and reporting that on standard error would panic.
+    let subscriber = tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .log_internal_errors(false);
+    // A second call keeps the first subscriber.
+    let _ = subscriber
+        .with_max_level(level)
+        .with_writer(io::stderr)
+        .try_init();
+}
+
+/// Raises the limit on open files to its hard limit, and returns it.
+pub fn raise_file_limit() -> io::Result<u64> {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
+    Ok(hard_limit)
+}

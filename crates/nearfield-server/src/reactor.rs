@@ -1,0 +1,252 @@
+//! Drives one [`Endpoint`] over byte streams.
+//!
+//! Each face has a task that reads it. One driver task runs after the readers that were ready
+//! together, ends the batch and writes each face once, so load turns into larger writes.
+
+mod connections;
+mod framer;
+mod links;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::task::{AbortHandle, coop, spawn_local};
+
+pub use connections::Dialer;
+use framer::{Framer, FramerEvent};
+pub use links::Links;
+
+use crate::authenticator::Authenticator;
+use crate::{PreciseTimer, Stream, read_clock};
+
+/// The most that one face reads before the other faces and the driver run.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+
+/// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
+pub struct Reactor<E>(Rc<Shared<E>>);
+
+struct Shared<E> {
+    core: RefCell<Core<E>>,
+    dialer: Dialer,
+    /// The address and task of each connection that the endpoint keeps open.
+    dials: RefCell<HashMap<String, (String, AbortHandle)>>,
+    authenticator: Option<Rc<Authenticator>>,
+}
+
+struct Core<E> {
+    endpoint: E,
+    links: Links,
+    read_buffer: Box<[u8]>,
+    /// The bytes of incomplete frames, over all faces.
+    partial_frame_bytes: usize,
+    /// `None` while the driver is scheduled.
+    driver: Option<Waker>,
+}
+
+impl<E> Core<E> {
+    fn schedule_driver(&mut self) {
+        if let Some(driver) = self.driver.take() {
+            driver.wake();
+        }
+    }
+}
+
+impl<E> Clone for Reactor<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E: Endpoint + 'static> Reactor<E> {
+    /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
+    pub fn new(endpoint: E, dialer: Dialer) -> io::Result<Self> {
+        let mut timer = PreciseTimer::new()?;
+        let read_buffer = vec![0; READ_BUFFER_BYTES].into();
+        let core = Core {
+            endpoint,
+            links: Links::default(),
+            read_buffer,
+            partial_frame_bytes: 0,
+            driver: None,
+        };
+        let authenticator = match &dialer {
+            Dialer::Node(context) => context.authenticator.clone(),
+            Dialer::Device(_) => None,
+        };
+        let reactor = Self(Rc::new(Shared {
+            core: core.into(),
+            dialer,
+            dials: RefCell::default(),
+            authenticator,
+        }));
+        let driver = reactor.clone();
+        spawn_local(coop::unconstrained(poll_fn(move |context| {
+            driver.end_batch(context, &mut timer);
+            Poll::<()>::Pending
+        })));
+        spawn_local(reactor.clone().announce_revocations());
+        Ok(reactor)
+    }
+
+    /// Gives the endpoint an event from another task. It must not be called from a handler.
+    pub fn with<R>(&self, action: impl FnOnce(&mut E, Time, &mut Links) -> R) -> R {
+        let core = &mut *self.0.core.borrow_mut();
+        core.schedule_driver();
+        action(&mut core.endpoint, read_clock(), &mut core.links)
+    }
+
+    /// Reads the endpoint's state. It must not be called from a handler.
+    pub fn inspect<R>(&self, read: impl FnOnce(&E) -> R) -> R {
+        read(&self.0.core.borrow().endpoint)
+    }
+
+    /// Serves `stream` as a face of `peer` until it closes. Dropping the future closes the face.
+    pub async fn attach(&self, stream: impl Stream + 'static, peer: &Peer) {
+        self.open_face(Box::new(stream), peer, None)
+            .read_until_closed()
+            .await;
+    }
+
+    /// A link between nodes has a `node_preamble`, which precedes the endpoint's frames.
+    fn open_face(
+        &self,
+        stream: Box<dyn Stream>,
+        peer: &Peer,
+        node_preamble: Option<Vec<u8>>,
+    ) -> FaceReader<'_, E> {
+        let is_node = node_preamble.is_some();
+        let face = self.with(|endpoint, now, links| {
+            let face = links.insert(stream, is_node);
+            links.send(face, |buffer| {
+                buffer.extend(node_preamble.unwrap_or_default())
+            });
+            endpoint.handle_open(now, face, peer, links);
+            face
+        });
+        FaceReader {
+            reactor: self,
+            face,
+            is_node,
+            framer: Framer::default(),
+        }
+    }
+
+    fn end_batch(&self, context: &mut Context<'_>, timer: &mut PreciseTimer) {
+        let mut core = self.0.core.borrow_mut();
+        let Core {
+            endpoint,
+            links,
+            driver,
+            ..
+        } = &mut *core;
+        let mut now = read_clock();
+        loop {
+            endpoint.handle_batch_end(now, links);
+            links.flush(now);
+            let Some(deadline) = endpoint
+                .poll_timeout()
+                .into_iter()
+                .chain(links.lazy_deadline)
+                .min()
+            else {
+                break;
+            };
+            // Timeouts follow the timer, not the clock: after a pause, queued input is read first.
+            if timer.poll_expiry(context, deadline).is_pending() {
+                break;
+            }
+            now = read_clock();
+            if endpoint
+                .poll_timeout()
+                .is_some_and(|timeout| timeout <= now)
+            {
+                endpoint.handle_timeout(now, links);
+            }
+        }
+        *driver = Some(context.waker().clone());
+        let dial_requests = std::mem::take(&mut links.dial_requests);
+        drop(core);
+        for (name, address) in dial_requests {
+            self.update_dial(name, address);
+        }
+    }
+}
+
+/// The reading side of one face. Dropping it closes the face.
+struct FaceReader<'a, E: Endpoint + 'static> {
+    reactor: &'a Reactor<E>,
+    face: FaceId,
+    is_node: bool,
+    framer: Framer,
+}
+
+impl<E: Endpoint + 'static> FaceReader<'_, E> {
+    async fn read_until_closed(mut self) {
+        while poll_fn(|context| self.poll_input(context)).await {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Becomes ready with `false` when the face has closed, or `true` when it has read its share.
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+        let Self {
+            reactor,
+            face,
+            is_node,
+            ref mut framer,
+        } = *self;
+        let core = &mut *reactor.0.core.borrow_mut();
+        core.schedule_driver();
+        let Core {
+            endpoint,
+            links,
+            read_buffer,
+            partial_frame_bytes,
+            ..
+        } = core;
+        links.register_task(face, context.waker());
+        let mut byte_count = 0;
+        while byte_count < READ_BUFFER_BYTES {
+            let Some(stream) = links.get_open_stream(face) else {
+                return Poll::Ready(false);
+            };
+            let mut input = ReadBuf::new(read_buffer);
+            if std::task::ready!(Pin::new(stream).poll_read(context, &mut input)).is_err()
+                || input.filled().is_empty()
+            {
+                return Poll::Ready(false);
+            }
+            byte_count += input.filled().len();
+            let now = read_clock();
+            framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
+                _ if links.get_open_stream(face).is_none() => {}
+                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                    reactor.handle_hello(frame)
+                }
+                FramerEvent::Frame(frame) => endpoint.handle_frame(now, face, frame, links),
+                FramerEvent::Refused { .. } if is_node => links.close(face),
+                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                    framer::encode_refusal(buffer, head, &failure)
+                }),
+            });
+        }
+        Poll::Ready(true)
+    }
+}
+
+impl<E: Endpoint + 'static> Drop for FaceReader<'_, E> {
+    fn drop(&mut self) {
+        self.reactor.0.core.borrow_mut().partial_frame_bytes -= self.framer.get_partial_bytes();
+        self.reactor.with(|endpoint, now, links| {
+            links.remove_after_flush(self.face);
+            endpoint.handle_close(now, self.face, links);
+        });
+    }
+}

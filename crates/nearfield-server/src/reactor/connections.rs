@@ -1,0 +1,193 @@
+//! Accepts and dials a reactor's connections, and spreads revocations over those between nodes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use nearfield_config::Listener;
+use nearfield_wire::{Endpoint, Outbox, Peer, Role};
+use tokio::net::TcpStream;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Reactor;
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
+use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
+use crate::{DeviceCredentials, NodeContext, connect_device};
+
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
+const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns the credentials for the name given to [`Outbox::connect`].
+type CredentialsLookup = Box<dyn Fn(&str) -> Option<DeviceCredentials>>;
+
+/// How a reactor carries out [`Outbox::connect`].
+pub enum Dialer {
+    /// As this node, to another node.
+    Node(Rc<NodeContext>),
+    /// As a device, to an edge router. The face's peer has the name given to `connect`.
+    Device(CredentialsLookup),
+}
+
+impl<E: Endpoint + 'static> Reactor<E> {
+    /// Starts driving `endpoint` as the node of `context`, listening on its `ndn_address`. An edge
+    /// router accepts only devices there, and any other node accepts only nodes.
+    pub fn listen(context: &Rc<NodeContext>, endpoint: E) -> anyhow::Result<Self> {
+        let listener = context.bind_listener(Listener::Ndn)?;
+        let reactor = Self::new(endpoint, Dialer::Node(context.clone()))?;
+        let (acceptor, context) = (reactor.clone(), context.clone());
+        let silence_timeout = if context.node.role == Role::Edge {
+            DEVICE_SILENCE_TIMEOUT
+        } else {
+            NODE_SILENCE_TIMEOUT
+        };
+        spawn_local(async move {
+            loop {
+                let (stream, address) = accept_stream(&listener, silence_timeout).await;
+                let (reactor, context) = (acceptor.clone(), context.clone());
+                spawn_local(async move {
+                    if let Err(error) = reactor.serve_accepted(&context, stream, address).await {
+                        tracing::debug!(%address, %error, "handshake failed");
+                    }
+                });
+            }
+        });
+        Ok(reactor)
+    }
+
+    // Handshake futures are boxed so that an established connection does not keep their memory.
+    async fn serve_accepted(
+        &self,
+        context: &NodeContext,
+        stream: TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        if context.node.role == Role::Edge {
+            let (stream, caller) = Box::pin(timeout(
+                HANDSHAKE_TIMEOUT,
+                handshake::accept_device(context, stream, address),
+            ))
+            .await??;
+            tokio::select! {
+                biased;
+                () = caller.wait_until_revoked() => {}
+                () = self.open_face(stream, &caller.peer, None).read_until_closed() => {}
+            }
+        } else {
+            self.serve_node(
+                Box::pin(timeout(
+                    HANDSHAKE_TIMEOUT,
+                    handshake::accept_node(context, stream),
+                ))
+                .await??,
+            )
+            .await;
+        }
+        Ok(())
+    }
+
+    async fn serve_dialed(&self, name: &str, address: &str) -> io::Result<()> {
+        match &self.0.dialer {
+            Dialer::Node(context) => {
+                self.serve_node(
+                    Box::pin(timeout(
+                        HANDSHAKE_TIMEOUT,
+                        handshake::connect_node(context, name, address),
+                    ))
+                    .await??,
+                )
+                .await;
+            }
+            Dialer::Device(get_credentials) => {
+                let stream =
+                    Box::pin(connect_device(address, get_credentials(name).as_ref())).await?;
+                self.open_face(stream, &Peer::new_node(name, Role::Edge, ""), None)
+                    .read_until_closed()
+                    .await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_node(&self, connection: NodeConnection) {
+        // Revocations precede the endpoint's first frame, so an edge has them before any route.
+        let mut preamble = Vec::new();
+        if let Some(authenticator) = &self.0.authenticator {
+            let revocations = authenticator.revocations.borrow();
+            if revocations.get_digest() != connection.revocations_digest {
+                revocations
+                    .list_signed()
+                    .for_each(|signed| Hello::Revocation(signed.into()).encode(&mut preamble));
+            }
+        }
+        self.open_face(connection.stream, &connection.peer, Some(preamble))
+            .read_until_closed()
+            .await;
+    }
+
+    /// Keeps a connection to `name` open at `address`, or closes it when `address` is `None`.
+    pub(super) fn update_dial(&self, name: String, address: Option<String>) {
+        let mut dials = self.0.dials.borrow_mut();
+        if dials.get(&name).map(|(current, _)| current) == address.as_ref() {
+            return;
+        }
+        if let Some((_, task)) = dials.remove(&name) {
+            task.abort();
+        }
+        if let Some(address) = address {
+            let task = spawn_local(self.clone().keep_connected(name.clone(), address.clone()));
+            dials.insert(name, (address, task.abort_handle()));
+        }
+    }
+
+    async fn keep_connected(self, name: String, address: String) {
+        let mut delay = MIN_REDIAL_DELAY;
+        let mut logged_error = None;
+        loop {
+            let start = Instant::now();
+            let error = self.serve_dialed(&name, &address).await.err();
+            if error.is_none() && start.elapsed() > MAX_REDIAL_DELAY {
+                (delay, logged_error) = (MIN_REDIAL_DELAY, None);
+            }
+            if let Some(error) = error
+                && delay == MAX_REDIAL_DELAY
+                && logged_error.replace(error.kind()) != Some(error.kind())
+            {
+                tracing::warn!(peer = name, address, %error, "cannot connect; retrying");
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(MAX_REDIAL_DELAY);
+        }
+    }
+
+    pub(super) fn handle_hello(&self, frame: &[u8]) {
+        if let (Some(authenticator), Ok(Hello::Revocation(signed))) =
+            (&self.0.authenticator, Hello::parse(frame))
+            && let Err(error) = authenticator.add_revocation(&signed)
+        {
+            tracing::warn!(%error, "a neighbour sent an invalid revocation");
+        }
+    }
+
+    /// Sends each new revocation to every neighbour, and saves it.
+    pub(super) async fn announce_revocations(self) {
+        let Some(authenticator) = &self.0.authenticator else {
+            return;
+        };
+        loop {
+            let mut frames = Vec::new();
+            for signed in authenticator.take_unannounced().await {
+                Hello::Revocation(signed).encode(&mut frames);
+            }
+            self.with(|_, _, links| {
+                for face in links.list_node_faces() {
+                    links.send(face, |buffer| buffer.extend_from_slice(&frames));
+                }
+            });
+            if let Err(error) = authenticator.save_revocations().await {
+                tracing::error!(%error, "cannot save revocations");
+            }
+        }
+    }
+}

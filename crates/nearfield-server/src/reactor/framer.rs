@@ -1,0 +1,174 @@
+//! Splits a byte stream into whole TLVs, in bounded memory.
+
+use nearfield_wire::limits::MAX_FRAME_BYTES;
+use nearfield_wire::{ErrorCode, Failure, Nack, Packet, Signature, tlv};
+
+/// The most that all faces together buffer of incomplete frames before large ones are refused.
+const MAX_PARTIAL_BYTES: usize = 256 << 20;
+/// Frames up to this size are never refused for lack of buffer space.
+const SMALL_FRAME_BYTES: usize = 1 << 20;
+/// A refusal waits for the Interest's name until this much of the frame has arrived.
+const HEAD_BYTES: usize = 2048;
+
+pub(super) enum FramerEvent<'a> {
+    Frame(&'a [u8]),
+    /// The frame that starts with `head` is discarded, and the stream continues after it.
+    Refused {
+        head: &'a [u8],
+        failure: Failure,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Framer {
+    partial: Vec<u8>,
+    /// The bytes of a refused frame that have yet to arrive.
+    discard_count: usize,
+}
+
+impl Framer {
+    pub fn get_partial_bytes(&self) -> usize {
+        self.partial.len()
+    }
+
+    /// Emits every frame that `input` completes. Only a frame that spans two reads is copied.
+    #[inline]
+    pub fn split_frames(
+        &mut self,
+        mut input: &[u8],
+        total_partial_bytes: &mut usize,
+        mut emit: impl FnMut(FramerEvent<'_>),
+    ) {
+        *total_partial_bytes -= self.partial.len();
+        while !input.is_empty() {
+            let consumed = match tlv::get_frame_length(input) {
+                _ if self.discard_count > 0 => {
+                    let count = self.discard_count.min(input.len());
+                    self.discard_count -= count;
+                    count
+                }
+                Some(length) if self.partial.is_empty() && length <= input.len() => {
+                    emit(FramerEvent::Frame(&input[..length]));
+                    length
+                }
+                _ => self.extend_partial(input, *total_partial_bytes, &mut emit),
+            };
+            input = &input[consumed..];
+        }
+        *total_partial_bytes += self.partial.len();
+    }
+
+    /// Returns how many bytes of `input` it consumed.
+    fn extend_partial(
+        &mut self,
+        input: &[u8],
+        other_partial_bytes: usize,
+        emit: &mut impl FnMut(FramerEvent<'_>),
+    ) -> usize {
+        let missing_count =
+            tlv::get_frame_length(&self.partial).map_or(1, |length| length - self.partial.len());
+        let count = missing_count.min(input.len());
+        self.partial.extend_from_slice(&input[..count]);
+        let Some(length) = tlv::get_frame_length(&self.partial) else {
+            return count;
+        };
+        if self.partial.len() == length {
+            emit(FramerEvent::Frame(&std::mem::take(&mut self.partial)));
+        } else if let Some(failure) = check_frame_length(length, other_partial_bytes)
+            && (self.partial.len() >= HEAD_BYTES
+                || !Packet::recover_token_and_name(&self.partial).1.is_empty())
+        {
+            self.discard_count = length - self.partial.len();
+            emit(FramerEvent::Refused {
+                head: &std::mem::take(&mut self.partial),
+                failure,
+            });
+        } else {
+            self.partial
+                .reserve((length - self.partial.len()).min(SMALL_FRAME_BYTES));
+        }
+        count
+    }
+}
+
+fn check_frame_length(length: usize, other_partial_bytes: usize) -> Option<Failure> {
+    if length > MAX_FRAME_BYTES {
+        Some(Failure::new(
+            ErrorCode::TooLarge,
+            format!("the packet has {length} bytes; the limit is {MAX_FRAME_BYTES}"),
+        ))
+    } else if length > SMALL_FRAME_BYTES && other_partial_bytes + length > MAX_PARTIAL_BYTES {
+        Some(Failure::new_busy(
+            "the router's buffer for large packets is full",
+            500,
+        ))
+    } else {
+        None
+    }
+}
+
+/// Appends a Nack for the Interest that starts with `head`.
+pub(super) fn encode_refusal(buffer: &mut Vec<u8>, head: &[u8], failure: &Failure) {
+    let (token, name) = Packet::recover_token_and_name(head);
+    Nack {
+        token,
+        load: None,
+        name,
+        body: &failure.to_json(),
+    }
+    .encode(buffer, Signature::DigestSha256);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_frame(length: usize) -> Vec<u8> {
+        let mut frame = Vec::new();
+        tlv::write_element(&mut frame, 6, &vec![7; length]);
+        frame
+    }
+
+    fn split_in_chunks(
+        stream: &[u8],
+        chunk_size: usize,
+        other_bytes: usize,
+    ) -> Vec<Result<Vec<u8>, ErrorCode>> {
+        let (mut framer, mut total, mut events) = (Framer::default(), other_bytes, Vec::new());
+        for chunk in stream.chunks(chunk_size) {
+            framer.split_frames(chunk, &mut total, |event| {
+                events.push(match event {
+                    FramerEvent::Frame(frame) => Ok(frame.to_vec()),
+                    FramerEvent::Refused { failure, .. } => Err(failure.code),
+                });
+            });
+        }
+        assert_eq!(total, other_bytes);
+        events
+    }
+
+    #[test]
+    fn frames_survive_any_read_size() {
+        let frames = [0, 1, 252, 253, 70_000, 5].map(create_frame);
+        for chunk_size in [1, 2, 3, 7, 255, 4096, 100_000] {
+            assert_eq!(
+                split_in_chunks(&frames.concat(), chunk_size, 0),
+                frames.clone().map(Ok)
+            );
+        }
+    }
+
+    #[test]
+    fn stream_continues_after_a_refused_frame() {
+        for (length, other_bytes, code) in [
+            (MAX_FRAME_BYTES, 0, ErrorCode::TooLarge),
+            (2 << 20, MAX_PARTIAL_BYTES, ErrorCode::Busy),
+        ] {
+            let stream = [create_frame(length), create_frame(9)].concat();
+            assert_eq!(
+                split_in_chunks(&stream, 60_000, other_bytes),
+                [Err(code), Ok(create_frame(9))]
+            );
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! The output queues of a reactor's faces.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use nearfield_wire::{FaceId, Outbox, Time};
+use slotmap::SlotMap;
+use tokio::io::AsyncWrite;
+
+use crate::Stream;
+
+/// The longest that a frame from [`Outbox::send_lazy`] waits for another frame.
+const LAZY_DELAY: Duration = Duration::from_millis(5);
+/// A face whose peer leaves this much unread is closed. Endpoints apply lower limits first.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// Written buffers up to this capacity are reused.
+const MAX_SPARE_BUFFER_BYTES: usize = 512 << 10;
+const MAX_SPARE_BUFFERS: usize = 64;
+
+/// The [`Outbox`] of a [`Reactor`](super::Reactor).
+#[derive(Default)]
+pub struct Links {
+    links: SlotMap<FaceId, Link>,
+    /// The faces to write at the end of this batch.
+    dirty: Vec<FaceId>,
+    /// The faces to write at `lazy_deadline`.
+    lazy: Vec<FaceId>,
+    pub(super) lazy_deadline: Option<Time>,
+    /// Shared by all faces, so that an idle face holds no buffer and a busy one gets a cached one.
+    spare_buffers: Vec<Vec<u8>>,
+    pub(super) dial_requests: Vec<(String, Option<String>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LinkState {
+    Open,
+    /// The face's task has yet to tell the endpoint.
+    Closing,
+    Closed,
+}
+
+struct Link {
+    stream: Box<dyn Stream>,
+    /// The face's task, which also wakes when a blocked write can continue.
+    task: Waker,
+    /// Whole frames, of which `written_count` bytes are in the socket.
+    writing: Vec<u8>,
+    written_count: usize,
+    queued: Vec<u8>,
+    bulk: VecDeque<Vec<u8>>,
+    bulk_bytes: usize,
+    state: LinkState,
+    is_node: bool,
+    is_dirty: bool,
+    is_blocked: bool,
+}
+
+impl Link {
+    fn get_queued_bytes(&self) -> usize {
+        self.writing.len() - self.written_count + self.queued.len() + self.bulk_bytes
+    }
+
+    fn mark_dirty(&mut self, face: FaceId, dirty: &mut Vec<FaceId>) {
+        if !std::mem::replace(&mut self.is_dirty, true) {
+            dirty.push(face);
+        }
+    }
+
+    fn get_queue(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> &mut Vec<u8> {
+        if self.queued.capacity() == 0 {
+            self.queued = spare_buffers.pop().unwrap_or_default();
+        }
+        &mut self.queued
+    }
+
+    fn begin_close(&mut self) {
+        self.state = LinkState::Closing;
+        self.task.wake_by_ref();
+    }
+
+    fn poll_write(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Poll<io::Result<()>> {
+        let context = &mut Context::from_waker(&self.task);
+        loop {
+            while self.written_count < self.writing.len() {
+                match ready!(
+                    Pin::new(&mut self.stream)
+                        .poll_write(context, &self.writing[self.written_count..])
+                )? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    count => self.written_count += count,
+                }
+            }
+            let mut written = std::mem::take(&mut self.writing);
+            self.written_count = 0;
+            if (1..=MAX_SPARE_BUFFER_BYTES).contains(&written.capacity())
+                && spare_buffers.len() < MAX_SPARE_BUFFERS
+            {
+                written.clear();
+                spare_buffers.push(written);
+            }
+            if !self.queued.is_empty() {
+                self.writing = std::mem::take(&mut self.queued);
+            } else if let Some(frames) = self.bulk.pop_front() {
+                self.bulk_bytes -= frames.len();
+                self.writing = frames;
+            } else {
+                return Pin::new(&mut self.stream).poll_flush(context);
+            }
+        }
+    }
+}
+
+fn find_open_link(links: &mut SlotMap<FaceId, Link>, face: FaceId) -> Option<&mut Link> {
+    links
+        .get_mut(face)
+        .filter(|link| link.state == LinkState::Open)
+}
+
+impl Links {
+    pub(super) fn insert(&mut self, stream: Box<dyn Stream>, is_node: bool) -> FaceId {
+        self.links.insert(Link {
+            stream,
+            task: Waker::noop().clone(),
+            writing: Vec::new(),
+            written_count: 0,
+            queued: Vec::new(),
+            bulk: VecDeque::new(),
+            bulk_bytes: 0,
+            state: LinkState::Open,
+            is_node,
+            is_dirty: false,
+            is_blocked: false,
+        })
+    }
+
+    /// Records the task of `face`, which is running, and retries a blocked write.
+    pub(super) fn register_task(&mut self, face: FaceId, task: &Waker) {
+        let link = &mut self.links[face];
+        link.task.clone_from(task);
+        if link.is_blocked {
+            link.mark_dirty(face, &mut self.dirty);
+        }
+    }
+
+    pub(super) fn get_open_stream(&mut self, face: FaceId) -> Option<&mut Box<dyn Stream>> {
+        find_open_link(&mut self.links, face).map(|link| &mut link.stream)
+    }
+
+    pub(super) fn list_node_faces(&self) -> Vec<FaceId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_node)
+            .map(|(face, _)| face)
+            .collect()
+    }
+
+    pub(super) fn remove_after_flush(&mut self, face: FaceId) {
+        let link = &mut self.links[face];
+        link.state = LinkState::Closed;
+        link.mark_dirty(face, &mut self.dirty);
+    }
+
+    pub(super) fn flush(&mut self, now: Time) {
+        if self.lazy_deadline.is_some_and(|deadline| deadline <= now) {
+            self.dirty.append(&mut self.lazy);
+        }
+        for face in self.dirty.drain(..) {
+            let Some(link) = self.links.get_mut(face) else {
+                continue;
+            };
+            let outcome = link.poll_write(&mut self.spare_buffers);
+            link.is_dirty = false;
+            link.is_blocked = outcome.is_pending();
+            if link.state == LinkState::Closed {
+                self.links.remove(face);
+            } else if matches!(outcome, Poll::Ready(Err(_)))
+                || link.get_queued_bytes() > MAX_QUEUED_BYTES
+            {
+                link.begin_close();
+            }
+        }
+        self.lazy.retain(|&face| {
+            self.links
+                .get(face)
+                .is_some_and(|link| !link.queued.is_empty())
+        });
+        self.lazy_deadline = self
+            .lazy
+            .first()
+            .map(|_| self.lazy_deadline.unwrap_or(now + LAZY_DELAY));
+    }
+}
+
+impl Outbox for Links {
+    #[inline]
+    fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        let Some(link) = find_open_link(&mut self.links, face) else {
+            return;
+        };
+        write(link.get_queue(&mut self.spare_buffers));
+        link.mark_dirty(face, &mut self.dirty);
+    }
+
+    fn send_lazy(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        let Some(link) = find_open_link(&mut self.links, face) else {
+            return;
+        };
+        if link.queued.is_empty() {
+            self.lazy.push(face);
+        }
+        write(link.get_queue(&mut self.spare_buffers));
+    }
+
+    fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        let Some(link) = find_open_link(&mut self.links, face) else {
+            return;
+        };
+        let mut frames = self.spare_buffers.pop().unwrap_or_default();
+        write(&mut frames);
+        link.bulk_bytes += frames.len();
+        link.bulk.push_back(frames);
+        link.mark_dirty(face, &mut self.dirty);
+    }
+
+    #[inline]
+    fn get_queued_bytes(&self, face: FaceId) -> usize {
+        self.links.get(face).map_or(0, Link::get_queued_bytes)
+    }
+
+    fn close(&mut self, face: FaceId) {
+        if let Some(link) = find_open_link(&mut self.links, face) {
+            link.begin_close();
+        }
+    }
+
+    fn connect(&mut self, name: &str, address: &str) {
+        self.dial_requests.push((name.into(), Some(address.into())));
+    }
+
+    fn disconnect(&mut self, name: &str) {
+        self.dial_requests.push((name.into(), None));
+    }
+}
