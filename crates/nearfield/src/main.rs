@@ -1,11 +1,25 @@
-//! The `nearfield` command line. Each subcommand lives in the crate that implements it.
+//! The `nearfield` command line. Most subcommands live in the crate that implements them.
+
+mod credentials;
+
+use std::process::ExitCode;
 
 use clap::Parser;
 
 #[derive(Parser)]
 #[command(version, about)]
-struct Arguments {}
+enum Command {
+    /// Create certificates, and issue or revoke tokens
+    #[command(subcommand)]
+    Credentials(credentials::Command),
+}
 
-fn main() {
-    Arguments::parse();
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Credentials(command) => command.run(),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
 }
