@@ -2,14 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::InvalidKey;
+use crate::{InvalidKey, require};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ControlSettings {}
+#[serde(transparent)]
+pub struct ControlSettings(pub nearfield_control::ControlSettings);
 
 impl ControlSettings {
     pub(crate) fn validate(&self) -> Result<(), InvalidKey> {
-        Ok(())
+        require(
+            self.0.copyset_width >= 2,
+            "copyset_width",
+            "must be at least 2",
+        )?;
+        require(
+            self.0.max_moves_per_node >= 1,
+            "max_moves_per_node",
+            "must be at least 1",
+        )
     }
 }

@@ -1,9 +1,23 @@
 //! Cluster membership: the cluster map, shard placement, leases and the controllers' decisions.
 //!
+//! Each compute node embeds an [`Agent`]. Each controller runs a [`Controller`] on top of a
+//! replicated log that its driver supplies.
+//!
 //! This crate is sans-IO. It reads no clock, opens no socket and may depend only on `nearfield-wire`.
 
+mod agent;
+mod controller;
+mod lease;
 mod map;
+mod message;
 mod placement;
+mod rules;
+mod settings;
 
+pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
+pub use controller::{Command, Controller, ControllerAction, Operation, OperationError};
+pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::*;
+pub use message::*;
 pub use placement::DEFAULT_COPYSET_WIDTH;
+pub use settings::ControlSettings;

@@ -18,22 +18,27 @@ pub(crate) fn compute_copyset_count(node_count: usize, width: usize) -> usize {
 }
 
 /// A fixed pseudo-random function that breaks ties identically on every controller.
-pub(crate) fn hash_pair(first: u16, second: u16) -> u64 {
+fn hash_pair(first: u16, second: u16) -> u64 {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let mixed = ((u64::from(first) << 16 | u64::from(second)) + 1).wrapping_mul(MULTIPLIER);
     (mixed ^ (mixed >> 29)).wrapping_mul(MULTIPLIER)
 }
 
-/// Divides the shards of a new cluster into copysets.
-pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copyset>> {
-    let mut zone_indexes = BTreeMap::new();
-    let zones: Vec<usize> = nodes
+/// Returns a dense zone index for each node.
+pub(crate) fn index_zones(nodes: &[Arc<Node>]) -> Vec<usize> {
+    let mut indexes = BTreeMap::new();
+    nodes
         .iter()
         .map(|node| {
-            let next_index = zone_indexes.len();
-            *zone_indexes.entry(&node.zone).or_insert(next_index)
+            let next_index = indexes.len();
+            *indexes.entry(&node.zone).or_insert(next_index)
         })
-        .collect();
+        .collect()
+}
+
+/// Divides the shards of a new cluster into copysets.
+pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copyset>> {
+    let zones = index_zones(nodes);
     let copyset_count = compute_copyset_count(nodes.len(), width);
     let mut membership_counts = vec![0_usize; nodes.len()];
     let mut shard_counts = vec![0_usize; nodes.len()];
@@ -47,7 +52,7 @@ pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copy
         // Using the zones with the most least-loaded nodes first keeps the last copysets of a round
         // from finding only nodes of one zone.
         let minimum_count = membership_counts.iter().copied().min().unwrap_or(0);
-        let mut zone_backlogs = vec![0_usize; zone_indexes.len()];
+        let mut zone_backlogs = vec![0_usize; nodes.len()];
         for (zone, count) in zones.iter().zip(&membership_counts) {
             zone_backlogs[*zone] += usize::from(*count == minimum_count);
         }

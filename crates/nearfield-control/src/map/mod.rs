@@ -1,6 +1,7 @@
 //! The cluster map, which the controllers own and every compute node follows.
 
 mod copyset;
+mod draft;
 mod node;
 
 use std::collections::BTreeMap;
@@ -9,12 +10,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use copyset::*;
+pub(crate) use draft::Draft;
+pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
 
 use crate::placement;
 
-/// The number of shards that identities hash to.
-pub const SHARD_COUNT: usize = 4096;
 /// The number of replicas of a shard, in a cluster with at least that many nodes.
 pub const REPLICA_COUNT: usize = 3;
 /// The number of replicas, or of witnesses, that make a quorum.
@@ -149,6 +150,11 @@ impl ClusterMap {
             .find(|node| node.name == name)
     }
 
+    /// Returns whether node `id` exists and is called `name`.
+    pub(crate) fn is_named(&self, id: NodeId, name: &str) -> bool {
+        self.get_node(id).is_some_and(|node| node.name == name)
+    }
+
     /// Returns the record of `incarnation`, or `None` if it is dead or newer than this map.
     pub fn get_record(&self, incarnation: Incarnation) -> Option<&IncarnationRecord> {
         self.get_node(incarnation.node)?
@@ -191,6 +197,14 @@ impl ClusterMap {
             .partition_point(|(first_shard, _)| *first_shard <= shard);
         let (_, id) = self.shard_index[index.saturating_sub(1)];
         &self.copysets[usize::from(id.0)]
+    }
+
+    /// Returns whether `step` belongs to a reconfiguration that is still pending.
+    pub(crate) fn is_pending(&self, step: &Step) -> bool {
+        let next = self
+            .get_copyset(step.copyset)
+            .and_then(|copyset| copyset.next.as_ref());
+        next.is_some_and(|next| next.configuration.number == step.number)
     }
 
     /// Counts the live members of the current configuration of `copyset`.
@@ -272,6 +286,15 @@ impl ClusterMap {
             .map(|copyset| (copyset.shards.start, copyset.id))
             .collect();
         self.shard_index.sort_unstable();
+    }
+}
+
+/// Panics unless `id` comes from this map or an earlier version of it.
+impl std::ops::Index<NodeId> for ClusterMap {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.nodes[id.to_index()]
     }
 }
 

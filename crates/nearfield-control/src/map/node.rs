@@ -17,7 +17,7 @@ impl NodeId {
     }
 }
 
-/// One start of a compute process. Generation 0 stands for "never started" and is always dead.
+/// One start of a compute process. Generations count from 1.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     pub node: NodeId,
@@ -27,6 +27,15 @@ pub struct Incarnation {
 impl Incarnation {
     pub const fn new(node: NodeId, generation: u32) -> Self {
         Self { node, generation }
+    }
+
+    /// Creates the member that reserves a replica for a node that is down. It is always dead.
+    pub const fn new_placeholder(node: NodeId) -> Self {
+        Self::new(node, 0)
+    }
+
+    pub const fn is_placeholder(self) -> bool {
+        self.generation == 0
     }
 }
 

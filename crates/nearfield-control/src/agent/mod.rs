@@ -1,0 +1,280 @@
+//! A compute node's side of membership: it registers an incarnation, follows the map, renews the
+//! lease, acts as a witness and reports reconfiguration steps.
+
+mod follower;
+mod heartbeat;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+
+use nearfield_wire::Time;
+
+use crate::lease::{Holder, Witness};
+use crate::map::*;
+use crate::message::*;
+
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    pub descriptor: NodeDescriptor,
+    /// The names of the controllers. The driver keeps a connection to each.
+    pub controllers: Vec<String>,
+    pub launch: Launch,
+    /// The node's locks from earlier boots of this host.
+    pub dead_host_locks: Vec<HostLockId>,
+    /// The label from the last [`AgentAction::Registered`], or `None` for an empty disk.
+    pub disk_label: Option<DiskLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ExitReason {
+    /// The controllers have evicted this incarnation. The node restarts.
+    Evicted,
+    /// The drain is complete.
+    Left,
+    /// The controllers refused the registration, and would refuse it again.
+    Refused(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AgentAction {
+    /// Send `message` to the node named `to`, or drop it if there is no connection.
+    Send {
+        to: String,
+        message: ControlMessage,
+    },
+    /// Keep a connection to a witness.
+    Connect {
+        name: String,
+        address: String,
+    },
+    /// The map is available from now on. Store `disk_label` before the replica writes anything.
+    Registered {
+        incarnation: Incarnation,
+        disk_label: DiskLabel,
+    },
+    MapChanged,
+    /// No more shards will move away. Call [`Agent::leave`] once the node holds no claim.
+    Drained,
+    Exit(ExitReason),
+}
+
+#[derive(Clone, Debug)]
+pub struct Agent {
+    config: AgentConfig,
+    /// Set by the registration.
+    membership: Option<(Incarnation, Arc<ClusterMap>)>,
+    needs_snapshot: bool,
+    lease: Holder,
+    witness: Witness,
+    intent: Intent,
+    is_drained: bool,
+    has_exited: bool,
+    /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
+    leader_index: Option<usize>,
+    /// The send time of the first heartbeat that no controller has answered.
+    unanswered_since: Option<Time>,
+    last_heartbeat_at: Time,
+    next_heartbeat_at: Time,
+    steps: BTreeSet<Step>,
+    unsent_steps: Vec<Step>,
+    actions: VecDeque<AgentAction>,
+}
+
+impl Agent {
+    pub fn new(config: AgentConfig, now: Time) -> Self {
+        Self {
+            config,
+            membership: None,
+            needs_snapshot: false,
+            lease: Holder::default(),
+            witness: Witness::default(),
+            intent: Intent::Serve,
+            is_drained: false,
+            has_exited: false,
+            leader_index: None,
+            unanswered_since: None,
+            last_heartbeat_at: now,
+            next_heartbeat_at: now,
+            steps: BTreeSet::new(),
+            unsent_steps: Vec::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.membership
+            .as_ref()
+            .map(|(incarnation, _)| *incarnation)
+    }
+
+    pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.membership.as_ref().map(|(_, map)| map)
+    }
+
+    /// Returns the time by which a node that holds a claim must be dead. It never decreases.
+    pub fn get_lease_expiry(&self) -> Option<Time> {
+        self.lease.get_expiry()
+    }
+
+    /// Returns whether the node may send a new claim: it is not draining, and at least half of its
+    /// lease is left.
+    pub fn may_claim(&self, now: Time) -> bool {
+        self.intent == Intent::Serve && !self.has_exited && self.lease.may_claim(now)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.intent != Intent::Serve
+    }
+
+    /// Stops claiming and asks the controllers to move this node's shards.
+    pub fn start_drain(&mut self, now: Time) {
+        self.intent = self.intent.max(Intent::Drain);
+        match self.membership {
+            Some(_) => self.next_heartbeat_at = now,
+            None => self.exit(ExitReason::Left),
+        }
+    }
+
+    /// Asks the controllers to declare this incarnation dead. The node must hold no claim.
+    pub fn leave(&mut self) {
+        if mem::replace(&mut self.intent, Intent::Leave) != Intent::Leave {
+            self.next_heartbeat_at = self.last_heartbeat_at;
+        }
+    }
+
+    /// Reports `step` until its reconfiguration is no longer pending.
+    pub fn report_step(&mut self, step: Step) {
+        if self.steps.insert(step) {
+            self.unsent_steps.push(step);
+        }
+    }
+
+    pub fn handle_peer_up(&mut self, now: Time, name: &str) {
+        if self.leader_index.is_none() && self.find_controller(name).is_some() {
+            self.next_heartbeat_at = now;
+        }
+    }
+
+    pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
+        if self.find_controller(name) == self.leader_index {
+            self.leader_index = None;
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
+        match message {
+            _ if self.has_exited => {}
+            ControlMessage::WitnessRequest(request) => {
+                self.handle_witness_request(now, from, request)
+            }
+            ControlMessage::WitnessRenewal { request, witness } => {
+                self.handle_witness_renewal(now, from, request, witness);
+            }
+            message => {
+                if let Some(controller_index) = self.find_controller(from) {
+                    self.handle_controller_message(now, controller_index, message);
+                }
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if !self.has_exited && now >= self.next_heartbeat_at {
+            self.send_heartbeat(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        (!self.has_exited).then_some(self.next_heartbeat_at)
+    }
+
+    pub fn poll_action(&mut self) -> Option<AgentAction> {
+        // Steps wait for the other actions, so that those of one map change share a message.
+        if self.actions.is_empty() && !self.unsent_steps.is_empty() {
+            let reporter = self.get_incarnation()?;
+            let steps = mem::take(&mut self.unsent_steps);
+            self.send_to_leader(ControlMessage::Steps { reporter, steps });
+        }
+        self.actions.pop_front()
+    }
+
+    fn handle_controller_message(
+        &mut self,
+        now: Time,
+        controller_index: usize,
+        message: ControlMessage,
+    ) {
+        match message {
+            ControlMessage::LeaderElected => {
+                self.unanswered_since = None;
+                self.next_heartbeat_at = now;
+            }
+            ControlMessage::Snapshot(map) => self.handle_snapshot(now, map),
+            ControlMessage::Delta(delta) => self.handle_delta(now, &delta),
+            ControlMessage::Renewal {
+                request,
+                map_version,
+            } => self.handle_renewal(now, request, map_version),
+            ControlMessage::Evicted(incarnation) if Some(incarnation) == self.get_incarnation() => {
+                self.handle_eviction();
+            }
+            ControlMessage::Refused { launch, reason }
+                if launch == self.config.launch && self.membership.is_none() =>
+            {
+                self.exit(ExitReason::Refused(reason));
+            }
+            _ => return,
+        }
+        self.leader_index = Some(controller_index);
+    }
+
+    fn find_controller(&self, name: &str) -> Option<usize> {
+        self.config
+            .controllers
+            .iter()
+            .position(|controller| controller == name)
+    }
+
+    /// Sends `message` to the leader, or to every controller if the leader is unknown.
+    fn send_to_leader(&mut self, message: ControlMessage) {
+        for (index, name) in self.config.controllers.iter().enumerate() {
+            if self
+                .leader_index
+                .is_none_or(|leader_index| leader_index == index)
+            {
+                self.actions.push_back(AgentAction::Send {
+                    to: name.clone(),
+                    message: message.clone(),
+                });
+            }
+        }
+    }
+
+    fn handle_eviction(&mut self) {
+        self.exit(if self.is_draining() {
+            ExitReason::Left
+        } else {
+            ExitReason::Evicted
+        });
+    }
+
+    fn finish_drain(&mut self) {
+        if !mem::replace(&mut self.is_drained, true) {
+            self.actions.push_back(AgentAction::Drained);
+        }
+    }
+
+    fn exit(&mut self, reason: ExitReason) {
+        if !mem::replace(&mut self.has_exited, true) {
+            self.actions.push_back(AgentAction::Exit(reason));
+        }
+    }
+}
+
+/// Returns the newest witness set of `holder`.
+fn get_witnesses(map: &ClusterMap, holder: Incarnation) -> &[Incarnation] {
+    map.get_record(holder)
+        .and_then(|record| record.witness_sets.last())
+        .map_or(&[], |set| &set.members)
+}

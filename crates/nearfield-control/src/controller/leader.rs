@@ -1,0 +1,295 @@
+//! One term of leadership: answers the compute nodes and schedules proposals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+use super::incarnations::{self, RegistrationStatus};
+use super::observations::Observations;
+use super::reconfiguration::Reconfigurator;
+use super::recovery::Context;
+use super::{Actions, Command, ControllerAction, Operation, witnesses};
+use crate::lease::Grantor;
+use crate::map::Draft;
+use crate::*;
+
+/// The longest time between two quorum confirmations, and between two planning passes.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a renewal waits to share a quorum confirmation, unless its holder has no lease.
+const RENEWAL_BATCH_DELAY: Duration = Duration::from_millis(100);
+/// How long an event waits to share a planning pass.
+const PLAN_BATCH_DELAY: Duration = Duration::from_millis(1);
+/// How long registrations wait after the previous ones, since every delta goes to every node.
+const REGISTRATION_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// When a proposal or a quorum confirmation is considered lost.
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub(super) struct Leader {
+    grantor: Grantor,
+    observations: Observations,
+    reconfigurator: Reconfigurator,
+    /// The names of the nodes that receive every delta.
+    subscribers: BTreeSet<String>,
+    /// Registrations that have not committed yet, by node name.
+    registrations: BTreeMap<String, Registration>,
+    next_registration_at: Time,
+    operations: Vec<Operation>,
+    /// A quorum confirmation has succeeded, so the map includes every earlier term.
+    is_map_current: bool,
+    /// The start of the running quorum confirmation, which is also its identifier.
+    confirming_since: Option<Time>,
+    next_confirmation_at: Time,
+    proposed_at: Option<Time>,
+    next_plan_at: Time,
+}
+
+impl Leader {
+    pub fn new(now: Time) -> Self {
+        Self {
+            grantor: Grantor::new(now),
+            observations: Observations::new(now),
+            reconfigurator: Reconfigurator::default(),
+            subscribers: BTreeSet::new(),
+            registrations: BTreeMap::new(),
+            next_registration_at: now,
+            operations: Vec::new(),
+            is_map_current: false,
+            confirming_since: None,
+            next_confirmation_at: now,
+            proposed_at: None,
+            next_plan_at: now,
+        }
+    }
+
+    pub fn handle_peer_down(&mut self, name: &str) {
+        self.subscribers.remove(name);
+    }
+
+    pub fn submit_operation(&mut self, now: Time, operation: Operation) {
+        self.operations.retain(|queued| *queued != operation);
+        self.operations.push(operation);
+        self.schedule_plan(now);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: &str,
+        message: ControlMessage,
+        map: &Arc<ClusterMap>,
+        out: &mut Actions,
+    ) {
+        let is_sender = |incarnation: Incarnation| {
+            map.is_named(incarnation.node, from) && map.is_live(incarnation)
+        };
+        match message {
+            ControlMessage::Register(registration) if registration.descriptor.name == from => {
+                self.handle_registration(now, *registration, map, out);
+            }
+            ControlMessage::Heartbeat(heartbeat) if is_sender(heartbeat.request.holder) => {
+                let is_new_subscriber =
+                    !self.subscribers.contains(from) && self.subscribers.insert(from.to_owned());
+                if heartbeat.needs_snapshot
+                    || is_new_subscriber && heartbeat.map_version != map.get_version()
+                {
+                    out.send(from, ControlMessage::Snapshot(Arc::clone(map)));
+                }
+                self.handle_heartbeat(now, &heartbeat, map);
+            }
+            ControlMessage::Steps { reporter, steps } if is_sender(reporter) => {
+                self.reconfigurator.record_steps(reporter, &steps, map);
+                self.schedule_plan(now);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_registration(
+        &mut self,
+        now: Time,
+        registration: Registration,
+        map: &Arc<ClusterMap>,
+        out: &mut Actions,
+    ) {
+        let name = registration.descriptor.name.clone();
+        match incarnations::check_registration(&registration, map) {
+            RegistrationStatus::New => {
+                self.registrations.insert(name, registration);
+                self.schedule_plan(now.max(self.next_registration_at));
+            }
+            RegistrationStatus::Committed => {
+                out.send(&name, ControlMessage::Snapshot(Arc::clone(map)));
+                self.subscribers.insert(name);
+            }
+            RegistrationStatus::Superseded => {}
+            RegistrationStatus::Refused(reason) => {
+                out.send(
+                    &name,
+                    ControlMessage::Refused {
+                        launch: registration.launch,
+                        reason,
+                    },
+                );
+            }
+        }
+    }
+
+    fn handle_heartbeat(&mut self, now: Time, heartbeat: &Heartbeat, map: &ClusterMap) {
+        let sender = heartbeat.request.holder;
+        self.grantor
+            .handle_request(now, heartbeat.request, heartbeat.map_version, map);
+        for holder in &heartbeat.refusals {
+            self.grantor.handle_refusal(*holder, sender, map);
+        }
+        self.reconfigurator
+            .record_steps(sender, &heartbeat.steps, map);
+        if self.observations.record_heartbeat(now, heartbeat) {
+            self.schedule_plan(now);
+        }
+        let confirm_at = if heartbeat.has_lease {
+            now + RENEWAL_BATCH_DELAY
+        } else {
+            now
+        };
+        self.next_confirmation_at = self.next_confirmation_at.min(confirm_at);
+    }
+
+    pub fn handle_quorum_confirmed(
+        &mut self,
+        now: Time,
+        id: u64,
+        map: &ClusterMap,
+        out: &mut Actions,
+    ) {
+        if self.confirming_since == Some(Time::from_nanos(id)) {
+            self.is_map_current = true;
+            self.observations.record_quorum(now);
+            self.end_confirmation(true, map, out);
+        }
+    }
+
+    fn end_confirmation(&mut self, is_confirmed: bool, map: &ClusterMap, out: &mut Actions) {
+        self.confirming_since = None;
+        for request in self.grantor.end_confirmation(is_confirmed, map) {
+            let renewal = ControlMessage::Renewal {
+                request,
+                map_version: map.get_version(),
+            };
+            out.send(&map[request.holder.node].name, renewal);
+        }
+    }
+
+    pub fn handle_commit(
+        &mut self,
+        now: Time,
+        delta: &Arc<MapDelta>,
+        previous_map: &ClusterMap,
+        map: &Arc<ClusterMap>,
+        out: &mut Actions,
+    ) {
+        let previous_nodes = delta
+            .nodes
+            .iter()
+            .filter_map(|node| previous_map.get_node(node.id));
+        for record in previous_nodes.flat_map(|node| &node.records) {
+            if map.is_dead(record.incarnation) {
+                self.grantor.handle_death(now, record.incarnation);
+            }
+        }
+        for name in &self.subscribers {
+            out.send(name, ControlMessage::Delta(Arc::clone(delta)));
+        }
+        for registration in std::mem::take(&mut self.registrations).into_values() {
+            self.handle_registration(now, registration, map, out);
+        }
+        self.proposed_at = None;
+        self.schedule_plan(now);
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        settings: &ControlSettings,
+        out: &mut Actions,
+    ) {
+        if now >= self.get_confirmation_deadline() {
+            self.end_confirmation(false, map, out);
+            self.grantor.begin_confirmation();
+            self.confirming_since = Some(now);
+            self.next_confirmation_at = now + TICK_INTERVAL;
+            out.0
+                .push_back(ControllerAction::ConfirmQuorum(now.as_nanos()));
+        }
+        if now >= self.get_plan_deadline() {
+            self.next_plan_at = now + TICK_INTERVAL;
+            let delta = self.plan_delta(now, map, settings);
+            self.proposed_at = delta.is_some().then_some(now);
+            out.0.extend(
+                delta.map(|delta| ControllerAction::Propose(Command::Update(Arc::new(delta)))),
+            );
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.get_confirmation_deadline()
+            .min(self.get_plan_deadline())
+    }
+
+    fn get_confirmation_deadline(&self) -> Time {
+        self.confirming_since
+            .map_or(self.next_confirmation_at, |started_at| {
+                started_at + LOG_TIMEOUT
+            })
+    }
+
+    fn get_plan_deadline(&self) -> Time {
+        match self.proposed_at {
+            _ if !self.is_map_current => Time::MAX,
+            Some(proposed_at) => proposed_at + LOG_TIMEOUT,
+            None => self.next_plan_at,
+        }
+    }
+
+    fn schedule_plan(&mut self, earliest: Time) {
+        self.next_plan_at = self.next_plan_at.min(earliest + PLAN_BATCH_DELAY);
+    }
+
+    /// Computes the next version of the map.
+    fn plan_delta(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        settings: &ControlSettings,
+    ) -> Option<MapDelta> {
+        let mut draft = Draft::new(map);
+        if !self.registrations.is_empty() {
+            if now >= self.next_registration_at {
+                self.next_registration_at = now + REGISTRATION_BATCH_INTERVAL;
+                self.registrations
+                    .values()
+                    .for_each(|registration| incarnations::register(registration, &mut draft));
+            } else {
+                self.schedule_plan(self.next_registration_at);
+            }
+        }
+        self.operations
+            .drain(..)
+            .for_each(|operation| operation.apply_to(&mut draft));
+        self.observations.refresh(now, map);
+        incarnations::update_liveness(now, &self.observations, &self.grantor, &mut draft);
+        witnesses::assign_witnesses(&self.grantor, &mut draft);
+        self.reconfigurator.plan_copysets(
+            &Context {
+                now,
+                settings,
+                observations: &self.observations,
+            },
+            &mut draft,
+        );
+        draft.into_delta()
+    }
+}

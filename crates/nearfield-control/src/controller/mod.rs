@@ -1,0 +1,207 @@
+//! The controller: a state machine on top of an abstract replicated log.
+//!
+//! The replicated state is the [`ClusterMap`] and nothing else. The leader keeps soft state, which
+//! heartbeats rebuild, computes the next map from it, and proposes the difference. One proposal is
+//! in flight at a time, so changes batch by themselves under load.
+
+mod balancer;
+mod incarnations;
+mod leader;
+mod observations;
+mod operation;
+mod reconfiguration;
+mod recovery;
+mod witnesses;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use nearfield_wire::Time;
+use serde::{Deserialize, Serialize};
+
+use self::leader::Leader;
+pub use self::operation::{Operation, OperationError};
+use crate::{ClusterMap, ControlMessage, ControlSettings, MapDelta};
+
+/// An entry of the replicated log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Creates the map, unless there is one.
+    Bootstrap(Arc<ClusterMap>),
+    /// Advances the map, unless another proposal has taken this version.
+    Update(Arc<MapDelta>),
+}
+
+impl Command {
+    /// Applies a committed entry to the replicated state, and returns whether that changed.
+    pub fn apply_to(&self, state: &mut Option<Arc<ClusterMap>>) -> bool {
+        match (self, state) {
+            (Self::Bootstrap(map), state @ None) => state.replace(Arc::clone(map)).is_none(),
+            (Self::Update(delta), Some(map)) => Arc::make_mut(map).apply_delta(delta).is_ok(),
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControllerAction {
+    /// Send `message` to the compute node named `to`, or drop it if there is no connection.
+    Send { to: String, message: ControlMessage },
+    /// Append the command to the log. A lost proposal is made again.
+    Propose(Command),
+    /// Perform a linearizable read: check with a quorum that this controller still leads, and apply
+    /// every entry committed before that. Then call [`Controller::handle_quorum_confirmed`] with
+    /// this identifier. A failure needs no call.
+    ConfirmQuorum(u64),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Actions(VecDeque<ControllerAction>);
+
+impl Actions {
+    fn send(&mut self, to: &str, message: ControlMessage) {
+        self.0.push_back(ControllerAction::Send {
+            to: to.to_owned(),
+            message,
+        });
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Controller {
+    settings: ControlSettings,
+    map: Option<Arc<ClusterMap>>,
+    leader: Option<Leader>,
+    /// The names of the connected compute nodes.
+    peers: BTreeSet<String>,
+    actions: Actions,
+}
+
+impl Controller {
+    /// Creates a follower with an empty log.
+    pub fn new(settings: ControlSettings) -> Self {
+        Self {
+            settings,
+            map: None,
+            leader: None,
+            peers: BTreeSet::new(),
+            actions: Actions::default(),
+        }
+    }
+
+    /// Returns the committed map, or `None` before bootstrap.
+    pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.map.as_ref()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Starts a new term as the leader, or ends the current one. Call it for every term that this
+    /// controller wins, even if it also led the previous one.
+    pub fn handle_leadership(&mut self, now: Time, is_leader: bool) {
+        self.leader = is_leader.then(|| Leader::new(now));
+        self.announce_leadership();
+    }
+
+    /// Applies the next committed entry of the log.
+    pub fn handle_commit(&mut self, now: Time, command: &Command) {
+        let previous_map = self.map.clone();
+        if !command.apply_to(&mut self.map) {
+            return;
+        }
+        match (
+            command,
+            &mut self.leader,
+            previous_map.as_deref().zip(self.map.as_ref()),
+        ) {
+            (Command::Update(delta), Some(leader), Some((previous_map, map))) => {
+                leader.handle_commit(now, delta, previous_map, map, &mut self.actions);
+            }
+            _ => self.announce_leadership(),
+        }
+    }
+
+    /// Replaces the map with a snapshot of the log.
+    pub fn handle_snapshot(&mut self, now: Time, map: Option<Arc<ClusterMap>>) {
+        self.map = map;
+        self.handle_leadership(now, self.is_leader());
+    }
+
+    /// Completes a [`ControllerAction::ConfirmQuorum`].
+    pub fn handle_quorum_confirmed(&mut self, now: Time, id: u64) {
+        if let (Some(leader), Some(map)) = (&mut self.leader, &self.map) {
+            leader.handle_quorum_confirmed(now, id, map, &mut self.actions);
+        }
+    }
+
+    pub fn handle_peer_up(&mut self, _now: Time, name: &str) {
+        self.peers.insert(name.to_owned());
+    }
+
+    pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
+        self.peers.remove(name);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_peer_down(name);
+        }
+    }
+
+    /// Handles a message from the authenticated compute node named `from`.
+    pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
+        let Some(map) = &self.map else { return };
+        if let ControlMessage::Heartbeat(heartbeat) = &message {
+            // Eviction is irreversible, so even a follower with an old map may report it.
+            let holder = heartbeat.request.holder;
+            if map.is_named(holder.node, from)
+                && holder.generation <= map[holder.node].generation
+                && !map.is_live(holder)
+            {
+                return self.actions.send(from, ControlMessage::Evicted(holder));
+            }
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_message(now, from, message, map, &mut self.actions);
+        }
+    }
+
+    /// Queues an operator's request. A change of leader may lose it, so the caller watches the map
+    /// for its effect and submits it again.
+    pub fn submit_operation(
+        &mut self,
+        now: Time,
+        operation: Operation,
+    ) -> Result<(), OperationError> {
+        let (Some(leader), Some(map)) = (&mut self.leader, &self.map) else {
+            return Err(OperationError::NotLeader);
+        };
+        operation.validate(map)?;
+        leader.submit_operation(now, operation);
+        Ok(())
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if let (Some(leader), Some(map)) = (&mut self.leader, &self.map) {
+            leader.handle_timeout(now, map, &self.settings, &mut self.actions);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.map
+            .as_ref()
+            .and(self.leader.as_ref())
+            .map(Leader::poll_timeout)
+    }
+
+    pub fn poll_action(&mut self) -> Option<ControllerAction> {
+        self.actions.0.pop_front()
+    }
+
+    fn announce_leadership(&mut self) {
+        if self.is_leader() && self.map.is_some() {
+            for name in &self.peers {
+                self.actions.send(name, ControlMessage::LeaderElected);
+            }
+        }
+    }
+}

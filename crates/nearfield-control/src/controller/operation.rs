@@ -1,0 +1,89 @@
+//! Changes to the map that an operator requests.
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Operation {
+    /// Drains the node's current incarnation. The next one serves again.
+    Drain {
+        node: String,
+    },
+    /// Drains the node, or replaces it at once if it is down, and gives it no shards again. With
+    /// `force`, no shard waits for its disk and its lease runs out without its witnesses' consent.
+    Remove {
+        node: String,
+        force: bool,
+    },
+    Activate {
+        function: String,
+        version: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    #[error("this controller is not the leader of a bootstrapped cluster")]
+    NotLeader,
+    #[error("the cluster map has no compute node named {0:?}")]
+    UnknownNode(String),
+    #[error(
+        "saving a result takes {QUORUM} compute nodes, but only {remaining_count} would remain without {node}"
+    )]
+    TooFewNodes {
+        node: String,
+        remaining_count: usize,
+    },
+}
+
+impl Operation {
+    pub(super) fn validate(&self, map: &ClusterMap) -> Result<(), OperationError> {
+        let (Self::Drain { node: name } | Self::Remove { node: name, .. }) = self else {
+            return Ok(());
+        };
+        let node = map
+            .find_node(name)
+            .ok_or_else(|| OperationError::UnknownNode(name.clone()))?;
+        // A node that has already stopped serving only has to leave enough members behind.
+        let is_remaining = |other: &Node| {
+            other.id != node.id
+                && other.state == NodeState::Member
+                && (other.is_active() || !node.is_active())
+        };
+        match map
+            .get_nodes()
+            .iter()
+            .filter(|other| is_remaining(other))
+            .count()
+        {
+            QUORUM.. => Ok(()),
+            remaining_count => Err(OperationError::TooFewNodes {
+                node: name.clone(),
+                remaining_count,
+            }),
+        }
+    }
+
+    /// Does nothing if the map has changed so that the operation is no longer valid.
+    pub(super) fn apply_to(&self, draft: &mut Draft) {
+        let (name, state, liveness) = match self {
+            Self::Activate { function, version } => {
+                return draft.set_active_version(function, version);
+            }
+            Self::Drain { node } => (node, NodeState::Member, Liveness::Draining),
+            Self::Remove { node, force: false } => (node, NodeState::Removed, Liveness::Draining),
+            Self::Remove { node, force: true } => {
+                (node, NodeState::ForceRemoved, Liveness::Evicting)
+            }
+        };
+        if self.validate(draft).is_ok()
+            && let Some(incarnation) = draft.find_node(name).map(Node::get_latest_incarnation)
+        {
+            draft.advance_liveness(incarnation, liveness);
+            let node = draft.edit_node(incarnation.node);
+            node.state = node.state.max(state);
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! Starts, advances and abandons the reconfigurations of copysets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+use super::balancer::Balancer;
+use super::recovery::{Context, RecoveryPlan, plan_recovery};
+use crate::map::*;
+use crate::placement::compute_copyset_count;
+
+/// How long a working configuration may stay sealed before the attempt is abandoned, so that a
+/// silent receiver does not keep it sealed until its eviction. It doubles with each attempt.
+const INITIAL_SEAL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SEAL_TIMEOUT_DOUBLINGS: u32 = 8;
+
+/// The soft state of one copyset's reconfiguration.
+#[derive(Clone, Debug, Default)]
+struct Progress {
+    number: ConfigurationNumber,
+    steps: BTreeSet<(StepKind, Incarnation)>,
+    seal_deadline: Option<Time>,
+    seal_timeout_count: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reconfigurator {
+    progress: BTreeMap<CopysetId, Progress>,
+}
+
+impl Reconfigurator {
+    pub fn record_steps(&mut self, reporter: Incarnation, steps: &[Step], map: &ClusterMap) {
+        for step in steps.iter().filter(|step| map.is_pending(step)) {
+            self.get_progress(step.copyset, step.number)
+                .steps
+                .insert((step.kind, reporter));
+        }
+    }
+
+    pub fn plan_copysets(&mut self, context: &Context, draft: &mut Draft) {
+        // A copyset takes one step per version, so that replicas see each of its states.
+        let (pending, idle): (Vec<_>, Vec<_>) = draft
+            .get_base()
+            .get_copysets()
+            .iter()
+            .partition(|copyset| copyset.next.is_some());
+        for copyset in pending {
+            self.advance_reconfiguration(context.now, copyset, draft);
+        }
+
+        // Repairs and drains come first, and get the moves that the throttle allows.
+        let mut balancer = Balancer::new(context, draft);
+        let mut healthy = Vec::new();
+        for copyset in idle {
+            let Some(plan) = plan_recovery(context, copyset, draft) else {
+                continue;
+            };
+            let members = choose_members(context, copyset, &balancer, draft);
+            let is_unchanged = members.len() == copyset.current.members.len()
+                && members
+                    .iter()
+                    .all(|member| member.is_placeholder() || copyset.has_member(*member));
+            if !is_unchanged || plan.missing_disks != copyset.missing_disks {
+                start_reconfiguration(copyset, members, plan, &mut balancer, draft);
+            } else if members
+                .iter()
+                .all(|member| !member.is_placeholder() && draft[member.node].is_active())
+            {
+                healthy.push((copyset, plan));
+            }
+        }
+        if !split_copysets(healthy.iter().map(|(copyset, _)| *copyset), draft) {
+            for (copyset, plan) in healthy {
+                if let Some(members) = balancer.find_improvement(copyset) {
+                    start_reconfiguration(copyset, members, plan, &mut balancer, draft);
+                }
+            }
+        }
+        finish_drains(&balancer, draft);
+    }
+
+    fn get_progress(&mut self, id: CopysetId, number: ConfigurationNumber) -> &mut Progress {
+        let progress = self.progress.entry(id).or_default();
+        if progress.number != number {
+            *progress = Progress {
+                number,
+                seal_timeout_count: progress.seal_timeout_count,
+                ..Progress::default()
+            };
+        }
+        progress
+    }
+
+    fn advance_reconfiguration(&mut self, now: Time, copyset: &Copyset, draft: &mut Draft) {
+        let Some(next) = &copyset.next else { return };
+        let progress = self.get_progress(copyset.id, next.configuration.number);
+        let seal_timeout = INITIAL_SEAL_TIMEOUT
+            * (1 << progress.seal_timeout_count.min(MAX_SEAL_TIMEOUT_DOUBLINGS));
+        let seal_deadline = progress.seal_deadline.take().unwrap_or(now + seal_timeout);
+        let has_reported =
+            |kind, incarnation: &Incarnation| progress.steps.contains(&(kind, *incarnation));
+        let have_receivers_reported = |kind| {
+            next.receivers
+                .iter()
+                .all(|receiver| has_reported(kind, receiver))
+        };
+        // An evicting executor may still be running, so its claims are awaited until it is dead.
+        let are_claims_complete = next.recovery == Recovery::Quorum
+            || draft
+                .get_base()
+                .iter_records()
+                .all(|record| has_reported(StepKind::Reasserted, &record.incarnation));
+        let incomplete_survivor = next.sources.first().filter(|survivor| {
+            next.recovery == Recovery::Survivor
+                && has_reported(StepKind::SurvivorIncomplete, survivor)
+        });
+        let mut participants = next
+            .sources
+            .iter()
+            .chain(&next.returned_disks)
+            .chain(&next.receivers);
+
+        if incomplete_survivor.is_some()
+            || !participants.all(|participant| draft.is_live(*participant))
+        {
+            let copyset = draft.edit_copyset(copyset.id);
+            copyset
+                .incomplete_members
+                .extend(incomplete_survivor.copied());
+            copyset.next = None;
+        } else if next.phase == Phase::Copying {
+            if have_receivers_reported(StepKind::Copied) {
+                draft.edit_copyset(copyset.id).next = Some(Reconfiguration {
+                    phase: Phase::Sealing,
+                    ..next.clone()
+                });
+            }
+        } else if are_claims_complete && have_receivers_reported(StepKind::Merged) {
+            self.progress.remove(&copyset.id);
+            *draft.edit_copyset(copyset.id) = Copyset {
+                id: copyset.id,
+                shards: copyset.shards.clone(),
+                current: next.configuration.clone(),
+                next: None,
+                missing_disks: next.missing_disks.clone(),
+                incomplete_members: Members::new(),
+            };
+        } else if next.recovery == Recovery::Quorum {
+            if now < seal_deadline {
+                progress.seal_deadline = Some(seal_deadline);
+            } else {
+                progress.seal_timeout_count += 1;
+                draft.edit_copyset(copyset.id).next = None;
+            }
+        }
+    }
+}
+
+/// Returns the members that `copyset` needs after restarts, losses, drains and removals.
+fn choose_members(
+    context: &Context,
+    copyset: &Copyset,
+    balancer: &Balancer,
+    map: &ClusterMap,
+) -> Members {
+    let get_successor = |member: &Incarnation| {
+        context
+            .get_working_incarnation(&map[member.node])
+            .unwrap_or(Incarnation::new_placeholder(member.node))
+    };
+    let mut members: Members = copyset.current.members.iter().map(get_successor).collect();
+    let lacks_quorum = members
+        .iter()
+        .filter(|member| !member.is_placeholder())
+        .count()
+        < QUORUM;
+    // A restarted member catches up quickly, so it does not wait for a full copy to another node.
+    if !lacks_quorum
+        && members
+            .iter()
+            .any(|member| !member.is_placeholder() && !copyset.has_member(*member))
+    {
+        return members;
+    }
+
+    // With a quorum, one member changes at a time and a lost one goes first. The two members that
+    // continue then serve through the seal.
+    let is_draining =
+        |member: &Incarnation| !member.is_placeholder() && !map[member.node].is_active();
+    let is_urgent = lacks_quorum || members.iter().any(is_draining);
+    let is_lost = |member: &Incarnation| {
+        member.is_placeholder() && (is_urgent || context.is_overdue(&map[member.node]))
+    };
+    while let Some(index) = members
+        .iter()
+        .position(is_lost)
+        .or_else(|| members.iter().position(is_draining))
+        && let Some(candidate) = balancer.find_candidate(&members, Some(members[index].node))
+        && (lacks_quorum || balancer.may_receive(candidate))
+    {
+        members[index] = candidate;
+        if !lacks_quorum {
+            return members;
+        }
+    }
+
+    // The cluster may have grown from two nodes, or shrunk to two.
+    let removed_index = members
+        .iter()
+        .position(|member| map[member.node].state != NodeState::Member);
+    if members.len() < REPLICA_COUNT {
+        members.extend(
+            balancer
+                .find_candidate(&members, None)
+                .filter(|candidate| balancer.may_receive(*candidate)),
+        );
+    } else if let Some(index) = removed_index
+        && map
+            .get_nodes()
+            .iter()
+            .filter(|node| node.state == NodeState::Member)
+            .count()
+            < REPLICA_COUNT
+    {
+        members.remove(index);
+    }
+    members
+}
+
+/// Does nothing unless `members` has a quorum of live incarnations.
+fn start_reconfiguration(
+    copyset: &Copyset,
+    members: Members,
+    plan: RecoveryPlan,
+    balancer: &mut Balancer,
+    draft: &mut Draft,
+) {
+    let receivers: Members = members
+        .iter()
+        .copied()
+        .filter(|member| !member.is_placeholder())
+        .collect();
+    if receivers.len() < QUORUM {
+        return;
+    }
+    balancer.record_reconfiguration(copyset, &members);
+    let configuration = Configuration {
+        number: draft.get_version(),
+        members,
+    };
+    let RecoveryPlan {
+        recovery,
+        sources,
+        returned_disks,
+        missing_disks,
+    } = plan;
+    draft.edit_copyset(copyset.id).next = Some(Reconfiguration {
+        configuration,
+        phase: Phase::Copying,
+        recovery,
+        sources,
+        returned_disks,
+        receivers,
+        missing_disks,
+    });
+}
+
+/// Splits the largest of the `healthy` copysets if the cluster has outgrown their number, so that
+/// new nodes can take an even share. Returns whether it split any.
+fn split_copysets<'a>(healthy: impl Iterator<Item = &'a Arc<Copyset>>, draft: &mut Draft) -> bool {
+    let active_count = draft
+        .get_nodes()
+        .iter()
+        .filter(|node| node.is_active())
+        .count();
+    let initial_count = draft.get_copysets().len();
+    let split_count = compute_copyset_count(active_count, draft.get_copyset_width())
+        .saturating_sub(initial_count);
+    let largest_size = draft
+        .get_copysets()
+        .iter()
+        .map(|copyset| copyset.shards.len())
+        .max()
+        .unwrap_or(0);
+    let is_large = |copyset: &&Arc<Copyset>| copyset.shards.len() > (largest_size * 3 / 4).max(1);
+    healthy
+        .filter(is_large)
+        .take(split_count)
+        .for_each(|copyset| draft.split_copyset(copyset.id));
+    draft.get_copysets().len() > initial_count
+}
+
+/// Marks each draining incarnation as drained once none of its shards is moving or can move.
+fn finish_drains(balancer: &Balancer, draft: &mut Draft) {
+    for record in draft
+        .get_base()
+        .iter_records()
+        .filter(|record| record.liveness == Liveness::Draining)
+    {
+        let id = record.incarnation.node;
+        let is_needed = |copyset: &Arc<Copyset>| {
+            let mut members = copyset
+                .current
+                .members
+                .iter()
+                .chain(copyset.get_target_members());
+            let can_move = || {
+                balancer
+                    .find_candidate(&copyset.current.members, Some(id))
+                    .is_some()
+            };
+            (copyset.missing_disks.contains(&id) || members.any(|member| member.node == id))
+                && (copyset.next.is_some()
+                    || can_move()
+                    || draft.get_base().get_copyset(copyset.id) != Some(copyset))
+        };
+        if !draft.get_copysets().iter().any(is_needed) {
+            draft.advance_liveness(record.incarnation, Liveness::Drained);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The side of a lease that its holder runs.
+
+use std::collections::BTreeMap;
+
+use nearfield_wire::Time;
+
+use super::{CLAIM_MARGIN, LEASE_DURATION};
+use crate::rules::Rule;
+use crate::{Incarnation, LeaseRequest, QUORUM};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Holder {
+    expiry: Option<Time>,
+    /// The start of the latest lease that each witness agreed to.
+    witness_renewals: BTreeMap<Incarnation, Time>,
+}
+
+impl Holder {
+    pub fn get_expiry(&self) -> Option<Time> {
+        self.expiry
+    }
+
+    pub fn is_valid(&self, now: Time) -> bool {
+        self.expiry.is_some_and(|expiry| now < expiry)
+    }
+
+    pub fn may_claim(&self, now: Time) -> bool {
+        self.is_valid(now + CLAIM_MARGIN)
+    }
+
+    pub fn handle_controller_renewal(&mut self, now: Time, request: LeaseRequest) {
+        self.extend_from(get_lease_start(now, request));
+    }
+
+    /// Counts a renewal from `witness` if it is one of `witnesses`, the holder's newest set.
+    pub fn handle_witness_renewal(
+        &mut self,
+        now: Time,
+        request: LeaseRequest,
+        witness: Incarnation,
+        witnesses: &[Incarnation],
+    ) {
+        let start = self.witness_renewals.entry(witness).or_default();
+        *start = get_lease_start(now, request).max(*start);
+        if Rule::IgnoreFormerWitnesses.is_enforced() {
+            self.witness_renewals
+                .retain(|witness, _| witnesses.contains(witness));
+        }
+        let starts = self.witness_renewals.values();
+        let has_quorum =
+            |start: &&Time| starts.clone().filter(|other| other >= start).count() >= QUORUM;
+        if let Some(&start) = starts.clone().filter(has_quorum).max() {
+            self.extend_from(start);
+        }
+    }
+
+    fn extend_from(&mut self, start: Time) {
+        self.expiry = self.expiry.max(Some(start + LEASE_DURATION));
+        self.witness_renewals
+            .retain(|_, renewal_start| *renewal_start > start);
+    }
+}
+
+fn get_lease_start(now: Time, request: LeaseRequest) -> Time {
+    if Rule::CountFromSendTime.is_enforced() {
+        Time::from_nanos(request.sent_at_nanos).min(now)
+    } else {
+        now
+    }
+}

@@ -1,0 +1,121 @@
+//! The next version of a map, while the leader edits it.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use super::*;
+
+/// An edited copy of a map that already has the next version number.
+pub(crate) struct Draft<'a> {
+    base: &'a ClusterMap,
+    map: ClusterMap,
+}
+
+impl Deref for Draft<'_> {
+    type Target = ClusterMap;
+
+    fn deref(&self) -> &ClusterMap {
+        &self.map
+    }
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &'a ClusterMap) -> Self {
+        Self {
+            base,
+            map: ClusterMap {
+                version: base.version + 1,
+                ..base.clone()
+            },
+        }
+    }
+
+    /// Returns the committed map that this draft started from.
+    pub fn get_base(&self) -> &'a ClusterMap {
+        self.base
+    }
+
+    /// Returns `None` if every node identifier is in use.
+    pub fn add_node(&mut self, descriptor: NodeDescriptor) -> Option<NodeId> {
+        let id = NodeId(u16::try_from(self.map.nodes.len()).ok()?);
+        self.map.nodes.push(Arc::new(Node::new(id, descriptor)));
+        Some(id)
+    }
+
+    pub fn edit_node(&mut self, id: NodeId) -> &mut Node {
+        Arc::make_mut(&mut self.map.nodes[id.to_index()])
+    }
+
+    pub fn edit_record(&mut self, incarnation: Incarnation) -> Option<&mut IncarnationRecord> {
+        let records = &mut self.edit_node(incarnation.node).records;
+        records
+            .iter_mut()
+            .find(|record| record.incarnation == incarnation)
+    }
+
+    /// Sets the liveness of `incarnation`, unless it is already that far or dead.
+    pub fn advance_liveness(&mut self, incarnation: Incarnation, liveness: Liveness) {
+        if let Some(record) = self.edit_record(incarnation) {
+            record.liveness = record.liveness.max(liveness);
+        }
+    }
+
+    pub fn declare_dead(&mut self, incarnation: Incarnation) {
+        self.edit_node(incarnation.node)
+            .records
+            .retain(|record| record.incarnation != incarnation);
+    }
+
+    pub fn edit_copyset(&mut self, id: CopysetId) -> &mut Copyset {
+        Arc::make_mut(&mut self.map.copysets[usize::from(id.0)])
+    }
+
+    /// Moves the upper half of a copyset's shards to a new copyset with the same configuration.
+    pub fn split_copyset(&mut self, id: CopysetId) {
+        let new_id = CopysetId(self.map.copysets.len() as u16);
+        let lower = self.edit_copyset(id);
+        assert!(
+            lower.next.is_none() && lower.shards.len() > 1,
+            "{lower:?} cannot be split"
+        );
+        let middle = lower.shards.start.midpoint(lower.shards.end);
+        let upper = Copyset {
+            id: new_id,
+            shards: middle..lower.shards.end,
+            ..lower.clone()
+        };
+        lower.shards.end = middle;
+        self.map.copysets.push(Arc::new(upper));
+        self.map.rebuild_shard_index();
+    }
+
+    pub fn set_active_version(&mut self, function: &str, version: &str) {
+        self.map
+            .active_versions
+            .insert(function.to_owned(), version.to_owned());
+    }
+
+    /// Returns the edits, or `None` if they changed nothing.
+    pub fn into_delta(mut self) -> Option<MapDelta> {
+        self.map
+            .active_versions
+            .retain(|name, version| self.base.active_versions.get(name) != Some(version));
+        let delta = MapDelta {
+            version: self.map.version,
+            nodes: select_changed(&self.base.nodes, self.map.nodes),
+            copysets: select_changed(&self.base.copysets, self.map.copysets),
+            active_versions: self.map.active_versions,
+        };
+        let is_empty =
+            delta.nodes.is_empty() && delta.copysets.is_empty() && delta.active_versions.is_empty();
+        (!is_empty).then_some(delta)
+    }
+}
+
+fn select_changed<T: Eq>(before: &[Arc<T>], after: Vec<Arc<T>>) -> Vec<Arc<T>> {
+    let entries = after.into_iter().enumerate();
+    entries
+        .filter(|(index, entry)| before.get(*index) != Some(entry))
+        .map(|(_, entry)| entry)
+        .collect()
+}

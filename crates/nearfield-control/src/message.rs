@@ -1,0 +1,100 @@
+//! The messages on the control channel.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::{
+    ClusterId, ClusterMap, HostLockId, Incarnation, Launch, MapDelta, NodeDescriptor, Step,
+};
+
+/// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
+/// lost or rolled back together with it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskLabel {
+    pub cluster_id: ClusterId,
+    pub node_name: String,
+    pub generations: Vec<u32>,
+}
+
+/// A new process's request for an incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Registration {
+    pub descriptor: NodeDescriptor,
+    pub launch: Launch,
+    /// The node's locks from earlier boots of this host.
+    pub dead_host_locks: Vec<HostLockId>,
+    pub disk_label: Option<DiskLabel>,
+}
+
+/// What an incarnation asks the controllers to do with it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Intent {
+    #[default]
+    Serve,
+    Drain,
+    /// It holds no claim and will neither claim nor witness again, so it may be declared dead.
+    Leave,
+}
+
+/// A request to renew a lease. A renewal echoes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    pub holder: Incarnation,
+    /// The send time on the holder's clock.
+    pub sent_at_nanos: u64,
+}
+
+/// Repeats all the soft state that a leader needs, so that a new leader has it within a heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub request: LeaseRequest,
+    /// False while the sender receives no renewals.
+    pub has_lease: bool,
+    /// The sender's map version, which also acknowledges the witness sets in it.
+    pub map_version: u64,
+    /// The sender has missed a delta.
+    pub needs_snapshot: bool,
+    pub intent: Intent,
+    /// The evicting incarnations that the sender, as their witness, has stopped renewing.
+    pub refusals: Vec<Incarnation>,
+    /// The completed steps of reconfigurations that are still pending.
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControlMessage {
+    // From a compute node to a controller.
+    Register(Box<Registration>),
+    Heartbeat(Box<Heartbeat>),
+    /// Steps completed since the last heartbeat.
+    Steps {
+        reporter: Incarnation,
+        steps: Vec<Step>,
+    },
+
+    // From a controller to a compute node.
+    /// The sender has become the leader.
+    LeaderElected,
+    /// The whole map. A registering node finds its incarnation in it.
+    Snapshot(Arc<ClusterMap>),
+    Delta(Arc<MapDelta>),
+    Renewal {
+        request: LeaseRequest,
+        map_version: u64,
+    },
+    Evicted(Incarnation),
+    Refused {
+        launch: Launch,
+        reason: String,
+    },
+
+    // Between compute nodes.
+    WitnessRequest(LeaseRequest),
+    WitnessRenewal {
+        request: LeaseRequest,
+        witness: Incarnation,
+    },
+}
