@@ -1,0 +1,155 @@
+use std::time::Duration;
+
+use nearfield_server::{Dialer, PreciseTimer, Reactor, create_runtime, read_clock};
+use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time, tlv};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::task::{spawn_local, yield_now};
+
+#[derive(Default)]
+struct Echo {
+    faces: Vec<FaceId>,
+    timeout: Option<Time>,
+    events: Vec<&'static str>,
+}
+
+impl Endpoint for Echo {
+    fn handle_open(&mut self, _: Time, face: FaceId, _: &Peer, _: &mut impl Outbox) {
+        self.faces.push(face);
+    }
+
+    fn handle_frame(&mut self, _: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        self.events.push("frame");
+        out.send(face, |buffer| buffer.extend_from_slice(frame));
+    }
+
+    fn handle_close(&mut self, _: Time, _: FaceId, _: &mut impl Outbox) {
+        self.events.push("close");
+    }
+
+    fn handle_timeout(&mut self, now: Time, _: &mut impl Outbox) {
+        assert!(now >= self.timeout.take().unwrap());
+        self.events.push("timeout");
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.timeout
+    }
+}
+
+fn run_with_reactor(test: impl AsyncFnOnce(Reactor<Echo>)) {
+    create_runtime().unwrap().block_on(async {
+        let reactor = Reactor::new(Echo::default(), Dialer::Device(Box::new(|_| None))).unwrap();
+        tokio::time::timeout(Duration::from_secs(60), test(reactor))
+            .await
+            .unwrap();
+    });
+}
+
+async fn wait_until(reactor: &Reactor<Echo>, condition: impl Fn(&Echo) -> bool) {
+    while !reactor.inspect(&condition) {
+        yield_now().await;
+    }
+}
+
+/// The pipe holds 16 bytes, so any larger frame blocks until the test reads.
+async fn attach_pipe(reactor: &Reactor<Echo>) -> (DuplexStream, FaceId) {
+    let (client, server) = tokio::io::duplex(16);
+    let (index, attached) = (reactor.inspect(|echo| echo.faces.len()), reactor.clone());
+    spawn_local(async move { attached.attach(server, &Peer::new_device("device")).await });
+    wait_until(reactor, |echo| echo.faces.len() > index).await;
+    (client, reactor.inspect(|echo| echo.faces[index]))
+}
+
+fn create_frame(fill: u8, length: usize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    tlv::write_element(&mut frame, 6, &vec![fill; length]);
+    frame
+}
+
+async fn expect_bytes(stream: &mut DuplexStream, expected: &[u8]) {
+    let mut received = vec![0; expected.len()];
+    stream.read_exact(&mut received).await.unwrap();
+    assert_eq!(received, expected);
+}
+
+#[test]
+fn blocked_face_delays_no_other_and_small_frames_overtake_bulk() {
+    run_with_reactor(async |reactor| {
+        let (mut slow, slow_face) = attach_pipe(&reactor).await;
+        let (mut fast, _) = attach_pipe(&reactor).await;
+        for fill in [1, 2] {
+            reactor.with(|_, _, links| {
+                links.send_bulk(slow_face, |buffer| buffer.extend(create_frame(fill, 500)))
+            });
+        }
+        fast.write_all(&create_frame(9, 4)).await.unwrap();
+        expect_bytes(&mut fast, &create_frame(9, 4)).await;
+        reactor
+            .with(|_, _, links| links.send(slow_face, |buffer| buffer.extend(create_frame(3, 4))));
+        expect_bytes(
+            &mut slow,
+            &[
+                create_frame(1, 500),
+                create_frame(3, 4),
+                create_frame(2, 500),
+            ]
+            .concat(),
+        )
+        .await;
+    });
+}
+
+#[test]
+fn lazy_frame_arrives_alone_and_close_writes_the_queue() {
+    run_with_reactor(async |reactor| {
+        let (mut client, face) = attach_pipe(&reactor).await;
+        for fill in [1, 2] {
+            reactor.with(|_, _, links| {
+                links.send_lazy(face, |buffer| buffer.extend(create_frame(fill, 4)))
+            });
+            expect_bytes(&mut client, &create_frame(fill, 4)).await;
+        }
+        reactor.with(|_, _, links| {
+            links.send(face, |buffer| buffer.extend(create_frame(3, 4)));
+            links.close(face);
+        });
+        let mut remainder = Vec::new();
+        client.read_to_end(&mut remainder).await.unwrap();
+        assert_eq!(remainder, create_frame(3, 4));
+        assert_eq!(reactor.inspect(|echo| echo.events.clone()), ["close"]);
+    });
+}
+
+#[test]
+fn input_that_arrived_during_a_pause_precedes_the_timeout() {
+    run_with_reactor(async |reactor| {
+        let (mut client, server) = tokio::net::UnixStream::pair().unwrap();
+        let attached = reactor.clone();
+        spawn_local(async move { attached.attach(server, &Peer::new_device("device")).await });
+        wait_until(&reactor, |echo| !echo.faces.is_empty()).await;
+        client.writable().await.unwrap();
+        reactor.with(|echo, now, _| echo.timeout = Some(now + Duration::from_millis(1)));
+        std::thread::sleep(Duration::from_millis(5));
+        client.write_all(&create_frame(1, 4)).await.unwrap();
+        wait_until(&reactor, |echo| echo.events.len() == 2).await;
+        assert_eq!(
+            reactor.inspect(|echo| echo.events.clone()),
+            ["frame", "timeout"]
+        );
+    });
+}
+
+#[test]
+fn timer_never_ends_early_after_a_cancelled_sleep() {
+    create_runtime().unwrap().block_on(async {
+        let mut timer = PreciseTimer::new().unwrap();
+        let start = read_clock();
+        let _ = tokio::time::timeout(
+            Duration::ZERO,
+            timer.sleep_until(start + Duration::from_millis(10)),
+        )
+        .await;
+        timer.sleep_until(start + Duration::from_millis(30)).await;
+        assert!(read_clock() - start >= Duration::from_millis(30));
+    });
+}
