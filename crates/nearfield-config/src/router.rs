@@ -1,15 +1,76 @@
 //! The `[router]` table of the cluster file.
 
+use std::time::Duration;
+
+use nearfield_forwarder::{ForwarderConfig, Limits, Placement};
 use serde::{Deserialize, Serialize};
 
-use crate::InvalidKey;
+use crate::{InvalidKey, NodeConfig, require};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct RouterSettings {}
+pub struct RouterSettings {
+    /// The compute node that a zone router tries first.
+    pub placement: Placement,
+    /// After SIGTERM, how long a router waits for its pending requests before it fails them.
+    #[serde(with = "humantime_serde")]
+    pub drain_timeout: Duration,
+    pub limits: Limits,
+}
+
+impl Default for RouterSettings {
+    fn default() -> Self {
+        Self {
+            placement: Placement::default(),
+            drain_timeout: nearfield_wire::limits::DEFAULT_DEADLINE,
+            limits: Limits::default(),
+        }
+    }
+}
 
 impl RouterSettings {
+    /// Returns the forwarder settings of the router `node`.
+    pub fn to_forwarder_config(&self, node: &NodeConfig, seed: u64) -> ForwarderConfig {
+        ForwarderConfig {
+            seed,
+            placement: self.placement,
+            limits: self.limits.clone(),
+            ..ForwarderConfig::new(&node.name, &node.zone, node.role)
+        }
+    }
+
     pub(crate) fn validate(&self) -> Result<(), InvalidKey> {
+        let limits = &self.limits;
+        for (key, value, range) in [
+            (
+                "max_pending_requests",
+                limits.max_pending_requests,
+                1..=1 << 30,
+            ),
+            ("max_pending_bytes", limits.max_pending_bytes, 1..=1 << 40),
+            (
+                "max_device_requests",
+                limits.max_device_requests,
+                1..=1 << 30,
+            ),
+            ("max_device_bytes", limits.max_device_bytes, 1..=1 << 40),
+            ("max_transfer_bytes", limits.max_transfer_bytes, 1..=1 << 40),
+            (
+                "content_store_bytes",
+                limits.content_store_bytes,
+                0..=1 << 36,
+            ),
+        ] {
+            require(
+                range.contains(&value),
+                format_args!("router.limits.{key}"),
+                format_args!(
+                    "{value} must be between {} and {}",
+                    range.start(),
+                    range.end()
+                ),
+            )?;
+        }
         Ok(())
     }
 }

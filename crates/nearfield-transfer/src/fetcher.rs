@@ -132,13 +132,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         message: &TransferMessage<'_>,
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
-        let transfer = match *message {
-            TransferMessage::Segment(Segment { transfer, .. })
-            | TransferMessage::Missing { transfer }
-            | TransferMessage::Interrupted { transfer } => transfer,
-            TransferMessage::Request(_) | TransferMessage::Close { .. } => return,
-        };
-        let Some(id) = self.transfers.get(&(link, transfer)).cloned() else {
+        let Some(id) = self.transfers.get(&(link, message.get_transfer())).cloned() else {
             return;
         };
         match message {
@@ -152,7 +146,10 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
                 }
                 self.open_transfer(now, &id, send);
             }
-            _ => self.rotate_source(now, &id, CloseReason::Finished, send),
+            TransferMessage::Interrupted { .. } => {
+                self.rotate_source(now, &id, CloseReason::Finished, send)
+            }
+            TransferMessage::Request(_) | TransferMessage::Close { .. } => {}
         }
     }
 

@@ -113,6 +113,12 @@ impl<L: Copy + Ord> Offers<L> {
         true
     }
 
+    /// Whether `request` from `link` is for an offer.
+    pub fn contains(&self, link: L, request: &RangeRequest) -> bool {
+        self.offers
+            .contains_key(&(link, request.token, request.digest))
+    }
+
     /// Answers a request from `link`.
     pub fn handle_request(
         &mut self,

@@ -154,6 +154,19 @@ pub enum TransferMessage<'a> {
     },
 }
 
+impl TransferMessage<'_> {
+    /// Returns the transfer that the message belongs to.
+    pub fn get_transfer(&self) -> u64 {
+        match *self {
+            Self::Request(RangeRequest { transfer, .. })
+            | Self::Segment(Segment { transfer, .. })
+            | Self::Close { transfer, .. }
+            | Self::Missing { transfer }
+            | Self::Interrupted { transfer } => transfer,
+        }
+    }
+}
+
 /// Asks for the part of the range `offset..offset + length` that lies within the content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRequest {

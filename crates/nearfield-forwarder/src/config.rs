@@ -1,0 +1,82 @@
+//! The settings of one forwarder.
+
+use nearfield_wire::Role;
+use serde::{Deserialize, Serialize};
+
+/// What a [`Forwarder`](crate::Forwarder) is created from.
+#[derive(Clone, Debug)]
+pub struct ForwarderConfig {
+    pub name: String,
+    pub zone: String,
+    /// [`Role::Edge`] or [`Role::ZoneRouter`].
+    pub role: Role,
+    /// Seeds the short hash that locates PIT entries and cached results. A router process passes a
+    /// random value, so that devices cannot construct collisions.
+    pub seed: u64,
+    /// The bits of the short hash that are used. Tests set it to zero, which makes every identity
+    /// collide.
+    pub short_hash_mask: u32,
+    pub placement: Placement,
+    pub limits: Limits,
+}
+
+impl ForwarderConfig {
+    /// Returns the default settings for the router `name`.
+    pub fn new(name: impl Into<String>, zone: impl Into<String>, role: Role) -> Self {
+        Self {
+            name: name.into(),
+            zone: zone.into(),
+            role,
+            seed: 0,
+            short_hash_mask: u32::MAX,
+            placement: Placement::default(),
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// The compute node that a zone router tries first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Placement {
+    /// The identity's replica in the router's zone, unless it has no free slot.
+    #[default]
+    InZoneReplica,
+    /// The node in the zone with the most free slots. It avoids the refusals of a full replica, but
+    /// is off because most claims, stores and lookups then need three remote replicas instead of
+    /// two. Use it when the nodes of a zone differ widely in size. See
+    /// `journal/placement-strategy.md`.
+    LeastLoaded,
+}
+
+/// The bounds on a router's tables. A request that would exceed one gets a busy reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Pending requests from all peers. It also bounds the number of PIT entries.
+    pub max_pending_requests: usize,
+    /// Bytes of parameters and blobs that pending requests hold.
+    pub max_pending_bytes: usize,
+    /// Pending requests of one device, over all its connections.
+    pub max_device_requests: usize,
+    /// Bytes of parameters and blobs that one device's pending requests hold.
+    pub max_device_bytes: usize,
+    /// Bytes of large results in each stage of a transfer: being fetched, awaiting their readers,
+    /// and in send queues.
+    pub max_transfer_bytes: usize,
+    /// Bytes of cached results. Zero disables the content store.
+    pub content_store_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_pending_requests: 4_000_000,
+            max_pending_bytes: 1280 << 20,
+            max_device_requests: 16_384,
+            max_device_bytes: 256 << 20,
+            max_transfer_bytes: 256 << 20,
+            content_store_bytes: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The forwarding logic of edge and zone routers.
+//!
+//! [`Forwarder`] is an [`Endpoint`](nearfield_wire::Endpoint): it reads no clock and performs no
+//! I/O. It holds only soft state. Claims on the compute nodes decide who runs a function, so a
+//! forwarder may resend an Interest on a mere suspicion.
+//!
+//! - `table` holds the state: faces, FIB, PIT and content store.
+//! - `strategy` selects a next hop.
+//! - `pipeline` moves packets through the tables, one stage per module.
+//!
+//! The crate may depend on `nearfield-wire`, `nearfield-canonical` and `nearfield-transfer`.
+
+mod config;
+mod local;
+mod pipeline;
+mod replier;
+mod statistics;
+mod strategy;
+mod table;
+mod timing;
+
+pub use config::{ForwarderConfig, Limits, Placement};
+pub use local::{LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, Params};
+pub use pipeline::Forwarder;
+pub use statistics::{Observer, ReplyRecord, Statistics};

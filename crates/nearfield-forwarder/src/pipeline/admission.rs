@@ -1,0 +1,389 @@
+//! Authorizes an incoming request and converts it to its canonical identity.
+
+use std::borrow::Cow;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::link::decode_token;
+use nearfield_wire::{
+    BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
+    PacketError, Role, Sha256Digest, Signature, Time, format_name,
+};
+
+use super::Forwarder;
+use super::lookup::Arrival;
+use crate::replier::Request;
+use crate::table::face::Face;
+use crate::table::fib::Target;
+use crate::table::waiter::Waiter;
+use crate::{LocalEvent, LocalFace, LocalReply, LocalRequest, Observer, Params};
+
+/// Why a request has no canonical identity.
+type Refusal = (ErrorCode, String);
+
+impl<O: Observer> Forwarder<O> {
+    /// Handles a request from a local face. Returns the reply if it is known at once; otherwise the
+    /// reply follows as a [`LocalEvent`].
+    ///
+    /// # Panics
+    ///
+    /// If `face` has been closed.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        face: LocalFace,
+        request: LocalRequest<'_>,
+        out: &mut impl Outbox,
+    ) -> Option<LocalReply> {
+        let face = self
+            .faces
+            .get_local(face)
+            .expect("the local face is open")
+            .clone();
+        self.replier.statistics.requests += 1;
+        let event_count = self.replier.local_events.len();
+        let function = request.function.parse::<FunctionName>();
+        let admission = match &function {
+            Ok(function) => self.admit_local_request(now, &face, function, request, out),
+            Err(error) => Err((ErrorCode::UnknownFunction, error.to_string())),
+        };
+        if let Err(refusal) = admission {
+            let function = function.as_ref().map_or(&[][..], FunctionName::as_bytes);
+            return Some(Err(self.record_refusal(&face, function, refusal)));
+        }
+        // Admission produces no event other than this request's reply.
+        match self.replier.local_events.remove(event_count)? {
+            LocalEvent::Reply { reply, .. } => Some(reply),
+            LocalEvent::Progress { .. } => unreachable!("progress comes only from next hops"),
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_interest(
+        &mut self,
+        now: Time,
+        face: &Rc<Face>,
+        interest: &Interest<'_>,
+        out: &mut impl Outbox,
+    ) {
+        self.replier.statistics.requests += 1;
+        let admission = match (self.config.role, face.peer.role) {
+            (Role::Edge, _) if face.is_device() => {
+                self.admit_device_interest(now, face, interest, out)
+            }
+            (Role::ZoneRouter, Role::Edge | Role::ZoneRouter) => {
+                self.admit_router_interest(now, face, interest, out)
+            }
+            (role, peer_role) => Err((
+                ErrorCode::Forbidden,
+                format!(
+                    "role {role} accepts no Interests from role {peer_role}; devices connect to an edge router"
+                ),
+            )),
+        };
+        if let Err(refusal) = admission {
+            let failure = self.record_refusal(face, interest.prefix, refusal);
+            send_refusal(face, interest.token, interest.name, &failure, out);
+        }
+    }
+
+    pub(super) fn handle_malformed_frame(
+        &mut self,
+        face: &Face,
+        frame: &[u8],
+        error: PacketError,
+        out: &mut impl Outbox,
+    ) {
+        self.replier.statistics.invalid_frames += 1;
+        if face.is_device() {
+            self.replier.statistics.requests += 1;
+            let (token, name) = Packet::recover_token_and_name(frame);
+            let failure = self.record_refusal(
+                face,
+                name,
+                (
+                    ErrorCode::InvalidParams,
+                    format!("malformed packet: {error}"),
+                ),
+            );
+            send_refusal(face, token, name, &failure, out);
+        }
+    }
+
+    fn admit_local_request(
+        &mut self,
+        now: Time,
+        face: &Rc<Face>,
+        function: &FunctionName,
+        request: LocalRequest<'_>,
+        out: &mut impl Outbox,
+    ) -> Result<(), Refusal> {
+        let target = self.authorize_function(face, function.as_bytes())?;
+        let mut flags = InterestFlags::NATIVE;
+        flags.set(InterestFlags::PROGRESS, request.wants_progress);
+        let waiter =
+            Waiter::new(now, face.clone(), flags, request.token).with_timeout(request.timeout);
+        let arrival = Arrival {
+            waiter,
+            scope: InterestFlags::empty(),
+            uploads: request.blobs,
+        };
+        match request.params {
+            Params::Encoded(input) => {
+                self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
+            }
+            Params::Canonical(params) if params.len() > MAX_INLINE_PARAMS_BYTES => {
+                self.admit_large_params(now, arrival, &target, params, out)
+            }
+            Params::Canonical(params) => {
+                self.admit_params(now, arrival, &target, Cow::Borrowed(&params), None, out)
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn admit_device_interest(
+        &mut self,
+        now: Time,
+        face: &Rc<Face>,
+        interest: &Interest<'_>,
+        out: &mut impl Outbox,
+    ) -> Result<(), Refusal> {
+        let target = self.authorize_function(face, interest.prefix)?;
+        let native_token =
+            decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
+        face.is_native
+            .update(|is_native| is_native || native_token.is_some());
+        let Some(name_digest) = interest.digest.filter(|_| interest.has_valid_digest()) else {
+            let message =
+                "the Interest needs ApplicationParameters, and a name that ends in their digest";
+            return Err((ErrorCode::InvalidParams, message.into()));
+        };
+        let params = match BlobReference::decode(interest.params).filter(|_| native_token.is_some())
+        {
+            Some(reference) => {
+                validate_reference(reference).map(|()| Cow::Borrowed(interest.params))?
+            }
+            None => canonicalize(interest.params)?,
+        };
+        let is_canonical_name = interest.is_unsigned() && std::ptr::eq(&*params, interest.params);
+        let waiter = match native_token
+            .filter(|_| is_canonical_name && params.len() <= MAX_INLINE_PARAMS_BYTES)
+        {
+            Some(token) => Waiter::new(now, face.clone(), interest.flags, token),
+            None => Waiter::with_address(
+                now,
+                face.clone(),
+                interest.flags,
+                interest.token,
+                *name_digest,
+            ),
+        };
+        let waiter = waiter.with_timeout(Duration::from_millis(interest.lifetime_ms));
+        let arrival = Arrival {
+            waiter,
+            scope: InterestFlags::empty(),
+            uploads: Vec::new(),
+        };
+        self.admit_params(
+            now,
+            arrival,
+            &target,
+            params,
+            is_canonical_name.then_some(name_digest),
+            out,
+        );
+        Ok(())
+    }
+
+    /// The edge has verified the digest. A wrong one could only misroute the Interest, because
+    /// bytes decide equality.
+    #[inline]
+    fn admit_router_interest(
+        &mut self,
+        now: Time,
+        face: &Rc<Face>,
+        interest: &Interest<'_>,
+        out: &mut impl Outbox,
+    ) -> Result<(), Refusal> {
+        let identity = interest
+            .get_identity()
+            .filter(|identity| identity.params.len() <= MAX_INLINE_PARAMS_BYTES);
+        let (Some(identity), Some(token)) = (identity, decode_token(interest.token)) else {
+            let message = format!(
+                "an Interest from a router needs a version, a digest, an 8-byte token and at most {MAX_INLINE_PARAMS_BYTES} bytes of parameters"
+            );
+            return Err((ErrorCode::InvalidParams, message));
+        };
+        // The sender knows the function, so this router's FIB is the incomplete one.
+        let target = self
+            .fib
+            .find_target(identity.function, identity.version)
+            .ok_or_else(|| {
+                (
+                    ErrorCode::Unavailable,
+                    format!(
+                        "no compute node announces {}",
+                        format_name(identity.function)
+                    ),
+                )
+            })?;
+        let scope = match face.peer.role {
+            Role::ZoneRouter => {
+                InterestFlags::CROSSED_ZONE | (interest.flags & InterestFlags::MAY_QUEUE)
+            }
+            _ => InterestFlags::empty(),
+        };
+        let waiter = Waiter::new(
+            now,
+            face.clone(),
+            InterestFlags::NATIVE | InterestFlags::PROGRESS,
+            token,
+        );
+        let request = Request {
+            target: &target,
+            params: identity.params,
+            digest: interest.digest,
+        };
+        self.look_up_request(
+            now,
+            Arrival {
+                waiter,
+                scope,
+                uploads: Vec::new(),
+            },
+            request,
+            out,
+        );
+        Ok(())
+    }
+
+    /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
+    #[inline]
+    fn authorize_function(&self, face: &Face, function: &[u8]) -> Result<Rc<Target>, Refusal> {
+        if !face.peer.may_request(function) {
+            return Err((
+                ErrorCode::Forbidden,
+                format!(
+                    "the device's credential does not cover {}",
+                    format_name(function)
+                ),
+            ));
+        }
+        match self.fib.find_route(function) {
+            Some(route) => Ok(route.active.clone()),
+            None if self.fib.has_functions() => Err((
+                ErrorCode::UnknownFunction,
+                format!("no function is named {}", format_name(function)),
+            )),
+            None => Err((
+                ErrorCode::Unavailable,
+                "the edge router has no route to any compute node".into(),
+            )),
+        }
+    }
+
+    #[inline]
+    fn admit_params(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        target: &Rc<Target>,
+        params: Cow<'_, [u8]>,
+        digest: Option<&Sha256Digest>,
+        out: &mut impl Outbox,
+    ) {
+        if params.len() > MAX_INLINE_PARAMS_BYTES {
+            self.admit_large_params(now, arrival, target, params.into_owned().into(), out);
+        } else {
+            self.look_up_request(
+                now,
+                arrival,
+                Request {
+                    target,
+                    params: &params,
+                    digest,
+                },
+                out,
+            );
+        }
+    }
+
+    /// Replaces `params` by a reference, which this router serves.
+    fn admit_large_params(
+        &mut self,
+        now: Time,
+        mut arrival: Arrival,
+        target: &Rc<Target>,
+        params: Bytes,
+        out: &mut impl Outbox,
+    ) {
+        let reference = BlobReference::from_content(&params);
+        arrival.uploads.push((reference.sha256, params));
+        self.look_up_request(
+            now,
+            arrival,
+            Request {
+                target,
+                params: &reference.encode(),
+                digest: None,
+            },
+            out,
+        );
+    }
+
+    #[cold]
+    fn record_refusal(
+        &mut self,
+        face: &Face,
+        function: &[u8],
+        (code, message): Refusal,
+    ) -> Failure {
+        let failure = self.replier.create_failure(code, message);
+        let target = self.fib.find_route(function).map(|route| &*route.active);
+        self.replier
+            .record_refusal(face, function, target, &failure);
+        failure
+    }
+}
+
+fn send_refusal(face: &Face, token: &[u8], name: &[u8], failure: &Failure, out: &mut impl Outbox) {
+    let nack = Nack {
+        token,
+        load: None,
+        name,
+        body: &failure.to_json(),
+    };
+    out.send(face.id.expect("frames arrive on connections"), |buffer| {
+        nack.encode(buffer, Signature::DigestSha256)
+    });
+}
+
+#[inline]
+fn canonicalize(input: &[u8]) -> Result<Cow<'_, [u8]>, Refusal> {
+    nearfield_canonical::canonicalize(input).map_err(|error| match error {
+        nearfield_canonical::Error::Invalid { .. } => (ErrorCode::InvalidParams, error.to_string()),
+        nearfield_canonical::Error::TooLarge { .. } => (ErrorCode::TooLarge, error.to_string()),
+    })
+}
+
+/// A reference to small parameters would give one request a second identity.
+fn validate_reference(reference: BlobReference) -> Result<(), Refusal> {
+    let length = reference.length as usize;
+    if length <= MAX_INLINE_PARAMS_BYTES {
+        Err((
+            ErrorCode::InvalidParams,
+            format!("parameters of {length} bytes must be inline, not a reference"),
+        ))
+    } else if length > MAX_PARAMS_BYTES {
+        Err((
+            ErrorCode::TooLarge,
+            nearfield_canonical::Error::TooLarge { size: length }.to_string(),
+        ))
+    } else {
+        Ok(())
+    }
+}

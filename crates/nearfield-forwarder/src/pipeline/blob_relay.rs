@@ -1,0 +1,274 @@
+//! Relays a compute node's blob transfers along the reverse path.
+//!
+//! A transfer is bound to one waiter and its segments pass through without being stored. When that
+//! waiter leaves or lacks the blob, the router interrupts the transfer, and binds the fetcher's
+//! next one to another waiter.
+
+use std::collections::BTreeMap;
+
+use nearfield_transfer::{WINDOW_BYTES, send_to, serve_range};
+use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
+use nearfield_wire::{FaceId, Outbox, Sha256Digest};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::table::entry::BlobSearch;
+use crate::table::next_hop::HopIndex;
+use crate::table::pit::EntryId;
+
+/// Separates relay identifiers from those of the router's own result fetches, which count from 1.
+const RELAY_ID_FLAG: u64 = 1 << 62;
+
+#[derive(Clone, Copy, Debug)]
+struct Relay {
+    entry: EntryId,
+    digest: Sha256Digest,
+    /// The fetcher's face and transfer identifier.
+    upstream: (FaceId, u64),
+    /// The waiter's face and PIT token.
+    source: (FaceId, u64),
+    /// Bytes requested and not yet relayed. A source cannot fill the upstream queue with more.
+    credit_bytes: u32,
+}
+
+/// A relay's key is also its transfer identifier towards the source.
+#[derive(Debug, Default)]
+pub struct RelayTable {
+    relays: BTreeMap<u64, Relay>,
+    by_upstream: BTreeMap<(FaceId, u64), u64>,
+    created_count: u64,
+}
+
+impl RelayTable {
+    pub fn get_count(&self) -> usize {
+        self.relays.len()
+    }
+}
+
+impl<O: Observer> Forwarder<O> {
+    pub(super) fn relay_request(
+        &mut self,
+        hop: HopIndex,
+        request: &RangeRequest,
+        out: &mut impl Outbox,
+    ) {
+        let send = &mut send_to(out);
+        let upstream = (self.fib.get_hop(hop).face, request.transfer);
+        let entry = self.find_awaiting_entry(hop, request.token);
+        let existing_id = self.relays.by_upstream.get(&upstream).copied();
+        let upload = entry.and_then(|id| {
+            self.pit
+                .get(id)
+                .extension
+                .as_ref()?
+                .uploads
+                .get(&request.digest)
+        });
+        if let (None, Some(upload)) = (existing_id, upload) {
+            serve_range(upstream.0, request, Some(&upload.content), send);
+            return;
+        }
+        let Some(relay_id) =
+            existing_id.or_else(|| self.create_relay(entry?, upstream, request.digest))
+        else {
+            return send(
+                upstream.0,
+                TransferMessage::Missing {
+                    transfer: request.transfer,
+                },
+            );
+        };
+        let relay = self
+            .relays
+            .relays
+            .get_mut(&relay_id)
+            .expect("an indexed relay exists");
+        relay.credit_bytes = relay
+            .credit_bytes
+            .saturating_add(request.length)
+            .min(WINDOW_BYTES);
+        let request = RangeRequest {
+            transfer: relay_id,
+            token: relay.source.1,
+            digest: relay.digest,
+            ..*request
+        };
+        send(relay.source.0, TransferMessage::Request(request));
+    }
+
+    /// Passes a source's message upstream. Returns false if it belongs to no relay.
+    pub(super) fn relay_response(
+        &mut self,
+        face: FaceId,
+        message: TransferMessage<'_>,
+        out: &mut impl Outbox,
+    ) -> bool {
+        let relay_id = message.get_transfer();
+        let Some(relay) = self
+            .relays
+            .relays
+            .get_mut(&relay_id)
+            .filter(|relay| relay.source.0 == face)
+        else {
+            return false;
+        };
+        match message {
+            TransferMessage::Segment(segment)
+                if segment.bytes.len().max(1) <= relay.credit_bytes as usize =>
+            {
+                relay.credit_bytes -= segment.bytes.len().max(1) as u32;
+                let (face, transfer) = relay.upstream;
+                send_to(out)(
+                    face,
+                    TransferMessage::Segment(Segment {
+                        transfer,
+                        ..segment
+                    }),
+                );
+            }
+            TransferMessage::Interrupted { .. } => self.interrupt_relay(relay_id, out),
+            _ => {
+                let relay = *relay;
+                self.penalize_source(&relay, BlobSearch::EXCLUDED);
+                self.interrupt_relay(relay_id, out);
+            }
+        }
+        true
+    }
+
+    pub(super) fn relay_close(
+        &mut self,
+        face: FaceId,
+        transfer: u64,
+        reason: CloseReason,
+        out: &mut impl Outbox,
+    ) {
+        let Some(&relay_id) = self.relays.by_upstream.get(&(face, transfer)) else {
+            return;
+        };
+        let relay = self.remove_relay(relay_id, reason, out);
+        let is_device = self
+            .faces
+            .get(relay.source.0)
+            .is_some_and(|face| face.is_device());
+        match reason {
+            CloseReason::Finished => {}
+            CloseReason::Corrupt if is_device => self.penalize_source(&relay, BlobSearch::EXCLUDED),
+            // Other devices behind a router may have the right bytes.
+            CloseReason::Corrupt | CloseReason::Stalled => self.penalize_source(&relay, 1),
+        }
+    }
+
+    pub(super) fn close_face_relays(&mut self, face: FaceId, out: &mut impl Outbox) {
+        let relays = self.relays.relays.iter();
+        let relay_ids: Vec<_> = relays
+            .filter(|(_, relay)| relay.upstream.0 == face || relay.source.0 == face)
+            .map(|(&id, _)| id)
+            .collect();
+        for relay_id in relay_ids {
+            self.interrupt_relay(relay_id, out);
+        }
+    }
+
+    pub(super) fn interrupt_relay(&mut self, relay_id: u64, out: &mut impl Outbox) {
+        let (face, transfer) = self
+            .remove_relay(relay_id, CloseReason::Finished, out)
+            .upstream;
+        send_to(out)(face, TransferMessage::Interrupted { transfer });
+    }
+
+    /// Returns whether a possible source has joined since the router answered that a blob is
+    /// missing. That waiter must not get `missing-blob` without having been asked.
+    pub(super) fn reopen_blob_searches(&mut self, id: EntryId) -> bool {
+        let entry = self.pit.get(id);
+        let has_new_source = entry.extension.as_ref().is_some_and(|extension| {
+            extension.blob_searches.iter().any(|(digest, search)| {
+                search.is_exhausted
+                    && (extension.uploads.contains_key(digest)
+                        || entry.select_blob_source(digest).is_some())
+            })
+        });
+        if has_new_source {
+            for search in self
+                .pit
+                .get_mut(id)
+                .ensure_extension()
+                .blob_searches
+                .values_mut()
+            {
+                search.is_exhausted = false;
+            }
+        }
+        has_new_source
+    }
+
+    fn create_relay(
+        &mut self,
+        id: EntryId,
+        upstream: (FaceId, u64),
+        digest: Sha256Digest,
+    ) -> Option<u64> {
+        let entry = self.pit.get_mut(id);
+        let source = entry.select_blob_source(&digest);
+        let extension = entry.ensure_extension();
+        let Some(source) = source else {
+            extension
+                .blob_searches
+                .entry(digest)
+                .or_default()
+                .is_exhausted = true;
+            return None;
+        };
+        self.relays.created_count += 1;
+        let relay_id = RELAY_ID_FLAG | self.relays.created_count;
+        extension.relay_ids.push(relay_id);
+        self.relays.relays.insert(
+            relay_id,
+            Relay {
+                entry: id,
+                digest,
+                upstream,
+                source,
+                credit_bytes: 0,
+            },
+        );
+        self.relays.by_upstream.insert(upstream, relay_id);
+        Some(relay_id)
+    }
+
+    fn remove_relay(&mut self, relay_id: u64, reason: CloseReason, out: &mut impl Outbox) -> Relay {
+        let relay = self
+            .relays
+            .relays
+            .remove(&relay_id)
+            .expect("an indexed relay exists");
+        self.relays.by_upstream.remove(&relay.upstream);
+        if let Some(id) = self.pit.find_token(relay.entry.to_token()) {
+            self.pit
+                .get_mut(id)
+                .ensure_extension()
+                .relay_ids
+                .retain(|&other_id| other_id != relay_id);
+        }
+        send_to(out)(
+            relay.source.0,
+            TransferMessage::Close {
+                transfer: relay_id,
+                reason,
+            },
+        );
+        relay
+    }
+
+    fn penalize_source(&mut self, relay: &Relay, amount: u32) {
+        let search = self
+            .pit
+            .get_mut(relay.entry)
+            .ensure_extension()
+            .blob_searches
+            .entry(relay.digest)
+            .or_default();
+        let penalty = search.penalties.entry(relay.source).or_default();
+        *penalty = penalty.saturating_add(amount);
+    }
+}

@@ -1,0 +1,201 @@
+//! Checks the replies of next hops, and ends entries.
+
+use nearfield_transfer::send_to;
+use nearfield_wire::link::decode_token;
+use nearfield_wire::{Content, Data, ErrorCode, Failure, Nack, Outbox, Time};
+
+use super::Forwarder;
+use super::lookup::Arrival;
+use crate::Observer;
+use crate::replier::{Reply, Request};
+use crate::strategy::Choice;
+use crate::table::content_store::ResultContent;
+use crate::table::entry::WAITER_USAGE;
+use crate::table::next_hop::HopIndex;
+use crate::table::pit::EntryId;
+
+/// A result is cached for this fraction of its retention, so that a chain of three caches outlasts
+/// the stored copy only briefly.
+const RETENTION_DIVISOR: u32 = 16;
+
+impl<O: Observer> Forwarder<O> {
+    #[inline]
+    pub(super) fn handle_data(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        data: &Data<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(id) = self.match_reply(now, hop, data.token, data.load) else {
+            return;
+        };
+        if data.identity != self.pit.get(id).get_identity() {
+            return self.reject_reply(now, id, hop, "the result of a different request", out);
+        }
+        match data.content {
+            Content::Inline(bytes) => {
+                self.finish_entry(now, id, Ok(ResultContent::Inline(bytes)), out)
+            }
+            Content::Reference(reference) => self.start_result_fetch(now, id, hop, reference, out),
+        }
+    }
+
+    pub(super) fn handle_nack(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        nack: &Nack<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let failure = nack.parse_failure();
+        let load = if failure.code == ErrorCode::Busy {
+            Some(0)
+        } else {
+            nack.load
+        };
+        let Some(id) = self.match_reply(now, hop, nack.token, load) else {
+            return;
+        };
+        let entry = self.pit.get(id);
+        if !nack.name.starts_with(entry.target.function.as_bytes())
+            || !nack.name.ends_with(&entry.digest)
+        {
+            return self.reject_reply(now, id, hop, "the failure of a different request", out);
+        }
+        let retry = Choice {
+            hop,
+            is_final: entry.is_final_attempt,
+        };
+        match failure.code {
+            ErrorCode::MissingBlob
+                if self.pit.get_hop(id) == Some(hop) && self.reopen_blob_searches(id) =>
+            {
+                self.send_interest(now, id, retry, out);
+            }
+            code if code.is_retryable() || code == ErrorCode::UnknownFunction => {
+                self.handle_refusal(now, id, hop, failure, out)
+            }
+            _ => self.finish_entry(now, id, Err(&failure), out),
+        }
+    }
+
+    /// Counts a reply that does not belong to the entry, and asks another next hop.
+    #[cold]
+    pub(super) fn reject_reply(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        hop: HopIndex,
+        description: &str,
+        out: &mut impl Outbox,
+    ) {
+        self.replier.statistics.identity_mismatches += 1;
+        let node = self.get_hop_name(hop);
+        let failure = Failure::new(
+            ErrorCode::Unavailable,
+            format!("{node} returned {description}"),
+        )
+        .with_node(node);
+        self.handle_refusal(now, id, hop, failure, out);
+    }
+
+    /// The only way out of the PIT: removes the entry and gives `reply` to every waiter.
+    pub(super) fn finish_entry(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        reply: Reply<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let entry = self.pit.remove(id);
+        self.faces.release_usage(&entry.creator, entry.get_usage());
+        let request = Request {
+            target: &entry.target,
+            params: &entry.params,
+            digest: Some(&entry.digest),
+        };
+        if let Ok(content) = reply {
+            let retention = self.fib.get_route(&entry.target).description.retention;
+            let expiry =
+                retention.map_or(Time::MAX, |retention| now + retention / RETENTION_DIVISOR);
+            self.content_store
+                .insert(entry.short_hash, request.get_identity(), content, expiry);
+        }
+        let mut uploads = Vec::new();
+        let mut merged_waiters = Vec::new();
+        if let Some(extension) = entry.extension {
+            if extension.is_fetching_result {
+                self.result_fetcher.cancel(&id, &mut send_to(out));
+            }
+            for relay_id in extension.relay_ids {
+                self.interrupt_relay(relay_id, out);
+            }
+            for (digest, upload) in extension.uploads {
+                self.faces.release_usage(&upload.owner, upload.get_usage());
+                uploads.push((digest, upload.content));
+            }
+            merged_waiters = extension.merged_waiters;
+            for waiter in &merged_waiters {
+                self.faces.release_usage(&waiter.face, WAITER_USAGE);
+            }
+        }
+        for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
+            self.waiter_count -= 1;
+            // The edge was out of contact when it chose this waiter's version, and an activation
+            // has replaced it.
+            if waiter.arrived_at > entry.target.superseded_at.get() && waiter.face.is_device() {
+                let target = &self.fib.get_route(&entry.target).active.clone();
+                let arrival = Arrival {
+                    waiter,
+                    scope: entry.scope,
+                    uploads: uploads.clone(),
+                };
+                self.look_up_request(now, arrival, Request { target, ..request }, out);
+            } else {
+                self.replier.send_reply(now, waiter, request, reply, out);
+            }
+        }
+    }
+
+    pub(super) fn get_hop_name(&self, hop: HopIndex) -> &str {
+        &self
+            .faces
+            .get(self.fib.get_hop(hop).face)
+            .expect("the next hop's face is open")
+            .peer
+            .name
+    }
+
+    /// Returns the entry that `token` names, if `hop` owes it a reply.
+    #[inline]
+    pub(super) fn find_awaiting_entry(&self, hop: HopIndex, token: u64) -> Option<EntryId> {
+        self.pit
+            .find_token(token)
+            .filter(|&id| self.is_awaiting(id, hop))
+    }
+
+    /// Records a reply's liveness and load, and returns its entry.
+    #[inline]
+    fn match_reply(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        token: &[u8],
+        load: Option<u32>,
+    ) -> Option<EntryId> {
+        let id = decode_token(token).and_then(|token| self.find_awaiting_entry(hop, token));
+        let first_waiter = id.and_then(|id| self.pit.get(id).first_waiter.as_ref());
+        self.record_reply(
+            now,
+            hop,
+            first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at),
+        );
+        if let Some(free_slots) = load {
+            self.fib
+                .get_hop_mut(hop)
+                .record_load(now, self.pit.get(id?).target.class, free_slots);
+        }
+        id
+    }
+}

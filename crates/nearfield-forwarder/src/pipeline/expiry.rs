@@ -1,0 +1,122 @@
+//! Ends waiters at their deadlines, and entries whose progress has stopped.
+
+use hashbrown::HashSet;
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
+use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Role, Sha256Digest, Time};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::replier::Request;
+use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
+use crate::table::pit::EntryId;
+use crate::table::waiter::Waiter;
+use crate::timing::EDGE_PROGRESS_MARGIN;
+
+/// The most timers that one event handles, so that a mass expiry interleaves with other traffic.
+const MAX_TIMERS_PER_EVENT: usize = 4096;
+
+impl<O: Observer> Forwarder<O> {
+    #[inline]
+    pub(super) fn schedule_expiry(&mut self, now: Time, id: EntryId) {
+        let entry = self.pit.get(id);
+        let time = self
+            .get_progress_deadline(entry)
+            .min(entry.get_earliest_deadline());
+        self.pit.set_timer(now, id, time);
+    }
+
+    pub(super) fn expire_entries(&mut self, now: Time, out: &mut impl Outbox) {
+        for _ in 0..MAX_TIMERS_PER_EVENT {
+            let Some(id) = self.pit.pop_expired(now) else {
+                return;
+            };
+            let entry = self.pit.get(id);
+            if self.get_progress_deadline(entry) <= now {
+                self.fail_stalled_entry(now, id, out);
+                continue;
+            }
+            if entry.get_earliest_deadline() <= now {
+                self.expire_waiters(now, id, out);
+            }
+            self.schedule_expiry(now, id);
+        }
+    }
+
+    #[inline]
+    fn get_progress_deadline(&self, entry: &Entry) -> Time {
+        let mut deadline = entry.last_progress + PROGRESS_TIMEOUT;
+        if self.config.role == Role::Edge {
+            deadline += EDGE_PROGRESS_MARGIN;
+        }
+        deadline.max(self.grace_until)
+    }
+
+    fn fail_stalled_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let Some(hop) = self.pit.get_hop(id) else {
+            return self.fail_unroutable_entry(now, id, out);
+        };
+        // After a failover the current next hop is usually waiting for the one that fell silent.
+        let attempts = self.pit.get(id).get_attempts().iter();
+        let silent_face = attempts
+            .filter(|attempt| attempt.state == AttemptState::Outstanding)
+            .find_map(|attempt| self.faces.get(attempt.face));
+        let node = silent_face.map_or_else(|| self.get_hop_name(hop), |face| &face.peer.name);
+        let failure = Failure::new(
+            ErrorCode::ProgressTimeout,
+            "the execution has stopped reporting progress",
+        )
+        .with_node(node);
+        self.finish_entry(now, id, Err(&failure), out);
+    }
+
+    /// The entry outlives its waiters, so that their retries merge into it.
+    fn expire_waiters(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let entry = self.pit.get_mut(id);
+        let mut expired =
+            Vec::from_iter(entry.first_waiter.take_if(|waiter| waiter.deadline <= now));
+        if let Some(extension) = &mut entry.extension {
+            for waiter in extension
+                .merged_waiters
+                .extract_if(.., |waiter| waiter.deadline <= now)
+            {
+                self.faces.release_usage(&waiter.face, WAITER_USAGE);
+                expired.push(waiter);
+            }
+            extension.earliest_deadline = extension
+                .merged_waiters
+                .iter()
+                .map(|waiter| waiter.deadline)
+                .min();
+        }
+        self.waiter_count -= expired.len() as u64;
+
+        // One Data satisfies every Interest with its name and token on a connection. A failure for
+        // an Interest that the client has retransmitted would therefore fail the retransmission
+        // too.
+        let faces: HashSet<_> = expired
+            .iter()
+            .filter(|waiter| waiter.is_stock_client())
+            .map(|waiter| waiter.face.id)
+            .collect();
+        let retransmissions: HashSet<_> = entry
+            .iter_waiters()
+            .filter(|waiter| faces.contains(&waiter.face.id))
+            .map(get_reply_key)
+            .collect();
+        let request = Request {
+            target: &entry.target,
+            params: &entry.params,
+            digest: Some(&entry.digest),
+        };
+        for waiter in expired {
+            if !retransmissions.contains(&get_reply_key(&waiter)) {
+                self.replier
+                    .send_deadline_failure(now, waiter, request, out);
+            }
+        }
+    }
+}
+
+fn get_reply_key(waiter: &Waiter) -> (Option<FaceId>, &[u8], Option<&Sha256Digest>) {
+    (waiter.face.id, waiter.get_token(), waiter.get_name_digest())
+}

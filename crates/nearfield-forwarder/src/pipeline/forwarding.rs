@@ -1,0 +1,257 @@
+//! Sends an entry's Interests, and moves the entry when its next hop refuses, closes or falls
+//! silent.
+
+use nearfield_wire::{ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Time};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::strategy::{Choice, select_next_hop};
+use crate::table::entry::{Attempt, AttemptState};
+use crate::table::next_hop::{Health, HopIndex, Locality};
+use crate::table::pit::EntryId;
+
+impl<O: Observer> Forwarder<O> {
+    /// Gives an entry without a next hop another one, or else answers its waiters.
+    #[inline]
+    pub(super) fn forward_or_fail(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        if !self.assign_next_hop(now, id, Health::Suspected, out) {
+            self.fail_unroutable_entry(now, id, out);
+        }
+    }
+
+    /// Handles a reply from `hop` that another next hop might improve on.
+    pub(super) fn handle_refusal(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        hop: HopIndex,
+        failure: Failure,
+        out: &mut impl Outbox,
+    ) {
+        let state = if failure.code == ErrorCode::Busy {
+            AttemptState::Busy
+        } else {
+            AttemptState::Failed
+        };
+        if self.pit.get_hop(id) != Some(hop) {
+            let face = self.fib.get_hop(hop).face;
+            for attempt in &mut self.pit.get_mut(id).ensure_extension().attempts {
+                if attempt.face == face && attempt.state == AttemptState::Outstanding {
+                    attempt.state = state;
+                }
+            }
+            return;
+        }
+        // Another path would reach the same stalled execution or the same devices.
+        let is_path_independent = matches!(
+            failure.code,
+            ErrorCode::ProgressTimeout | ErrorCode::MissingBlob
+        );
+        self.end_attempt(id, state);
+        self.pit.get_mut(id).ensure_extension().last_refusal = Some(failure);
+        if !is_path_independent {
+            self.forward_or_fail(now, id, out);
+        } else if !self.resume_attempt(now, id, Health::Draining) {
+            self.fail_unroutable_entry(now, id, out);
+        }
+    }
+
+    /// Moves the entries of a closed next hop. One without an alternative waits for a route until
+    /// its progress timeout, which lets it outlast a restart.
+    pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {
+        self.fib.remove_hop(hop);
+        self.has_route_change = true;
+        for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
+            self.pit.set_hop(id, None);
+            self.reroute_entry(now, id, Health::Suspected, out);
+        }
+    }
+
+    /// Tries to move the entries that have no next hop or a suspected one. Without an alternative
+    /// they stay, so a false suspicion fails no request.
+    pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
+        for id in self.pit.list_entries(None) {
+            self.reroute_entry(now, id, Health::Suspected, out);
+        }
+        let suspected_hops: Vec<_> = self
+            .fib
+            .iter_hops()
+            .filter(|(_, hop)| hop.is_suspected)
+            .map(|(index, _)| index)
+            .collect();
+        for hop in suspected_hops {
+            for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
+                self.reroute_entry(now, id, Health::Draining, out);
+            }
+        }
+    }
+
+    /// Whether `hop` has an Interest of the entry that it has not answered.
+    #[inline]
+    pub(super) fn is_awaiting(&self, id: EntryId, hop: HopIndex) -> bool {
+        self.pit.get_hop(id) == Some(hop) || {
+            let face = self.fib.get_hop(hop).face;
+            self.pit
+                .get(id)
+                .get_attempts()
+                .iter()
+                .any(|attempt| attempt.face == face && attempt.state == AttemptState::Outstanding)
+        }
+    }
+
+    /// Sends the entry's Interest to `hop`, which becomes its next hop.
+    #[inline]
+    pub(super) fn send_interest(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        choice: Choice,
+        out: &mut impl Outbox,
+    ) {
+        self.begin_attempt(now, id, choice);
+        let (entry, hop) = (self.pit.get(id), self.fib.get_hop(choice.hop));
+        let is_crossing = hop.locality != Locality::Direct;
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        flags.set(
+            InterestFlags::MAY_QUEUE,
+            choice.is_final && self.config.role == Role::ZoneRouter,
+        );
+        flags.set(
+            InterestFlags::CROSSED_ZONE,
+            is_crossing || !entry.scope.is_empty(),
+        );
+        let interest = OutgoingInterest {
+            token: &id.to_token().to_be_bytes(),
+            flags,
+            identity: entry.get_identity(),
+            digest: &entry.digest,
+            lifetime_ms: None,
+        };
+        out.send(hop.face, |buffer| interest.encode(buffer));
+        self.replier.statistics.forwarded += 1;
+        self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
+    }
+
+    pub(super) fn fail_unroutable_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let entry = self.pit.get_mut(id);
+        let last_refusal = entry
+            .extension
+            .as_mut()
+            .and_then(|extension| extension.last_refusal.take());
+        let failure = last_refusal.unwrap_or_else(|| {
+            let function = &entry.target.function_text;
+            if entry.is_speculative() {
+                self.replier.create_failure(
+                    ErrorCode::Busy,
+                    format!("zone {} has no free slot for {function}", self.config.zone),
+                )
+            } else {
+                self.replier.create_failure(
+                    ErrorCode::Unavailable,
+                    format!("no reachable compute node runs {function}"),
+                )
+            }
+        });
+        self.finish_entry(now, id, Err(&failure), out);
+    }
+
+    fn reroute_entry(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        worst_health: Health,
+        out: &mut impl Outbox,
+    ) {
+        if self.assign_next_hop(now, id, worst_health, out) {
+            self.replier.statistics.failovers += 1;
+        } else if self.pit.get(id).is_speculative() {
+            self.fail_unroutable_entry(now, id, out);
+        }
+    }
+
+    /// Prefers a responsive next hop that already has the Interest, then a new one, then a
+    /// suspected one.
+    #[inline]
+    fn assign_next_hop(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        worst_health: Health,
+        out: &mut impl Outbox,
+    ) -> bool {
+        if self.resume_attempt(now, id, Health::Draining) {
+            return true;
+        }
+        match select_next_hop(now, &self.config, &self.fib, self.pit.get(id), worst_health) {
+            Some(choice) => {
+                self.end_attempt(id, AttemptState::Outstanding);
+                self.send_interest(now, id, choice, out);
+                true
+            }
+            None => self.resume_attempt(now, id, worst_health),
+        }
+    }
+
+    /// Makes an outstanding attempt the current one again.
+    #[inline]
+    fn resume_attempt(&mut self, now: Time, id: EntryId, worst_health: Health) -> bool {
+        let resumable =
+            self.pit
+                .get(id)
+                .get_attempts()
+                .iter()
+                .enumerate()
+                .find_map(|(index, attempt)| {
+                    let hop = self.faces.get(attempt.face)?.hop?;
+                    (attempt.state == AttemptState::Outstanding
+                        && self.fib.get_hop(hop).get_health() <= worst_health)
+                        .then_some((
+                            index,
+                            Choice {
+                                hop,
+                                is_final: attempt.is_final,
+                            },
+                        ))
+                });
+        if let Some((index, choice)) = resumable {
+            self.pit
+                .get_mut(id)
+                .ensure_extension()
+                .attempts
+                .remove(index);
+            self.end_attempt(id, AttemptState::Outstanding);
+            self.begin_attempt(now, id, choice);
+        }
+        resumable.is_some()
+    }
+
+    #[inline]
+    fn begin_attempt(&mut self, now: Time, id: EntryId, choice: Choice) {
+        let was_idle = !self.pit.has_entries(choice.hop);
+        self.pit.set_hop(id, Some(choice.hop));
+        let entry = self.pit.get_mut(id);
+        entry.is_final_attempt = choice.is_final;
+        let hop = self.fib.get_hop_mut(choice.hop);
+        hop.record_interest(now, entry.target.class, was_idle);
+        self.next_liveness_check = self
+            .next_liveness_check
+            .min(hop.get_check_time(true).max(now));
+    }
+
+    /// Moves the current attempt, if there is one, to the entry's history.
+    #[inline]
+    fn end_attempt(&mut self, id: EntryId, state: AttemptState) {
+        let Some(hop) = self.pit.get_hop(id) else {
+            return;
+        };
+        self.pit.set_hop(id, None);
+        let (entry, hop) = (self.pit.get_mut(id), self.fib.get_hop(hop));
+        let attempt = Attempt {
+            face: hop.face,
+            locality: hop.locality,
+            is_final: entry.is_final_attempt,
+            state,
+        };
+        entry.ensure_extension().attempts.push(attempt);
+    }
+}

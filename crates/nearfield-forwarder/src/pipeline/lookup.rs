@@ -1,0 +1,168 @@
+//! Answers a canonical request from the content store, merges it, or creates its PIT entry.
+
+use std::collections::btree_map;
+use std::hash::BuildHasher;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use nearfield_wire::{
+    ErrorCode, InterestFlags, Outbox, Sha256Digest, Time, compute_parameters_digest,
+};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::replier::Request;
+use crate::table::entry::{Entry, Upload, WAITER_USAGE};
+use crate::table::face::Face;
+use crate::table::pit::EntryId;
+use crate::table::waiter::{MAX_WAITERS, Waiter};
+
+/// What a request brings besides its identity.
+pub struct Arrival {
+    pub waiter: Waiter,
+    /// See [`Entry::scope`].
+    pub scope: InterestFlags,
+    /// Content that the router must serve for the requester.
+    pub uploads: Vec<(Sha256Digest, Bytes)>,
+}
+
+impl<O: Observer> Forwarder<O> {
+    pub(super) fn look_up_request(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        request: Request<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Arrival {
+            waiter,
+            scope,
+            mut uploads,
+        } = arrival;
+        let identity = request.get_identity();
+        let short_hash = self.hasher.hash_one(identity) as u32 & self.config.short_hash_mask;
+        if self.fib.has_version_lease(now)
+            && let Some(content) = self.content_store.find(now, short_hash, identity)
+        {
+            self.replier.statistics.cache_hits += 1;
+            return self
+                .replier
+                .send_reply(now, waiter, request, Ok(content), out);
+        }
+
+        let pending = self.pit.find_identity(short_hash, identity, scope);
+        if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
+            uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
+        }
+        let upload_bytes: usize = uploads.iter().map(|(_, content)| content.len()).sum();
+        let new_bytes = upload_bytes
+            + if pending.is_some() {
+                0
+            } else {
+                request.params.len()
+            };
+        if let Some((name, limit)) = self.find_exceeded_limit(&waiter.face, pending, new_bytes) {
+            let failure = self.replier.create_failure(
+                ErrorCode::Busy,
+                format!("the request would exceed the router's {name} of {limit}"),
+            );
+            return self
+                .replier
+                .send_reply(now, waiter, request, Err(&failure), out);
+        }
+
+        self.waiter_count += 1;
+        let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
+        let id = match pending {
+            Some(id) => self.merge_waiter(id, waiter),
+            None => self.create_entry(now, waiter, request, short_hash, scope),
+        };
+        if let Some(owner) = owner {
+            self.store_uploads(id, &owner, uploads);
+        }
+        self.schedule_expiry(now, id);
+        if pending.is_none() {
+            self.forward_or_fail(now, id, out);
+        }
+    }
+
+    fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {
+        self.replier.statistics.merged += 1;
+        self.faces.add_usage(&waiter.face, WAITER_USAGE);
+        self.pit.get_mut(id).merge_waiter(waiter);
+        id
+    }
+
+    #[inline]
+    fn create_entry(
+        &mut self,
+        now: Time,
+        waiter: Waiter,
+        request: Request<'_>,
+        short_hash: u32,
+        scope: InterestFlags,
+    ) -> EntryId {
+        let entry = Entry {
+            target: request.target.clone(),
+            params: request.params.into(),
+            digest: request
+                .digest
+                .copied()
+                .unwrap_or_else(|| compute_parameters_digest(request.params)),
+            short_hash,
+            scope,
+            is_final_attempt: false,
+            creator: waiter.face.clone(),
+            last_progress: now,
+            first_waiter: Some(waiter),
+            extension: None,
+        };
+        self.faces.add_usage(&entry.creator, entry.get_usage());
+        self.pit.insert(entry)
+    }
+
+    fn store_uploads(
+        &mut self,
+        id: EntryId,
+        owner: &Rc<Face>,
+        uploads: Vec<(Sha256Digest, Bytes)>,
+    ) {
+        let extension = self.pit.get_mut(id).ensure_extension();
+        for (digest, content) in uploads {
+            if let btree_map::Entry::Vacant(slot) = extension.uploads.entry(digest) {
+                let upload = slot.insert(Upload {
+                    content,
+                    owner: owner.clone(),
+                });
+                self.faces.add_usage(owner, upload.get_usage());
+            }
+        }
+    }
+
+    /// Returns the name and value of a limit that one more request with `new_bytes` would exceed.
+    #[inline]
+    fn find_exceeded_limit(
+        &self,
+        face: &Face,
+        pending: Option<EntryId>,
+        new_bytes: usize,
+    ) -> Option<(&'static str, usize)> {
+        let limits = &self.config.limits;
+        let (total, own) = (self.faces.get_total_usage(), face.get_usage());
+        if face.is_device() && own.requests >= limits.max_device_requests {
+            Some(("max_device_requests", limits.max_device_requests))
+        } else if face.is_device() && own.bytes + new_bytes > limits.max_device_bytes {
+            Some(("max_device_bytes", limits.max_device_bytes))
+        } else if total.requests >= limits.max_pending_requests {
+            Some(("max_pending_requests", limits.max_pending_requests))
+        } else if total.bytes + new_bytes > limits.max_pending_bytes {
+            Some(("max_pending_bytes", limits.max_pending_bytes))
+        } else if pending
+            .is_some_and(|id| self.pit.get(id).get_merged_waiters().len() >= MAX_WAITERS)
+        {
+            Some(("waiter limit per identity", MAX_WAITERS))
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! The forwarder and the dispatch of its events. Each submodule is one stage of the pipeline.
+
+mod admission;
+mod blob_relay;
+mod completion;
+mod expiry;
+mod forwarding;
+mod liveness;
+mod lookup;
+mod progress;
+mod result_fetch;
+mod routing;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use foldhash::fast::FixedState;
+use nearfield_transfer::{Fetcher, send_to};
+use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time};
+
+use self::blob_relay::RelayTable;
+use self::routing::Announcer;
+use crate::replier::Replier;
+use crate::table::content_store::ContentStore;
+use crate::table::face::{Face, FaceTable};
+use crate::table::fib::Fib;
+use crate::table::next_hop::{Locality, NextHop};
+use crate::table::pit::{EntryId, Pit};
+use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
+use crate::{ForwarderConfig, LocalEvent, LocalFace, Observer, Statistics};
+
+/// An edge router or a zone router. Its driver dials the next hops.
+#[derive(Debug)]
+pub struct Forwarder<O = ()> {
+    config: ForwarderConfig,
+    hasher: FixedState,
+    faces: FaceTable,
+    fib: Fib,
+    pit: Pit,
+    content_store: ContentStore,
+    replier: Replier<O>,
+    result_fetcher: Fetcher<FaceId, EntryId>,
+    relays: RelayTable,
+    announcer: Announcer,
+    /// A next hop has announced, closed or recovered in the current batch of events.
+    has_route_change: bool,
+    /// Reports to send when the current batch of events ends.
+    progress_batches: BTreeMap<FaceId, Vec<ProgressReport>>,
+    waiter_count: u64,
+    /// No next hop needs a probe or a suspicion before this time.
+    next_liveness_check: Time,
+    /// After the router itself was paused, no neighbour counts as silent until then.
+    grace_until: Time,
+    drain_started_at: Option<Time>,
+}
+
+impl<O: Observer> Forwarder<O> {
+    pub fn new(config: ForwarderConfig, observer: O) -> Self {
+        assert!(
+            matches!(config.role, Role::Edge | Role::ZoneRouter),
+            "role {} is not a router",
+            config.role
+        );
+        Self {
+            hasher: FixedState::with_seed(config.seed),
+            faces: FaceTable::default(),
+            fib: Fib::default(),
+            pit: Pit::default(),
+            content_store: ContentStore::new(config.limits.content_store_bytes),
+            replier: Replier::new(&config, observer),
+            result_fetcher: Fetcher::new(config.limits.max_transfer_bytes as u64),
+            relays: RelayTable::default(),
+            announcer: Announcer::default(),
+            has_route_change: false,
+            progress_batches: BTreeMap::new(),
+            waiter_count: 0,
+            next_liveness_check: Time::MAX,
+            grace_until: Time::ZERO,
+            drain_started_at: None,
+            config,
+        }
+    }
+
+    /// Opens a face for [`submit`](Self::submit).
+    pub fn open_local(&mut self, peer: &Peer) -> LocalFace {
+        self.faces.open_local(peer)
+    }
+
+    /// Discards the replies to the face's pending requests. Their work continues.
+    pub fn close_local(&mut self, face: LocalFace) {
+        self.faces.close_local(face);
+    }
+
+    /// Returns the next progress report or reply for a local face.
+    pub fn poll_local_event(&mut self) -> Option<LocalEvent> {
+        self.replier.local_events.pop_front()
+    }
+
+    pub fn get_observer(&self) -> &O {
+        &self.replier.observer
+    }
+
+    pub fn get_observer_mut(&mut self) -> &mut O {
+        &mut self.replier.observer
+    }
+
+    /// Takes time in proportion to the number of faces.
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics {
+            pit_entries: self.pit.get_entry_count() as u64,
+            waiters: self.waiter_count,
+            pending_bytes: self.faces.get_total_usage().bytes as u64,
+            content_store_bytes: self.content_store.get_used_bytes(),
+            transfer_bytes: self.result_fetcher.get_reserved_bytes()
+                + self.replier.get_held_bytes(),
+            blob_relays: self.relays.get_count() as u64,
+            device_faces: self.faces.iter().filter(|face| face.is_device()).count() as u64,
+            next_hops: self.fib.iter_hops().count() as u64,
+            suspected_next_hops: self
+                .fib
+                .iter_hops()
+                .filter(|(_, hop)| hop.is_suspected)
+                .count() as u64,
+            ..self.replier.statistics
+        }
+    }
+
+    /// Only these peers may announce functions and supply results.
+    fn get_locality(&self, peer: &Peer) -> Option<Locality> {
+        match (self.config.role, peer.role) {
+            (Role::Edge, Role::ZoneRouter) | (Role::ZoneRouter, Role::Compute) => {
+                Some(Locality::Direct)
+            }
+            (Role::ZoneRouter, Role::ZoneRouter) if peer.zone == self.config.zone => {
+                Some(Locality::Sibling)
+            }
+            (Role::ZoneRouter, Role::ZoneRouter) => Some(Locality::OtherZone),
+            _ => None,
+        }
+    }
+
+    fn handle_link_message(
+        &mut self,
+        now: Time,
+        id: FaceId,
+        face: &Face,
+        message: LinkMessage<'_>,
+        out: &mut impl Outbox,
+    ) {
+        face.is_native.set(true);
+        match (message, face.hop) {
+            (LinkMessage::Probe(value), _) => LinkMessage::ProbeReply(value).send(id, out),
+            (LinkMessage::ProbeReply(value), Some(hop)) => {
+                self.record_reply(now, hop, Time::from_nanos(value).min(now))
+            }
+            (LinkMessage::Announcement(announcement), Some(hop)) => {
+                self.fib.set_announcement(hop, announcement);
+                self.has_route_change = true;
+            }
+            (LinkMessage::Progress(reports), Some(hop)) => self.handle_progress(now, hop, &reports),
+            (LinkMessage::Transfer(message), _) => {
+                self.handle_transfer(now, id, face, message, out)
+            }
+            (_, None) => self.replier.statistics.invalid_frames += 1,
+        }
+    }
+
+    /// Blobs travel upstream through relays; results travel downstream from offers to fetchers.
+    /// Both kinds share a link between zone routers.
+    fn handle_transfer(
+        &mut self,
+        now: Time,
+        id: FaceId,
+        face: &Face,
+        message: TransferMessage<'_>,
+        out: &mut impl Outbox,
+    ) {
+        match (message, face.hop) {
+            (TransferMessage::Request(request), Some(hop))
+                if !self.replier.offers.contains(id, &request) =>
+            {
+                self.relay_request(hop, &request, out);
+            }
+            (TransferMessage::Request(request), _) => {
+                self.replier
+                    .offers
+                    .handle_request(now, id, &request, &mut send_to(out))
+            }
+            (TransferMessage::Close { transfer, reason }, _) => {
+                self.relay_close(id, transfer, reason, out)
+            }
+            _ => {
+                if !self.relay_response(id, message, out) {
+                    self.result_fetcher
+                        .handle_message(now, id, &message, &mut send_to(out));
+                    self.handle_fetch_events(now, out);
+                }
+            }
+        }
+    }
+}
+
+impl<O: Observer> Endpoint for Forwarder<O> {
+    fn handle_open(&mut self, _now: Time, id: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        let hop = self
+            .get_locality(peer)
+            .map(|locality| self.fib.add_hop(NextHop::new(id, peer, locality)));
+        let face = self.faces.open(id, peer, hop);
+        self.send_announcement(&face, out);
+    }
+
+    fn handle_frame(&mut self, now: Time, id: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        let Some(face) = self.faces.get(id).map(Rc::clone) else {
+            return;
+        };
+        match (&Packet::parse(frame), face.hop) {
+            (Ok(Packet::Interest(interest)), _) => self.handle_interest(now, &face, interest, out),
+            (Ok(Packet::Data(data)), Some(hop)) => self.handle_data(now, hop, data, out),
+            (Ok(Packet::Nack(nack)), Some(hop)) => self.handle_nack(now, hop, nack, out),
+            (Ok(Packet::Message(Channel::Link, payload)), _) => {
+                match LinkMessage::decode(payload) {
+                    Ok(message) => self.handle_link_message(now, id, &face, message, out),
+                    Err(_) => self.replier.statistics.invalid_frames += 1,
+                }
+            }
+            (Ok(Packet::Idle), _) => {}
+            (Ok(_), _) => self.replier.statistics.invalid_frames += 1,
+            (Err(error), _) => self.handle_malformed_frame(&face, frame, *error, out),
+        }
+    }
+
+    fn handle_close(&mut self, now: Time, id: FaceId, out: &mut impl Outbox) {
+        let Some(face) = self.faces.close(id) else {
+            return;
+        };
+        self.replier.offers.handle_close(id);
+        self.close_face_relays(id, out);
+        if let Some(hop) = face.hop {
+            self.result_fetcher.handle_close(now, id, &mut send_to(out));
+            self.remove_next_hop(now, hop, out);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        // A timer that was due within the last grace period earns no new one, so expiry is not
+        // postponed for ever.
+        if self.poll_timeout().is_some_and(|due| {
+            now - due > LATE_TIMER_THRESHOLD && due > self.grace_until + LATE_TIMER_THRESHOLD
+        }) {
+            self.grace_until = now + LATE_TIMER_GRACE;
+        }
+        self.check_liveness(now, out);
+        self.expire_entries(now, out);
+        self.result_fetcher.handle_timeout(now, &mut send_to(out));
+        self.handle_fetch_events(now, out);
+        self.replier.offers.handle_timeout(now);
+        self.replier.send_paced_replies(now, out);
+    }
+
+    fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.send_progress_batches(out);
+        if std::mem::take(&mut self.has_route_change) {
+            self.update_announcements(out);
+            self.reroute_blocked_entries(now, out);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        let transfer_times = [
+            self.result_fetcher.poll_timeout(),
+            self.replier.offers.poll_timeout(),
+        ];
+        let time = self
+            .pit
+            .get_next_timer()
+            .min(self.next_liveness_check)
+            .min(self.replier.get_pacing_time());
+        Some(transfer_times.into_iter().flatten().fold(time, Time::min))
+            .filter(|&time| time != Time::MAX)
+    }
+}

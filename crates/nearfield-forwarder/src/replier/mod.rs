@@ -1,0 +1,276 @@
+//! Sends the one reply to each request, in the form that its requester understands.
+
+mod paced;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_transfer::Offers;
+use nearfield_wire::{
+    BlobReference, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack, Outbox,
+    Sha256Digest, Signature, Time, encode_name, format_name,
+};
+
+use self::paced::PacedReplies;
+use crate::table::content_store::ResultContent;
+use crate::table::face::Face;
+use crate::table::fib::Target;
+use crate::table::waiter::Waiter;
+use crate::timing::RETRY_AFTER_MS;
+use crate::{ForwarderConfig, LocalEvent, LocalResult, Observer, ReplyRecord, Statistics};
+
+/// A canonical request.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    pub target: &'a Rc<Target>,
+    pub params: &'a [u8],
+    /// The parameters digest of the canonical name. It may be omitted for a waiter that has its own
+    /// name or none.
+    pub digest: Option<&'a Sha256Digest>,
+}
+
+impl<'a> Request<'a> {
+    #[inline]
+    pub fn get_identity(&self) -> IdentityRef<'a> {
+        self.target.to_identity(self.params)
+    }
+}
+
+pub type Reply<'a> = Result<ResultContent<'a>, &'a Failure>;
+
+#[derive(Debug)]
+pub struct Replier<O> {
+    pub observer: O,
+    /// Only the counters are kept current.
+    pub statistics: Statistics,
+    pub offers: Offers<FaceId>,
+    pub local_events: VecDeque<LocalEvent>,
+    paced: PacedReplies,
+    node_name: String,
+    name_buffer: Vec<u8>,
+}
+
+impl<O: Observer> Replier<O> {
+    pub fn new(config: &ForwarderConfig, observer: O) -> Self {
+        Self {
+            observer,
+            statistics: Statistics::default(),
+            offers: Offers::new(config.limits.max_transfer_bytes as u64),
+            local_events: VecDeque::new(),
+            paced: PacedReplies::new(config.limits.max_transfer_bytes),
+            node_name: config.name.clone(),
+            name_buffer: Vec::new(),
+        }
+    }
+
+    /// Creates a failure that originates at this router.
+    pub fn create_failure(&self, code: ErrorCode, message: impl Into<String>) -> Failure {
+        let retry_after_ms = (code == ErrorCode::Busy).then_some(RETRY_AFTER_MS);
+        Failure {
+            retry_after_ms,
+            ..Failure::new(code, message).with_node(&self.node_name)
+        }
+    }
+
+    #[inline]
+    pub fn send_reply(
+        &mut self,
+        now: Time,
+        waiter: Waiter,
+        request: Request<'_>,
+        reply: Reply<'_>,
+        out: &mut impl Outbox,
+    ) {
+        if let Ok(ResultContent::Large(sha256, content)) = reply
+            && waiter.face.is_open.get()
+        {
+            if waiter.is_stock_client() {
+                return self.enqueue_paced_reply(now, waiter, request, (sha256, content), out);
+            }
+            if let Some((face, token)) = waiter.get_link()
+                && !self.offers.insert(now, face, token, *sha256, content)
+            {
+                return self.refuse_large_result(now, waiter, request, out);
+            }
+        }
+        self.write_reply(now, waiter, request, reply, out);
+    }
+
+    /// Records the refusal of a request that has no canonical identity. `target` is set if
+    /// `function` is known.
+    pub fn record_refusal(
+        &mut self,
+        face: &Face,
+        function: &[u8],
+        target: Option<&Target>,
+        failure: &Failure,
+    ) {
+        self.count_reply(Some(failure));
+        if face.is_device() {
+            self.observer.observe_reply(&ReplyRecord {
+                peer: &face.peer,
+                function: &format_name(function),
+                class: target.map(|target| target.class),
+                latency: Duration::ZERO,
+                failure: Some(failure),
+                params_sha256: None,
+            });
+        }
+    }
+
+    /// Tells a waiter that its deadline has passed.
+    pub fn send_deadline_failure(
+        &mut self,
+        now: Time,
+        waiter: Waiter,
+        request: Request<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let elapsed_ms = (now - waiter.arrived_at).as_millis();
+        let message =
+            format!("no result after {elapsed_ms} ms; the work continues, and a retry joins it");
+        let failure = self.create_failure(ErrorCode::DeadlineExceeded, message);
+        self.write_reply(now, waiter, request, Err(&failure), out);
+    }
+
+    pub fn create_transfer_refusal(&self) -> Failure {
+        self.create_failure(
+            ErrorCode::Busy,
+            "large results in transit fill the router's max_transfer_bytes",
+        )
+    }
+
+    pub fn get_held_bytes(&self) -> u64 {
+        self.offers.get_held_bytes() + self.paced.held_bytes as u64
+    }
+
+    fn refuse_large_result(
+        &mut self,
+        now: Time,
+        waiter: Waiter,
+        request: Request<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let failure = self.create_transfer_refusal();
+        self.write_reply(now, waiter, request, Err(&failure), out);
+    }
+
+    #[inline]
+    fn write_reply(
+        &mut self,
+        now: Time,
+        waiter: Waiter,
+        request: Request<'_>,
+        reply: Reply<'_>,
+        out: &mut impl Outbox,
+    ) {
+        if !waiter.face.is_open.get() {
+            return;
+        }
+        let identity = request.get_identity();
+        self.count_reply(reply.err());
+        if waiter.face.is_device() {
+            self.observer.observe_reply(&ReplyRecord {
+                peer: &waiter.face.peer,
+                function: &request.target.function_text,
+                class: Some(request.target.class),
+                latency: now - waiter.arrived_at,
+                failure: reply.err(),
+                params_sha256: reply.is_err().then(|| identity.compute_params_sha256()),
+            });
+        }
+        match waiter.face.id {
+            Some(face) => out.send(face, |buffer| {
+                self.encode_reply(buffer, &waiter, request, reply)
+            }),
+            None => {
+                let reply = reply.map_err(Failure::clone).map(|content| LocalResult {
+                    version: request.target.version.clone(),
+                    params_sha256: identity.compute_params_sha256(),
+                    content: match content {
+                        ResultContent::Inline(bytes) => Bytes::copy_from_slice(bytes),
+                        ResultContent::Large(_, bytes) => bytes.clone(),
+                    },
+                });
+                self.local_events.push_back(LocalEvent::Reply {
+                    token: waiter.get_numeric_token(),
+                    reply,
+                });
+            }
+        }
+    }
+
+    #[inline]
+    fn encode_reply(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        waiter: &Waiter,
+        request: Request<'_>,
+        reply: Reply<'_>,
+    ) {
+        let identity = request.get_identity();
+        let digest = waiter
+            .get_name_digest()
+            .or(request.digest)
+            .expect("a connection's waiter has a name");
+        // A device's name has no version component.
+        let version = if waiter.face.is_device() {
+            &[]
+        } else {
+            identity.version
+        };
+        self.name_buffer.clear();
+        encode_name(
+            &mut self.name_buffer,
+            IdentityRef {
+                version,
+                ..identity
+            },
+            digest,
+        );
+        let (name, token, load) = (&self.name_buffer[..], waiter.get_token(), None);
+        let signature = if waiter.is_stock_client() {
+            Signature::DigestSha256
+        } else {
+            Signature::Null
+        };
+        let content = match reply {
+            Err(failure) => {
+                return Nack {
+                    token,
+                    load,
+                    name,
+                    body: &failure.to_json(),
+                }
+                .encode(buffer, signature);
+            }
+            Ok(ResultContent::Inline(bytes)) => Content::Inline(bytes),
+            Ok(ResultContent::Large(_, bytes)) if waiter.is_stock_client() => {
+                Content::Inline(bytes)
+            }
+            Ok(ResultContent::Large(&sha256, bytes)) => Content::Reference(BlobReference {
+                sha256,
+                length: bytes.len() as u32,
+            }),
+        };
+        Data {
+            token,
+            load,
+            name,
+            identity,
+            content,
+        }
+        .encode(buffer, signature);
+    }
+
+    #[inline]
+    fn count_reply(&mut self, failure: Option<&Failure>) {
+        match failure.map(|failure| failure.code) {
+            None => self.statistics.results += 1,
+            Some(ErrorCode::Busy) => self.statistics.busy += 1,
+            Some(_) => self.statistics.failures += 1,
+        }
+    }
+}

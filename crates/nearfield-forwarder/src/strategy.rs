@@ -1,0 +1,211 @@
+//! Selection of an entry's next hop. A choice affects only speed: claims decide who runs.
+
+use std::cmp::Reverse;
+
+use nearfield_wire::{InterestFlags, Role, Time, get_shard};
+
+use crate::table::entry::{Attempt, AttemptState, Entry};
+use crate::table::fib::{Fib, Route};
+use crate::table::next_hop::{Health, HopIndex, Locality, NextHop};
+use crate::{ForwarderConfig, Placement};
+
+/// Busy replies from compute nodes after which an entry looks for a slot in another zone.
+const MAX_DIRECT_REFUSALS: usize = 4;
+/// Busy replies from other zones after which an entry queues.
+const MAX_OTHER_ZONE_REFUSALS: usize = 2;
+/// Next hops that may answer `unavailable` or a wrong identity before the waiters are told.
+const MAX_FAILED_ATTEMPTS: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Choice {
+    pub hop: HopIndex,
+    /// The Interest may queue, and a busy reply to it ends the search for a slot.
+    pub is_final: bool,
+}
+
+/// Selects a next hop for `entry` whose health is `worst_health` or better.
+#[inline]
+pub fn select_next_hop(
+    now: Time,
+    config: &ForwarderConfig,
+    fib: &Fib,
+    entry: &Entry,
+    worst_health: Health,
+) -> Option<Choice> {
+    let selector = Selector {
+        now,
+        fib,
+        route: fib.get_route(&entry.target),
+        entry,
+        attempts: entry.get_attempts(),
+    };
+    if selector.count_attempts(|attempt| attempt.state == AttemptState::Failed)
+        >= MAX_FAILED_ATTEMPTS
+        || selector
+            .count_attempts(|attempt| attempt.state == AttemptState::Busy && attempt.is_final)
+            > 0
+    {
+        return None;
+    }
+    let hop = if config.role == Role::Edge {
+        selector.select_zone_router()?
+    } else if let Some(hop) = selector.select_free_slot(config.placement) {
+        return Some(Choice {
+            hop,
+            is_final: false,
+        });
+    } else if entry.is_speculative() {
+        return None;
+    } else {
+        selector.select_queue()?
+    };
+    (fib.get_hop(hop).get_health() <= worst_health).then_some(Choice {
+        hop,
+        is_final: true,
+    })
+}
+
+struct Selector<'a> {
+    now: Time,
+    fib: &'a Fib,
+    route: &'a Route,
+    entry: &'a Entry,
+    attempts: &'a [Attempt],
+}
+
+type Candidate<'a> = (HopIndex, &'a NextHop);
+
+impl<'a> Selector<'a> {
+    /// Rendezvous hashing sends one identity from every edge of a zone to the same zone router.
+    #[inline]
+    fn select_zone_router(&self) -> Option<HopIndex> {
+        self.fib
+            .iter_hops()
+            .filter(|candidate| self.is_usable(candidate))
+            .min_by_key(|&(index, hop)| {
+                (
+                    hop.get_health(),
+                    self.route.get_cost(index),
+                    self.compute_rank(hop),
+                )
+            })
+            .map(|(index, _)| index)
+    }
+
+    /// Tries the replica, then the least-loaded nodes of the zone, then other zones.
+    ///
+    /// Next hops that have just reported no free slot are skipped, so under overload a request goes
+    /// straight to a queue and costs one Interest.
+    #[inline]
+    fn select_free_slot(&self, placement: Placement) -> Option<HopIndex> {
+        if placement == Placement::InZoneReplica
+            && let Some(replica) = self.select_replica(|candidate| self.may_have_slot(candidate))
+        {
+            return Some(replica);
+        }
+        self.select_least_loaded(Locality::Direct, MAX_DIRECT_REFUSALS)
+            .or_else(|| self.select_least_loaded(Locality::OtherZone, MAX_OTHER_ZONE_REFUSALS))
+    }
+
+    /// Selects the node that looks the identity up, and queues it if it is new.
+    fn select_queue(&self) -> Option<HopIndex> {
+        let replica = self.select_replica(|candidate| {
+            self.is_usable(candidate) && candidate.1.get_health() == Health::Healthy
+        });
+        replica.or_else(|| {
+            self.fib
+                .iter_hops()
+                .filter(|candidate| self.is_usable(candidate))
+                .min_by_key(|(_, hop)| {
+                    // A sibling reaches the same nodes as this router, so it helps only if this
+                    // router's own links have failed.
+                    let (is_sibling, is_remote) = (
+                        hop.locality == Locality::Sibling,
+                        hop.locality != Locality::Direct,
+                    );
+                    (
+                        hop.get_health(),
+                        is_sibling,
+                        is_remote,
+                        self.compute_rank(hop),
+                    )
+                })
+                .map(|(index, _)| index)
+        })
+    }
+
+    #[inline]
+    fn select_replica(&self, is_eligible: impl Fn(&Candidate<'a>) -> bool) -> Option<HopIndex> {
+        let replicas = self.fib.get_replicas(get_shard(&self.entry.digest));
+        replicas
+            .iter()
+            .map(|&index| (index, self.fib.get_hop(index)))
+            .filter(is_eligible)
+            .min_by_key(|(_, hop)| self.compute_rank(hop))
+            .map(|(index, _)| index)
+    }
+
+    fn select_least_loaded(&self, locality: Locality, max_refusals: usize) -> Option<HopIndex> {
+        if self.count_attempts(|attempt| {
+            attempt.locality == locality && attempt.state == AttemptState::Busy
+        }) >= max_refusals
+        {
+            return None;
+        }
+        self.fib
+            .iter_hops()
+            .filter(|candidate| candidate.1.locality == locality && self.may_have_slot(candidate))
+            .min_by_key(|(_, hop)| {
+                // Routers report no slots, so among them the rank alone decides.
+                let free_slots = (locality == Locality::Direct)
+                    .then(|| hop.get_free_slots(self.entry.target.class));
+                (Reverse(free_slots), self.compute_rank(hop))
+            })
+            .map(|(index, _)| index)
+    }
+
+    /// Whether the hop has a route, and has neither failed this entry nor an Interest of it
+    /// pending.
+    #[inline]
+    fn is_usable(&self, &(index, hop): &Candidate<'_>) -> bool {
+        self.route.get_cost(index).is_some()
+            && (hop.locality == Locality::Direct
+                || !self.entry.scope.contains(InterestFlags::CROSSED_ZONE))
+            && self.count_attempts(|attempt| {
+                attempt.face == hop.face && attempt.state != AttemptState::Busy
+            }) == 0
+    }
+
+    #[inline]
+    fn may_have_slot(&self, candidate: &Candidate<'_>) -> bool {
+        let hop = candidate.1;
+        hop.get_health() == Health::Healthy
+            && !hop.is_full(self.now, self.entry.target.class)
+            && self.is_usable(candidate)
+            && self.count_attempts(|attempt| attempt.face == hop.face) == 0
+    }
+
+    #[inline]
+    fn count_attempts(&self, predicate: impl Fn(&Attempt) -> bool) -> usize {
+        self.attempts
+            .iter()
+            .filter(|attempt| predicate(attempt))
+            .count()
+    }
+
+    /// The rendezvous weight of `hop` for this identity, from digest bytes that the shard does not
+    /// use.
+    #[inline]
+    fn compute_rank(&self, hop: &NextHop) -> u64 {
+        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+        let identity_hash = u64::from_le_bytes(
+            *self
+                .entry
+                .digest
+                .last_chunk()
+                .expect("a digest has 32 bytes"),
+        );
+        let mixed = (identity_hash ^ hop.name_hash).wrapping_mul(MULTIPLIER);
+        (mixed ^ mixed >> 32).wrapping_mul(MULTIPLIER)
+    }
+}

@@ -1,0 +1,190 @@
+//! A PIT entry: one identity with its waiters.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use nearfield_wire::{FaceId, Failure, IdentityRef, InterestFlags, Sha256Digest, Time};
+
+use super::face::{Face, Usage};
+use super::fib::Target;
+use super::next_hop::Locality;
+use super::waiter::Waiter;
+
+/// What each merged waiter is charged.
+pub const WAITER_USAGE: Usage = Usage {
+    requests: 1,
+    bytes: 0,
+};
+
+#[derive(Debug)]
+pub struct Entry {
+    pub target: Rc<Target>,
+    pub params: Box<[u8]>,
+    /// The parameters digest of the canonical name.
+    pub digest: Sha256Digest,
+    pub short_hash: u32,
+    /// Empty, or the `CROSSED_ZONE` and `MAY_QUEUE` flags of an Interest from another zone router.
+    ///
+    /// Only requests of equal scope merge. An entry that has crossed never crosses again, and only
+    /// such an entry has another zone router as a waiter, so entries cannot wait on each other in a
+    /// cycle.
+    pub scope: InterestFlags,
+    /// Whether the Interest to the current next hop allowed queueing.
+    pub is_final_attempt: bool,
+    /// Charged for the entry until it ends, even if its own waiter leaves earlier.
+    pub creator: Rc<Face>,
+    pub first_waiter: Option<Waiter>,
+    pub last_progress: Time,
+    pub extension: Option<Box<Extension>>,
+}
+
+// With its list links, index slot, reply address and allocator headers, an entry must fit in 256
+// bytes.
+const _: () = assert!(size_of::<Entry>() <= 144);
+
+/// State that an entry with one waiter and one attempt does not need.
+#[derive(Debug, Default)]
+pub struct Extension {
+    pub merged_waiters: Vec<Waiter>,
+    /// The earliest deadline among `merged_waiters`.
+    pub earliest_deadline: Option<Time>,
+    /// The next hops that were asked before the current one.
+    pub attempts: Vec<Attempt>,
+    /// The reply for the waiters if no other next hop remains.
+    pub last_refusal: Option<Failure>,
+    /// Large parameters and blobs that the router serves for requesters that cannot.
+    pub uploads: BTreeMap<Sha256Digest, Upload>,
+    pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
+    pub relay_ids: Vec<u64>,
+    pub is_fetching_result: bool,
+}
+
+/// An earlier Interest of an entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    pub face: FaceId,
+    pub locality: Locality,
+    pub is_final: bool,
+    pub state: AttemptState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptState {
+    /// The next hop was suspected and has not answered. Its reply is still accepted.
+    Outstanding,
+    Busy,
+    Failed,
+}
+
+#[derive(Debug)]
+pub struct Upload {
+    pub content: Bytes,
+    /// The face that is charged for the bytes.
+    pub owner: Rc<Face>,
+}
+
+impl Upload {
+    pub fn get_usage(&self) -> Usage {
+        Usage {
+            requests: 0,
+            bytes: self.content.len(),
+        }
+    }
+}
+
+/// Which waiters have failed to supply one blob.
+#[derive(Debug, Default)]
+pub struct BlobSearch {
+    /// The stall count of each waiter's link, or [`BlobSearch::EXCLUDED`].
+    pub penalties: BTreeMap<(FaceId, u64), u32>,
+    /// Whether the router has answered that no waiter has the blob.
+    pub is_exhausted: bool,
+}
+
+impl BlobSearch {
+    pub const EXCLUDED: u32 = u32::MAX;
+}
+
+impl Entry {
+    #[inline]
+    pub fn get_identity(&self) -> IdentityRef<'_> {
+        self.target.to_identity(&self.params)
+    }
+
+    #[inline]
+    pub fn get_usage(&self) -> Usage {
+        Usage {
+            requests: 1,
+            bytes: self.params.len(),
+        }
+    }
+
+    pub fn ensure_extension(&mut self) -> &mut Extension {
+        self.extension.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn get_attempts(&self) -> &[Attempt] {
+        self.extension
+            .as_ref()
+            .map_or(&[], |extension| &extension.attempts)
+    }
+
+    /// Whether another zone router is only looking for a free slot, and will try elsewhere after a
+    /// busy reply.
+    pub fn is_speculative(&self) -> bool {
+        self.scope == InterestFlags::CROSSED_ZONE
+    }
+
+    pub fn get_merged_waiters(&self) -> &[Waiter] {
+        self.extension
+            .as_ref()
+            .map_or(&[], |extension| &extension.merged_waiters)
+    }
+
+    pub fn iter_waiters(&self) -> impl Iterator<Item = &Waiter> {
+        self.first_waiter.iter().chain(self.get_merged_waiters())
+    }
+
+    pub fn merge_waiter(&mut self, waiter: Waiter) {
+        let extension = self.ensure_extension();
+        extension.earliest_deadline = Some(
+            waiter
+                .deadline
+                .min(extension.earliest_deadline.unwrap_or(Time::MAX)),
+        );
+        extension.merged_waiters.push(waiter);
+    }
+
+    #[inline]
+    pub fn get_earliest_deadline(&self) -> Time {
+        let first = self
+            .first_waiter
+            .as_ref()
+            .map_or(Time::MAX, |waiter| waiter.deadline);
+        let merged = self
+            .extension
+            .as_ref()
+            .and_then(|extension| extension.earliest_deadline);
+        first.min(merged.unwrap_or(Time::MAX))
+    }
+
+    /// Selects the earliest waiter among those that have stalled least on the blob `digest`.
+    pub fn select_blob_source(&self, digest: &Sha256Digest) -> Option<(FaceId, u64)> {
+        let search = self
+            .extension
+            .as_ref()
+            .and_then(|extension| extension.blob_searches.get(digest));
+        let get_penalty =
+            |link: &(FaceId, u64)| search.and_then(|search| search.penalties.get(link).copied());
+        let links = || self.iter_waiters().filter_map(Waiter::get_link);
+        links()
+            .find(|link| get_penalty(link).is_none())
+            .or_else(|| {
+                links()
+                    .filter(|link| get_penalty(link) != Some(BlobSearch::EXCLUDED))
+                    .min_by_key(get_penalty)
+            })
+    }
+}

@@ -1,0 +1,135 @@
+//! Faces, and the usage that each peer is charged for.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+
+use hashbrown::HashMap;
+use nearfield_wire::{FaceId, Peer, Role};
+use slotmap::{SecondaryMap, SlotMap};
+
+use super::next_hop::HopIndex;
+use crate::LocalFace;
+
+/// Pending requests and the bytes that they hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub requests: usize,
+    pub bytes: usize,
+}
+
+/// One peer's connection. Waiters share it, so closing it needs no search of the PIT.
+#[derive(Debug)]
+pub struct Face {
+    /// `None` for a local face.
+    pub id: Option<FaceId>,
+    pub peer: Peer,
+    /// Set if Interests may be forwarded to the peer.
+    pub hop: Option<HopIndex>,
+    pub is_open: Cell<bool>,
+    /// Whether the peer has shown that it understands link messages.
+    pub is_native: Cell<bool>,
+    /// Shared by all faces of one peer name, so that reconnecting does not reset it.
+    usage: Rc<Cell<Usage>>,
+}
+
+impl Face {
+    pub fn is_device(&self) -> bool {
+        matches!(self.peer.role, Role::Device | Role::Admin)
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        self.usage.get()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct FaceTable {
+    connections: SecondaryMap<FaceId, Rc<Face>>,
+    local_faces: SlotMap<LocalFace, Rc<Face>>,
+    usage_by_name: HashMap<String, Weak<Cell<Usage>>>,
+    /// `usage_by_name` drops its unused names when it reaches this length.
+    prune_length: usize,
+    total_usage: Usage,
+}
+
+impl FaceTable {
+    pub fn open(&mut self, id: FaceId, peer: &Peer, hop: Option<HopIndex>) -> Rc<Face> {
+        let face = self.create_face(Some(id), peer, hop);
+        self.connections.insert(id, face.clone());
+        face
+    }
+
+    pub fn open_local(&mut self, peer: &Peer) -> LocalFace {
+        let face = self.create_face(None, peer, None);
+        self.local_faces.insert(face)
+    }
+
+    pub fn close(&mut self, id: FaceId) -> Option<Rc<Face>> {
+        self.connections
+            .remove(id)
+            .inspect(|face| face.is_open.set(false))
+    }
+
+    pub fn close_local(&mut self, id: LocalFace) {
+        if let Some(face) = self.local_faces.remove(id) {
+            face.is_open.set(false);
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, id: FaceId) -> Option<&Rc<Face>> {
+        self.connections.get(id)
+    }
+
+    pub fn get_local(&self, id: LocalFace) -> Option<&Rc<Face>> {
+        self.local_faces.get(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Rc<Face>> {
+        self.connections.values().chain(self.local_faces.values())
+    }
+
+    pub fn get_total_usage(&self) -> Usage {
+        self.total_usage
+    }
+
+    #[inline]
+    pub fn add_usage(&mut self, face: &Face, usage: Usage) {
+        self.update_usage(face, |old| Usage {
+            requests: old.requests + usage.requests,
+            bytes: old.bytes + usage.bytes,
+        });
+    }
+
+    #[inline]
+    pub fn release_usage(&mut self, face: &Face, usage: Usage) {
+        self.update_usage(face, |old| Usage {
+            requests: old.requests - usage.requests,
+            bytes: old.bytes - usage.bytes,
+        });
+    }
+
+    fn update_usage(&mut self, face: &Face, update: impl Fn(Usage) -> Usage) {
+        self.total_usage = update(self.total_usage);
+        face.usage.update(update);
+    }
+
+    fn create_face(&mut self, id: Option<FaceId>, peer: &Peer, hop: Option<HopIndex>) -> Rc<Face> {
+        if self.usage_by_name.len() >= self.prune_length {
+            self.usage_by_name
+                .retain(|_, usage| usage.strong_count() > 0);
+            self.prune_length = 2 * self.usage_by_name.len() + 64;
+        }
+        let shared = self.usage_by_name.entry_ref(&peer.name).or_default();
+        let usage = shared.upgrade().unwrap_or_default();
+        *shared = Rc::downgrade(&usage);
+        Rc::new(Face {
+            id,
+            peer: peer.clone(),
+            hop,
+            is_open: Cell::new(true),
+            is_native: Cell::new(false),
+            usage,
+        })
+    }
+}

@@ -1,0 +1,284 @@
+//! The forwarding information base, rebuilt from the next hops' announcements.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hashbrown::HashMap;
+use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
+use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, VERSION_LEASE};
+use nearfield_wire::{FunctionName, IdentityRef, Shard, Time};
+use smallvec::SmallVec;
+
+use super::next_hop::{HopIndex, Locality, NextHop};
+
+/// One version of one function, shared by its PIT entries.
+#[derive(Debug)]
+pub struct Target {
+    pub function: FunctionName,
+    pub function_text: String,
+    pub version: Rc<str>,
+    pub class: FunctionClass,
+    /// Once another version is active: the time after which its activation may have been reported
+    /// as complete.
+    pub superseded_at: Cell<Time>,
+    route_index: usize,
+}
+
+impl Target {
+    fn new(route_index: usize, route: &FunctionRoute, version: &str) -> Rc<Self> {
+        Rc::new(Self {
+            function: route.function.clone(),
+            function_text: route.function.to_string(),
+            version: version.into(),
+            class: route.class,
+            superseded_at: Cell::new(Time::MAX),
+            route_index,
+        })
+    }
+
+    #[inline]
+    pub fn to_identity<'a>(&'a self, params: &'a [u8]) -> IdentityRef<'a> {
+        IdentityRef {
+            function: self.function.as_bytes(),
+            version: self.version.as_bytes(),
+            params,
+        }
+    }
+}
+
+/// The next hops of one function.
+#[derive(Debug)]
+pub struct Route {
+    /// The announced description with the highest epoch. Its cost is unused.
+    pub description: FunctionRoute,
+    pub active: Rc<Target>,
+    /// The cost through each next hop, by hop index.
+    costs: Vec<Option<u8>>,
+    /// Whether any next hop lists the function, with or without a cost.
+    is_listed: bool,
+    is_listed_directly: bool,
+}
+
+impl Route {
+    #[inline]
+    pub fn get_cost(&self, hop: HopIndex) -> Option<u8> {
+        *self.costs.get(hop.0 as usize)?
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Fib {
+    hops: Vec<Option<NextHop>>,
+    /// Routes are never removed, because pending entries refer to them by index.
+    routes: Vec<Route>,
+    route_indexes: HashMap<FunctionName, usize>,
+    /// The next hops that replicate each shard. Empty on an edge router.
+    replicas: Vec<SmallVec<[HopIndex; 4]>>,
+    /// The send time of the latest completed round trip. Announcements precede replies on a link,
+    /// so the FIB was current then.
+    confirmed_at: Time,
+}
+
+impl Fib {
+    pub fn add_hop(&mut self, hop: NextHop) -> HopIndex {
+        let index = self
+            .hops
+            .iter()
+            .position(Option::is_none)
+            .unwrap_or_else(|| {
+                self.hops.push(None);
+                self.hops.len() - 1
+            });
+        self.hops[index] = Some(hop);
+        HopIndex(index as u32)
+    }
+
+    pub fn remove_hop(&mut self, index: HopIndex) {
+        self.hops[index.0 as usize] = None;
+        self.rebuild();
+    }
+
+    pub fn set_announcement(&mut self, index: HopIndex, announcement: Announcement) {
+        self.get_hop_mut(index).set_announcement(announcement);
+        self.rebuild();
+    }
+
+    #[inline]
+    pub fn get_hop(&self, index: HopIndex) -> &NextHop {
+        self.hops[index.0 as usize]
+            .as_ref()
+            .expect("the next hop's face is open")
+    }
+
+    #[inline]
+    pub fn get_hop_mut(&mut self, index: HopIndex) -> &mut NextHop {
+        self.hops[index.0 as usize]
+            .as_mut()
+            .expect("the next hop's face is open")
+    }
+
+    #[inline]
+    pub fn iter_hops(&self) -> impl Iterator<Item = (HopIndex, &NextHop)> {
+        iter_hops(&self.hops)
+    }
+
+    pub fn iter_hops_mut(&mut self) -> impl Iterator<Item = (HopIndex, &mut NextHop)> {
+        (0..)
+            .zip(&mut self.hops)
+            .filter_map(|(index, hop)| Some((HopIndex(index), hop.as_mut()?)))
+    }
+
+    /// Finds the route of a function that some next hop lists.
+    #[inline]
+    pub fn find_route(&self, function: &[u8]) -> Option<&Route> {
+        Some(&self.routes[*self.route_indexes.get(function)?]).filter(|route| route.is_listed)
+    }
+
+    #[inline]
+    pub fn get_route(&self, target: &Target) -> &Route {
+        &self.routes[target.route_index]
+    }
+
+    /// Returns the target for any `version` of a known function.
+    #[inline]
+    pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
+        let route = self.find_route(function)?;
+        if route.active.version.as_bytes() == version {
+            return Some(route.active.clone());
+        }
+        Some(Target::new(
+            route.active.route_index,
+            &route.description,
+            str::from_utf8(version).ok()?,
+        ))
+    }
+
+    #[inline]
+    pub fn get_replicas(&self, shard: Shard) -> &[HopIndex] {
+        self.replicas
+            .get(usize::from(shard))
+            .map_or(&[], |hops| hops)
+    }
+
+    pub fn has_functions(&self) -> bool {
+        self.routes.iter().any(|route| route.is_listed)
+    }
+
+    /// Lists the functions with the cost through this router. With `is_direct_only`, routes through
+    /// other zone routers are left out, so that routers never echo a route to each other.
+    pub fn list_functions(&self, is_direct_only: bool) -> Vec<FunctionRoute> {
+        let hops = || {
+            self.iter_hops()
+                .filter(|(_, hop)| !is_direct_only || hop.locality == Locality::Direct)
+        };
+        self.routes
+            .iter()
+            .filter(|route| {
+                if is_direct_only {
+                    route.is_listed_directly
+                } else {
+                    route.is_listed
+                }
+            })
+            .map(|route| FunctionRoute {
+                cost: hops()
+                    .filter_map(|(index, _)| route.get_cost(index))
+                    .min()
+                    .map(|cost| cost.saturating_add(1)),
+                ..route.description.clone()
+            })
+            .collect()
+    }
+
+    #[inline]
+    pub fn record_round_trip(&mut self, sent_at: Time) {
+        self.confirmed_at = self.confirmed_at.max(sent_at);
+    }
+
+    /// Whether the active versions are recent enough to answer from the content store.
+    #[inline]
+    pub fn has_version_lease(&self, now: Time) -> bool {
+        now < self.confirmed_at + VERSION_LEASE
+    }
+
+    fn rebuild(&mut self) {
+        for route in &mut self.routes {
+            route.costs.clear();
+        }
+        self.replicas.iter_mut().for_each(SmallVec::clear);
+        let was_listed: Vec<bool> = self
+            .routes
+            .iter_mut()
+            .map(|route| {
+                route.is_listed_directly = false;
+                std::mem::take(&mut route.is_listed)
+            })
+            .collect();
+        let hops = std::mem::take(&mut self.hops);
+        for (hop_index, hop) in iter_hops(&hops) {
+            for description in &hop.announcement.functions {
+                if !(1..=MAX_VERSION_BYTES).contains(&description.version.len()) {
+                    continue;
+                }
+                let route = self.merge_description(description, &was_listed);
+                route.is_listed_directly |= hop.locality == Locality::Direct;
+                route.costs.resize(hops.len(), None);
+                route.costs[hop_index.0 as usize] = description.cost;
+            }
+            for &shard in &hop.announcement.shards {
+                self.replicas.resize_with(SHARD_COUNT, SmallVec::new);
+                if let Some(replicas) = self.replicas.get_mut(usize::from(shard)) {
+                    replicas.push(hop_index);
+                }
+            }
+        }
+        self.hops = hops;
+    }
+
+    /// Adopts `description` unless a later epoch is known. A function that nobody listed has
+    /// forgotten its epoch, so a newly bootstrapped cluster can start again from zero.
+    fn merge_description(
+        &mut self,
+        description: &FunctionRoute,
+        was_listed: &[bool],
+    ) -> &mut Route {
+        let index = *self
+            .route_indexes
+            .entry(description.function.clone())
+            .or_insert(self.routes.len());
+        let create_target = || Target::new(index, description, &description.version);
+        if index == self.routes.len() {
+            self.routes.push(Route {
+                description: description.clone(),
+                active: create_target(),
+                costs: Vec::new(),
+                is_listed: false,
+                is_listed_directly: false,
+            });
+        }
+        let route = &mut self.routes[index];
+        let has_epoch = route.is_listed || was_listed.get(index) == Some(&true);
+        route.is_listed = true;
+        if !has_epoch || description.epoch >= route.description.epoch {
+            let is_new_version = description.version != route.description.version;
+            if is_new_version {
+                route
+                    .active
+                    .superseded_at
+                    .set(self.confirmed_at + VERSION_LEASE);
+            }
+            if is_new_version || description.class != route.description.class {
+                route.active = create_target();
+            }
+            route.description = description.clone();
+        }
+        route
+    }
+}
+
+#[inline]
+fn iter_hops(hops: &[Option<NextHop>]) -> impl Iterator<Item = (HopIndex, &NextHop)> {
+    hops.iter()
+        .enumerate()
+        .filter_map(|(index, hop)| Some((HopIndex(index as u32), hop.as_ref()?)))
+}

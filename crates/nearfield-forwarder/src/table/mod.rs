@@ -1,0 +1,11 @@
+//! The forwarder's state. Tables send no packets.
+
+pub mod content_store;
+pub mod entry;
+pub mod face;
+pub mod fib;
+mod lists;
+pub mod next_hop;
+pub mod pit;
+mod timer_wheel;
+pub mod waiter;

@@ -1,0 +1,188 @@
+//! The pending Interest table, indexed by identity, PIT token, next hop and time.
+
+use hashbrown::HashTable;
+use nearfield_wire::{IdentityRef, InterestFlags, Time};
+
+use super::entry::Entry;
+use super::lists::Lists;
+use super::next_hop::HopIndex;
+use super::timer_wheel::TimerWheel;
+
+/// A table that has grown beyond this many slots returns its memory when it empties.
+const RETAINED_SLOT_COUNT: usize = 1 << 16;
+
+/// Names one entry. It is also the PIT token of the entry's Interests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryId {
+    index: u32,
+    /// Distinguishes the entry from earlier ones in the same slot.
+    generation: u32,
+}
+
+impl EntryId {
+    pub fn to_token(self) -> u64 {
+        u64::from(self.generation) << 32 | u64::from(self.index)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Pit {
+    slots: Vec<Option<Entry>>,
+    generations: Vec<u32>,
+    free_indexes: Vec<u32>,
+    last_generation: u32,
+    by_identity: HashTable<u32>,
+    by_hop: Lists,
+    timers: TimerWheel,
+}
+
+/// Spreads a short hash over the 64 bits that the hash table uses.
+#[inline]
+fn widen_hash(short_hash: u32) -> u64 {
+    u64::from(short_hash) << 32 | u64::from(short_hash)
+}
+
+/// List 0 holds the entries that have no next hop.
+#[inline]
+fn get_hop_list(hop: Option<HopIndex>) -> u32 {
+    hop.map_or(0, |hop| hop.0 + 1)
+}
+
+#[inline]
+fn get_occupied(slots: &[Option<Entry>], index: u32) -> &Entry {
+    slots[index as usize]
+        .as_ref()
+        .expect("the entry is pending")
+}
+
+impl Pit {
+    pub fn get_entry_count(&self) -> usize {
+        self.by_identity.len()
+    }
+
+    /// The short hash only locates candidates; every byte of the identity decides.
+    #[inline]
+    pub fn find_identity(
+        &self,
+        short_hash: u32,
+        identity: IdentityRef<'_>,
+        scope: InterestFlags,
+    ) -> Option<EntryId> {
+        let index = self.by_identity.find(widen_hash(short_hash), |&index| {
+            let entry = get_occupied(&self.slots, index);
+            entry.short_hash == short_hash
+                && entry.scope == scope
+                && entry.get_identity() == identity
+        })?;
+        Some(self.get_id(*index))
+    }
+
+    #[inline]
+    pub fn find_token(&self, token: u64) -> Option<EntryId> {
+        let index = token as u32;
+        self.slots.get(index as usize)?.as_ref()?;
+        Some(self.get_id(index)).filter(|id| id.to_token() == token)
+    }
+
+    #[inline]
+    pub fn insert(&mut self, entry: Entry) -> EntryId {
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.generations.push(0);
+            self.slots.len() as u32 - 1
+        });
+        let hash = widen_hash(entry.short_hash);
+        self.last_generation = self.last_generation.wrapping_add(1);
+        self.generations[index as usize] = self.last_generation;
+        self.slots[index as usize] = Some(entry);
+        self.by_identity.insert_unique(hash, index, |&index| {
+            widen_hash(get_occupied(&self.slots, index).short_hash)
+        });
+        self.get_id(index)
+    }
+
+    /// Only `Forwarder::finish_entry` calls this, because it answers every waiter.
+    #[inline]
+    pub fn remove(&mut self, id: EntryId) -> Entry {
+        let entry = self.slots[id.index as usize]
+            .take()
+            .expect("the entry is pending");
+        self.by_identity
+            .find_entry(widen_hash(entry.short_hash), |&index| index == id.index)
+            .expect("a pending entry is indexed")
+            .remove();
+        self.by_hop.remove(id.index);
+        self.timers.remove(id.index);
+        self.free_indexes.push(id.index);
+        if self.by_identity.is_empty() && self.slots.len() > RETAINED_SLOT_COUNT {
+            self.release_memory();
+        }
+        entry
+    }
+
+    #[inline]
+    pub fn get(&self, id: EntryId) -> &Entry {
+        debug_assert_eq!(id, self.get_id(id.index));
+        get_occupied(&self.slots, id.index)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, id: EntryId) -> &mut Entry {
+        debug_assert_eq!(id, self.get_id(id.index));
+        self.slots[id.index as usize]
+            .as_mut()
+            .expect("the entry is pending")
+    }
+
+    #[inline]
+    pub fn set_hop(&mut self, id: EntryId, hop: Option<HopIndex>) {
+        self.by_hop.insert(get_hop_list(hop), id.index);
+    }
+
+    #[inline]
+    pub fn get_hop(&self, id: EntryId) -> Option<HopIndex> {
+        self.by_hop.get_list(id.index)?.checked_sub(1).map(HopIndex)
+    }
+
+    #[inline]
+    pub fn has_entries(&self, hop: HopIndex) -> bool {
+        self.by_hop.get_first(get_hop_list(Some(hop))).is_some()
+    }
+
+    pub fn list_entries(&self, hop: Option<HopIndex>) -> Vec<EntryId> {
+        self.by_hop
+            .iter(get_hop_list(hop))
+            .map(|index| self.get_id(index))
+            .collect()
+    }
+
+    #[inline]
+    pub fn set_timer(&mut self, now: Time, id: EntryId, time: Time) {
+        self.timers.set(now, id.index, time);
+    }
+
+    pub fn pop_expired(&mut self, now: Time) -> Option<EntryId> {
+        self.timers.pop_expired(now).map(|index| self.get_id(index))
+    }
+
+    #[inline]
+    pub fn get_next_timer(&self) -> Time {
+        self.timers.get_next_time()
+    }
+
+    #[inline]
+    fn get_id(&self, index: u32) -> EntryId {
+        EntryId {
+            index,
+            generation: self.generations[index as usize],
+        }
+    }
+
+    #[cold]
+    fn release_memory(&mut self) {
+        *self = Self {
+            last_generation: self.last_generation,
+            ..Self::default()
+        };
+    }
+}

@@ -1,0 +1,43 @@
+//! The forwarder's intervals and timeouts, and the relations between them.
+
+use std::time::Duration;
+
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
+
+/// A next hop with recent Interests pending is probed after this long without a reply.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(80);
+/// The probe interval of a next hop that is suspected or has only long-running Interests.
+pub const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A next hop that sends no reply for this long after a probe is suspected.
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(130);
+
+/// A timer this late means that the router itself was not running.
+pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
+/// How long the router then reads its sockets before it treats a neighbour as silent.
+pub const LATE_TIMER_GRACE: Duration = Duration::from_millis(50);
+
+/// An edge router waits this much longer for progress, so that the zone router's failure notice,
+/// which names the compute node, normally arrives first.
+pub const EDGE_PROGRESS_MARGIN: Duration = Duration::from_millis(40);
+
+/// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
+pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
+
+/// The `retry_after_ms` of a busy reply from a full table.
+pub const RETRY_AFTER_MS: u32 = 100;
+
+// Failover within 300 ms leaves time for the second next hop's round trips.
+const _: () = assert!(PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis() <= 250);
+// A long execution fails over, and reports progress on the new path, well before it times out.
+const _: () = assert!(
+    4 * (SLOW_PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis())
+        < PROGRESS_TIMEOUT.as_millis()
+);
+// A failure notice is at most 200 ms late.
+const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_millis() < 200);
+
+/// Returns how long before a device's deadline the edge sends `deadline-exceeded`, so that the
+/// reply arrives in time.
+pub fn get_deadline_margin(timeout: Duration) -> Duration {
+    (timeout / 20).clamp(Duration::from_millis(2), Duration::from_millis(50))
+}
