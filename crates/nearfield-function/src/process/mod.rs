@@ -1,0 +1,117 @@
+//! Functions that run in child processes.
+
+mod diagnostics;
+mod pool;
+mod program;
+mod protocol;
+pub(crate) mod reaper;
+mod worker;
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+
+use bytes::Bytes;
+use nearfield_config::FunctionConfig;
+use nix::sys::signal::kill;
+use nix::unistd::{Pid, getpgrp};
+use tokio::process::{Child, Command};
+
+use crate::runner::{Event, EventCallback};
+use crate::{offload_if_large, offload_work};
+pub(crate) use pool::WorkerPool;
+pub(crate) use program::Program;
+
+/// Starts the processes of one function version.
+pub(crate) struct Launcher {
+    pub config: FunctionConfig,
+    pub function_index: usize,
+    pub reaper_executable: PathBuf,
+    pub on_event: EventCallback,
+}
+
+impl Launcher {
+    /// Returns a command that runs the function's command under a reaper.
+    fn build_command(&self) -> Command {
+        let mut command = Command::new(&self.reaper_executable);
+        command
+            .arg0("nearfield")
+            .arg(reaper::SUBCOMMAND)
+            .arg(format!("--node-pid={}", std::process::id()))
+            .arg(format!("--process-group={}", getpgrp()))
+            .arg("--")
+            .args(&self.config.command)
+            .current_dir(&self.config.directory)
+            .envs(&self.config.environment)
+            // A signal that stops or kills the node's process group must spare the reaper.
+            .process_group(0);
+        command
+    }
+
+    /// Spawns on another thread, because that waits for the child's `exec`.
+    async fn spawn_process(&self, mut command: Command) -> Result<ProcessTree, String> {
+        let process = offload_work(move || command.spawn().map(|reaper| ProcessTree { reaper }));
+        process
+            .await
+            .map_err(|error| self.describe_spawn_error(error))
+    }
+
+    fn describe_spawn_error(&self, error: impl std::fmt::Display) -> String {
+        let FunctionConfig {
+            command, directory, ..
+        } = &self.config;
+        format!(
+            "cannot start {:?} in {}: {error}",
+            command[0],
+            directory.display()
+        )
+    }
+
+    fn report_availability(&self, error: Option<String>) {
+        let FunctionConfig { name, version, .. } = &self.config;
+        match &error {
+            Some(error) => {
+                tracing::error!(function = %name, version, error, "function is unavailable")
+            }
+            None => tracing::info!(function = %name, version, "function is available again"),
+        }
+        (self.on_event)(Event::Availability {
+            function_index: self.function_index,
+            error,
+        });
+    }
+}
+
+/// A function's process and all of its descendants. Dropping it kills them.
+struct ProcessTree {
+    reaper: Child,
+}
+
+impl ProcessTree {
+    /// Waits until the function's process has exited and no descendant is left.
+    async fn wait_for_exit(&mut self) -> io::Result<ExitStatus> {
+        self.reaper.wait().await
+    }
+
+    async fn kill_and_wait(&mut self) {
+        self.request_kill();
+        let _ = self.wait_for_exit().await;
+    }
+
+    fn request_kill(&self) {
+        if let Some(pid) = self.reaper.id() {
+            let _ = kill(Pid::from_raw(pid as i32), reaper::KILL_REQUEST);
+        }
+    }
+}
+
+impl Drop for ProcessTree {
+    fn drop(&mut self) {
+        self.request_kill();
+    }
+}
+
+async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
+    let json = offload_if_large(params.len(), move || nearfield_canonical::to_json(&params));
+    json.await.map_err(|error| error.to_string())
+}

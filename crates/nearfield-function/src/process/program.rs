@@ -1,0 +1,160 @@
+//! An unmodified program as a function: parameters as JSON on stdin, the result on stdout.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::rc::Rc;
+use std::time::Duration;
+use std::{env, fs, io};
+
+use bytes::Bytes;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::diagnostics::Diagnostics;
+use super::{Launcher, ProcessTree, convert_params_to_json};
+use crate::progress::ProgressReporter;
+use crate::{Execution, FunctionResult, offload_work};
+
+/// Names the directory that holds each blob of an execution under its hexadecimal digest.
+const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
+const EXECUTABLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Program {
+    launcher: Rc<Launcher>,
+    scratch_directory: PathBuf,
+}
+
+impl Program {
+    pub fn new(launcher: Rc<Launcher>, scratch_directory: PathBuf) -> Self {
+        tokio::task::spawn_local(report_missing_executable(launcher.clone()));
+        Self {
+            launcher,
+            scratch_directory,
+        }
+    }
+
+    pub async fn run_execution(
+        &self,
+        execution: Execution,
+        progress: &ProgressReporter,
+    ) -> FunctionResult {
+        let blob_directory = (!execution.blobs.is_empty()).then(|| {
+            self.scratch_directory
+                .join(format!("{:016x}", rand::random::<u64>()))
+        });
+        let result = async {
+            let startup = self.start_process(execution, blob_directory.clone());
+            let (mut process, input) = progress.report_during(startup).await?;
+            let exchange = self.exchange_data(&mut process, input, progress);
+            let result = progress
+                .supervise_execution(&self.launcher.config, exchange)
+                .await;
+            process.kill_and_wait().await;
+            result?
+        }
+        .await;
+        if let Some(blob_directory) = blob_directory {
+            tokio::task::spawn_blocking(|| fs::remove_dir_all(blob_directory));
+        }
+        result
+    }
+
+    /// Returns the process and the text for its stdin.
+    async fn start_process(
+        &self,
+        execution: Execution,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<(ProcessTree, String), String> {
+        let input = convert_params_to_json(execution.params).await? + "\n";
+        let mut command = self.launcher.build_command();
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
+        if let Some(directory) = blob_directory {
+            let directory = offload_work(move || write_blobs(&directory, &execution.blobs))
+                .await
+                .map_err(|error| format!("cannot write the program's blobs: {error}"))?;
+            command.env(BLOB_DIRECTORY_VARIABLE, directory);
+        }
+        Ok((self.launcher.spawn_process(command).await?, input))
+    }
+
+    async fn exchange_data(
+        &self,
+        process: &mut ProcessTree,
+        input: String,
+        progress: &ProgressReporter,
+    ) -> FunctionResult {
+        let mut stdin = process.reaper.stdin.take().expect("stdin is a pipe");
+        let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
+        let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
+        let diagnostics = Diagnostics::default();
+        let mut output = Vec::new();
+        tokio::try_join!(
+            async move {
+                // A program may exit without reading its input.
+                let _ = stdin.write_all(input.as_bytes()).await;
+                Ok(())
+            },
+            async {
+                match stdout
+                    .take(MAX_BLOB_BYTES as u64 + 1)
+                    .read_to_end(&mut output)
+                    .await
+                {
+                    Ok(..=MAX_BLOB_BYTES) => Ok(()),
+                    Ok(_) => Err(format!(
+                        "the result exceeds the limit of {MAX_BLOB_BYTES} bytes"
+                    )),
+                    Err(error) => Err(format!("cannot read the program's stdout: {error}")),
+                }
+            },
+            async {
+                diagnostics
+                    .read_output(stderr, &self.launcher.config, Some(progress))
+                    .await;
+                Ok(())
+            },
+        )?;
+        match process.wait_for_exit().await {
+            Ok(status) if status.success() => Ok(output.into()),
+            status => Err(diagnostics.describe_exit("the program", status)),
+        }
+    }
+}
+
+/// Returns the absolute path of `directory`, since the program has another working directory.
+fn write_blobs(directory: &Path, blobs: &[([u8; 32], Bytes)]) -> io::Result<PathBuf> {
+    fs::create_dir_all(directory)?;
+    for (digest, content) in blobs {
+        fs::write(directory.join(hex::encode(digest)), content)?;
+    }
+    std::path::absolute(directory)
+}
+
+/// Marks the function as unavailable until its executable is installed.
+async fn report_missing_executable(launcher: Rc<Launcher>) {
+    let config = &launcher.config;
+    let search_path = config
+        .environment
+        .get("PATH")
+        .map(Into::into)
+        .or_else(|| env::var_os("PATH"));
+    let find_error = || {
+        if let Err(error) = fs::read_dir(&config.directory) {
+            return Some(launcher.describe_spawn_error(error));
+        }
+        let executable =
+            which::which_in(&config.command[0], search_path.as_ref(), &config.directory);
+        executable
+            .is_err()
+            .then(|| launcher.describe_spawn_error("no executable file has that name"))
+    };
+    let Some(error) = find_error() else { return };
+    launcher.report_availability(Some(error));
+    while find_error().is_some() {
+        tokio::time::sleep(EXECUTABLE_CHECK_INTERVAL).await;
+    }
+    launcher.report_availability(None);
+}

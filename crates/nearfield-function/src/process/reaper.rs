@@ -1,0 +1,133 @@
+//! The parent of each function process, which kills it and all of its descendants when the process
+//! exits, when the node asks, or when the node dies.
+//!
+//! `PR_SET_PDEATHSIG` alone reaches only a direct child, and a descendant can leave a process group.
+//! A subreaper inherits every orphan below it, and needs no privilege.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use nix::errno::Errno;
+use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::{Pid, getppid};
+
+pub(super) const SUBCOMMAND: &str = "reap-function";
+pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
+/// This signal wakes the reaper even if it has been stopped.
+const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
+/// As in a shell, the exit code for a process killed by a signal is this plus the signal's number.
+const SIGNAL_EXIT_CODE_BASE: u8 = 128;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Runs a function's command, and kills its descendants when it or the node ends
+    #[command(name = SUBCOMMAND, hide = true)]
+    ReapFunction {
+        #[arg(long)]
+        node_pid: i32,
+        /// The process group that the command joins
+        #[arg(long)]
+        process_group: i32,
+        #[arg(last = true, required = true)]
+        command: Vec<OsString>,
+    },
+}
+
+impl Command {
+    /// The process must have no other thread, which could receive the signals that this one awaits.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self::ReapFunction {
+            node_pid,
+            process_group,
+            command,
+        } = self;
+        let signals = SigSet::from_iter([Signal::SIGCHLD, KILL_REQUEST, NODE_DEATH_SIGNAL]);
+        signals.thread_block()?;
+        set_child_subreaper(true)?;
+        set_pdeathsig(NODE_DEATH_SIGNAL)?;
+        let node_pid = Pid::from_raw(node_pid);
+        anyhow::ensure!(getppid() == node_pid, "node process {node_pid} has exited");
+        let child_pid = spawn_child(&command, process_group)
+            .with_context(|| format!("cannot start {:?}", command[0]))?;
+        let status = wait_for_child(child_pid, node_pid, &signals);
+        kill_descendants();
+        Ok(match status? {
+            Some(WaitStatus::Exited(_, code)) => ExitCode::from(code as u8),
+            Some(WaitStatus::Signaled(_, signal, _)) => {
+                eprintln!("killed by {signal}");
+                ExitCode::from(SIGNAL_EXIT_CODE_BASE + signal as u8)
+            }
+            _ => ExitCode::FAILURE,
+        })
+    }
+}
+
+fn spawn_child(arguments: &[OsString], process_group: i32) -> std::io::Result<Pid> {
+    let mut command = std::process::Command::new(&arguments[0]);
+    command.args(&arguments[1..]).process_group(process_group);
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    unsafe {
+        command.pre_exec(|| {
+            SigSet::empty().thread_set_mask()?;
+            Ok(set_pdeathsig(Signal::SIGKILL)?)
+        });
+    }
+    Ok(Pid::from_raw(command.spawn()?.id() as i32))
+}
+
+/// Returns the child's final status, or `None` if the node died or requested a kill.
+fn wait_for_child(
+    child_pid: Pid,
+    node_pid: Pid,
+    signals: &SigSet,
+) -> nix::Result<Option<WaitStatus>> {
+    // The death signal also arrives when only the node's spawning thread has exited.
+    while signals.wait()? != KILL_REQUEST && getppid() == node_pid {
+        loop {
+            match waitpid(None, Some(WaitPidFlag::WNOHANG))? {
+                WaitStatus::StillAlive => break,
+                status if status.pid() == Some(child_pid) => return Ok(Some(status)),
+                _orphan_status => {}
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Kills and reaps every descendant of this process, which must be a child subreaper.
+pub fn kill_descendants() {
+    const POLL_INTERVAL: Duration = Duration::from_millis(1);
+    loop {
+        match waitpid(None, Some(WaitPidFlag::WNOHANG | WaitPidFlag::__WALL)) {
+            Err(Errno::ECHILD) => return,
+            // A killed child's children become children of this process for the next pass.
+            Ok(WaitStatus::StillAlive) => {
+                for child_pid in list_children() {
+                    let _ = kill(child_pid, Signal::SIGKILL);
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Reads every process's parent, because not all kernels have `/proc/PID/task/TID/children`.
+fn list_children() -> impl Iterator<Item = Pid> {
+    let own_pid = std::process::id().to_string();
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(move |entry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        let status = fs::read(entry.path().join("stat")).ok()?;
+        // The line is "PID (NAME) STATE PARENT ...", and NAME may contain any byte.
+        let fields = status.rsplit(|&byte| byte == b')').next()?;
+        let parent_pid = fields.split(|&byte| byte == b' ').nth(2)?;
+        (parent_pid == own_pid.as_bytes()).then(|| Pid::from_raw(pid))
+    })
+}

@@ -1,0 +1,133 @@
+//! Built-in functions that take a set time, so that tests and benchmarks need no real workload.
+
+pub(crate) mod fault;
+mod host;
+pub(crate) mod ocr;
+pub(crate) mod stack_plan;
+
+use std::cell::RefCell;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_server::{PreciseTimer, read_clock};
+use nearfield_wire::Time;
+use nix::sys::signal::{Signal, raise};
+use nix::time::ClockId;
+use sha2::{Digest, Sha256};
+
+use crate::progress::{ProgressReporter, REPORT_INTERVAL};
+use crate::{FunctionResult, offload_if_large};
+pub(crate) use host::StandInHost;
+
+/// What one execution of a stand-in does, in the order of the fields.
+pub(crate) struct ExecutionPlan {
+    /// How long it runs and reports progress.
+    runtime: Duration,
+    /// How long it then runs without reporting progress.
+    stall_duration: Duration,
+    should_crash_node: bool,
+    /// The JSON object members that hold the answer, or an error message.
+    answer: Result<String, String>,
+}
+
+impl ExecutionPlan {
+    fn new(runtime: Duration, answer: String) -> Self {
+        Self {
+            runtime,
+            stall_duration: Duration::ZERO,
+            should_crash_node: false,
+            answer: Ok(answer),
+        }
+    }
+}
+
+/// Takes canonical parameters and their SHA-256 digest. An error describes invalid parameters.
+pub(crate) type Planner = fn(&[u8], &[u8; 32]) -> Result<ExecutionPlan, String>;
+
+pub(crate) struct StandIn {
+    host: Arc<StandInHost>,
+    plan_execution: Planner,
+    cpu_share: f64,
+    /// Reusing a timer makes a sleep cost one system call.
+    idle_timers: RefCell<Vec<PreciseTimer>>,
+}
+
+impl StandIn {
+    pub fn new(host: StandInHost, plan_execution: Planner, cpu_share: f64) -> Self {
+        Self {
+            host: Arc::new(host),
+            plan_execution,
+            cpu_share,
+            idle_timers: RefCell::default(),
+        }
+    }
+
+    pub async fn run_execution(
+        &self,
+        params: Bytes,
+        progress: &ProgressReporter,
+    ) -> FunctionResult {
+        let start_time = read_clock();
+        let (host, plan_execution) = (self.host.clone(), self.plan_execution);
+        let plan = offload_if_large(params.len(), move || {
+            host.begin_execution(&params, plan_execution)
+        })
+        .await?;
+
+        let cpu_time = plan.runtime.mul_f64(self.cpu_share);
+        let burner = (!cpu_time.is_zero()).then(|| {
+            let host = Arc::downgrade(&self.host);
+            tokio::task::spawn_blocking(move || burn_cpu(cpu_time, &host))
+        });
+        let end_time = start_time + plan.runtime;
+        while read_clock() + REPORT_INTERVAL < end_time {
+            self.sleep_until(read_clock() + REPORT_INTERVAL).await;
+            progress.report_progress(Some(
+                (read_clock() - start_time).div_duration_f32(plan.runtime),
+            ));
+        }
+        self.sleep_until(end_time).await;
+        if let Some(burner) = burner {
+            let _ = progress.report_during(burner).await;
+        }
+
+        if !plan.stall_duration.is_zero() {
+            progress.report_progress(None);
+            self.sleep_until(end_time + plan.stall_duration).await;
+        }
+        if plan.should_crash_node {
+            raise(Signal::SIGKILL).expect("a process may signal itself");
+        }
+        plan.answer.map(|members| format!("{{{members}}}").into())
+    }
+
+    async fn sleep_until(&self, deadline: Time) {
+        let idle_timer = self.idle_timers.borrow_mut().pop();
+        match idle_timer.map_or_else(PreciseTimer::new, Ok) {
+            Ok(mut timer) => {
+                timer.sleep_until(deadline).await;
+                self.idle_timers.borrow_mut().push(timer);
+            }
+            // A shortage of file descriptors must not become the request's saved outcome.
+            Err(_) => tokio::time::sleep(deadline - read_clock()).await,
+        }
+    }
+}
+
+/// Consumes `cpu_time` of this thread's CPU time, or stops early when the runner drops `host`.
+fn burn_cpu(cpu_time: Duration, host: &Weak<StandInHost>) {
+    let read_cpu_time = || {
+        let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now();
+        Duration::from(time.expect("Linux has a CPU clock per thread"))
+    };
+    let end_time = read_cpu_time() + cpu_time;
+    while read_cpu_time() < end_time && host.strong_count() > 0 {
+        std::hint::black_box(Sha256::digest(std::hint::black_box([0; 16 << 10])));
+    }
+}
+
+fn deserialize_params<T: serde::de::DeserializeOwned>(params: &[u8]) -> Result<T, String> {
+    let json = nearfield_canonical::to_json(params).map_err(|error| error.to_string())?;
+    serde_json::from_str(&json).map_err(|error| format!("invalid parameters: {error}"))
+}
