@@ -1,5 +1,29 @@
 //! The claim protocol, replicated outcome storage and shard reconfiguration.
+//!
+//! Per identity this is Paxos with a lock on running the function. A compute node embeds one
+//! [`Engine`], which coordinates the node's own operations and is a replica of the shards that the
+//! cluster map assigns to the node. `docs/claims.md` describes the protocol.
+//!
+//! This crate is sans-IO. It reads no clock, opens no socket, reaches the disk only through
+//! [`Storage`], and may depend only on `nearfield-wire` and `nearfield-control`.
 
+mod ballot;
+mod database;
+mod engine;
+mod event;
+mod limits;
+mod message;
+mod operation;
+mod outcome;
+mod replica;
+mod rule;
 mod storage;
+mod topology;
 
+pub use ballot::Ballot;
+pub use database::{OpenError, read_disk_label};
+pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Settings, Statistics};
+pub use event::{Event, FailureReason, ResetResult};
+pub use limits::MAX_ATTEMPTS;
+pub use outcome::{Outcome, OutcomeKind};
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};

@@ -1,0 +1,139 @@
+//! The order in which outcomes were written, which lets a peer copy only what it has missed.
+
+use std::ops::Range;
+
+use nearfield_wire::{Key, Shard};
+use serde::{Deserialize, Serialize};
+
+use super::{Database, MetadataTag, StorageResult};
+use crate::limits::{CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE};
+use crate::message::Listing;
+use crate::{Ballot, Storage, Table};
+
+const CHECKPOINT_KEY: [u8; 1] = [MetadataTag::ChangeLogCheckpoint as u8];
+
+/// A position in one node's change log.
+///
+/// A crash or an old disk makes the node reuse sequence numbers, so a position names the generation
+/// that issued it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub generation: u32,
+    pub sequence: u64,
+}
+
+impl LogPosition {
+    pub fn has_reached(self, target: Self) -> bool {
+        self.generation == target.generation && self.sequence >= target.sequence
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Change {
+    sequence: u64,
+    key: Key,
+    ballot: Ballot,
+}
+
+impl<S: Storage> Database<S> {
+    pub fn get_log_end(&self) -> LogPosition {
+        let start = self
+            .header
+            .lineage
+            .last()
+            .expect("opening appends to the lineage");
+        LogPosition {
+            sequence: self.next_sequence,
+            ..*start
+        }
+    }
+
+    /// Lists the writes to `shards` that follow `position`, or returns `None` if the log cannot.
+    pub fn list_changes(
+        &self,
+        shards: &[Range<Shard>],
+        position: LogPosition,
+    ) -> StorageResult<Option<Listing>> {
+        let Some(start) = self.resolve_position(position) else {
+            return Ok(None);
+        };
+        let changes =
+            self.read_changes(start, (self.next_sequence - start).min(LISTING_SIZE as u64))?;
+        if changes.is_empty() && start < self.next_sequence {
+            return Ok(None);
+        }
+        let sequence = start + changes.len() as u64;
+        let entries = changes
+            .into_iter()
+            .filter(|change| {
+                shards
+                    .iter()
+                    .any(|range| range.contains(&change.key.get_shard()))
+            })
+            .map(|change| (change.key, change.ballot))
+            .collect();
+        Ok(Some(Listing {
+            entries,
+            position: LogPosition {
+                sequence,
+                ..self.get_log_end()
+            },
+            is_complete: sequence == self.next_sequence,
+        }))
+    }
+
+    /// Must precede the write of the outcome, so that no crash leaves an unlisted outcome.
+    pub(super) fn append_change(&mut self, key: Key, ballot: Ballot) -> StorageResult {
+        let sequence = self.next_sequence;
+        if sequence.is_multiple_of(CHANGE_LOG_CHECKPOINT_INTERVAL) {
+            self.write(Table::Metadata, &CHECKPOINT_KEY, &sequence)?;
+        }
+        self.next_sequence += 1;
+        let slot = sequence % CHANGE_LOG_CAPACITY;
+        self.write(
+            Table::Changes,
+            &slot.to_be_bytes(),
+            &Change {
+                sequence,
+                key,
+                ballot,
+            },
+        )
+    }
+
+    pub(super) fn find_log_end(&self) -> StorageResult<u64> {
+        let checkpoint = self.read(Table::Metadata, &CHECKPOINT_KEY)?.unwrap_or(0);
+        Ok(checkpoint
+            + self
+                .read_changes(checkpoint, CHANGE_LOG_CHECKPOINT_INTERVAL)?
+                .len() as u64)
+    }
+
+    /// Returns the length of the prefix that this log shares with the log that issued `position`.
+    fn resolve_position(&self, position: LogPosition) -> Option<u64> {
+        let lineage = &self.header.lineage;
+        let index = lineage
+            .iter()
+            .rposition(|start| start.generation == position.generation)?;
+        let generation_end = lineage
+            .get(index + 1)
+            .map_or(self.next_sequence, |next| next.sequence);
+        Some(position.sequence.min(generation_end))
+    }
+
+    /// Reads up to `count` consecutive entries. It stops at the ring's end or an overwritten entry.
+    fn read_changes(&self, start: u64, count: u64) -> StorageResult<Vec<Change>> {
+        let slot = start % CHANGE_LOG_CAPACITY;
+        let entries = self.read_range::<8, Change>(
+            Table::Changes,
+            &slot.to_be_bytes(),
+            &(slot + count).to_be_bytes(),
+            usize::MAX,
+        )?;
+        Ok(entries
+            .into_iter()
+            .zip(start..)
+            .map_while(|((_, change), expected)| (change.sequence == expected).then_some(change))
+            .collect())
+    }
+}

@@ -1,0 +1,214 @@
+//! Connections to other compute nodes, and the queues of messages for them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use nearfield_control::{ClusterMap, NodeId, NodeState};
+use nearfield_wire::{Channel, FaceId, Outbox, encode_message};
+use smallvec::SmallVec;
+
+use crate::limits::{MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
+use crate::message::Message;
+use crate::topology::Topology;
+
+#[derive(Default)]
+struct Link {
+    /// Both nodes may have dialed. Messages are sent on the last face.
+    faces: SmallVec<[FaceId; 2]>,
+    dialed_address: Option<String>,
+    is_suspected: bool,
+    /// Maintenance intervals since the oldest request that no message has followed.
+    silent_intervals: Option<u8>,
+}
+
+struct Face {
+    name: String,
+    /// `None` until the map has a node called `name`.
+    node: Option<NodeId>,
+}
+
+pub(super) struct Links {
+    local: NodeId,
+    links: BTreeMap<NodeId, Link>,
+    faces: BTreeMap<FaceId, Face>,
+    outgoing: Vec<(NodeId, Message)>,
+    /// Messages from this node to itself.
+    loopback: VecDeque<Message>,
+    /// Large messages to itself, which wait for a timer so that they yield the event loop.
+    bulk_loopback: Vec<Message>,
+    silent_faces: Vec<FaceId>,
+    /// The names of dialed nodes that were removed or have another address.
+    obsolete_dials: Vec<String>,
+}
+
+impl Links {
+    pub fn new(local: NodeId) -> Self {
+        Self {
+            local,
+            links: BTreeMap::new(),
+            faces: BTreeMap::new(),
+            outgoing: Vec::new(),
+            loopback: VecDeque::new(),
+            bulk_loopback: Vec::new(),
+            silent_faces: Vec::new(),
+            obsolete_dials: Vec::new(),
+        }
+    }
+
+    /// Queues `message`. It is dropped if `node` has no open face at the end of the batch.
+    pub fn send(&mut self, node: NodeId, message: Message) {
+        if node != self.local {
+            self.outgoing.push((node, message));
+        } else if message.is_bulk() {
+            self.bulk_loopback.push(message);
+        } else {
+            self.loopback.push_back(message);
+        }
+    }
+
+    pub fn pop_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+
+    pub fn has_bulk_loopback(&self) -> bool {
+        !self.bulk_loopback.is_empty()
+    }
+
+    pub fn release_bulk_loopback(&mut self) {
+        self.loopback.extend(self.bulk_loopback.drain(..));
+    }
+
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_suspected)
+    }
+
+    pub fn suspect_node(&mut self, node: NodeId) {
+        if node != self.local {
+            self.links.entry(node).or_default().is_suspected = true;
+        }
+    }
+
+    pub fn add_face(&mut self, face: FaceId, name: &str) {
+        self.faces.entry(face).or_insert_with(|| Face {
+            name: name.into(),
+            node: None,
+        });
+    }
+
+    /// Assigns new faces to the nodes of `map`, and returns those nodes.
+    pub fn resolve_faces(&mut self, map: &ClusterMap) -> Vec<NodeId> {
+        let mut connected_nodes = Vec::new();
+        for (id, face) in self
+            .faces
+            .iter_mut()
+            .filter(|(_, face)| face.node.is_none())
+        {
+            if let Some(node) = map
+                .find_node(&face.name)
+                .filter(|node| node.id != self.local)
+            {
+                face.node = Some(node.id);
+                let link = self.links.entry(node.id).or_default();
+                link.faces.push(*id);
+                link.is_suspected = false;
+                link.silent_intervals = None;
+                connected_nodes.push(node.id);
+            }
+        }
+        connected_nodes
+    }
+
+    /// Removes `face`, and returns its node if another face can carry retransmissions to it.
+    pub fn remove_face(&mut self, face: FaceId) -> Option<NodeId> {
+        let node = self.faces.remove(&face)?.node?;
+        let link = self.links.get_mut(&node)?;
+        link.faces.retain(|open| *open != face);
+        link.is_suspected |= link.faces.is_empty();
+        (!link.faces.is_empty()).then_some(node)
+    }
+
+    /// Notes that a message has arrived on `face`, and returns its node.
+    pub fn record_arrival(&mut self, face: FaceId) -> Option<NodeId> {
+        let node = self.faces.get(&face)?.node?;
+        let link = self.links.get_mut(&node)?;
+        link.is_suspected = false;
+        link.silent_intervals = None;
+        // Both directions use the lower node's choice, so that replies carry the TCP ACKs.
+        if node < self.local && link.faces.last() != Some(&face) {
+            link.faces.retain(|open| *open != face);
+            link.faces.push(face);
+        }
+        Some(node)
+    }
+
+    pub fn cancel_obsolete_dials(&mut self, map: &ClusterMap) {
+        for (id, link) in &mut self.links {
+            if let Some(node) = map.get_node(*id)
+                && link
+                    .dialed_address
+                    .take_if(|address| {
+                        *address != node.address
+                            || (node.state != NodeState::Member && node.records.is_empty())
+                    })
+                    .is_some()
+            {
+                self.obsolete_dials.push(node.name.clone());
+            }
+        }
+    }
+
+    /// Reconnects silent links, which TCP's own back-off would revive long after a partition.
+    pub fn close_silent_faces(&mut self) {
+        for link in self.links.values_mut() {
+            link.silent_intervals = link.silent_intervals.map(|count| count + 1);
+            if link
+                .silent_intervals
+                .take_if(|count| *count > MAX_SILENT_INTERVALS)
+                .is_some()
+            {
+                self.silent_faces.extend(&link.faces);
+            }
+        }
+    }
+
+    /// Hands the queued messages to `out`, dialing where needed, and returns how many it has sent.
+    pub fn flush(&mut self, topology: &Topology, out: &mut impl Outbox) -> u64 {
+        self.silent_faces.drain(..).for_each(|face| out.close(face));
+        self.obsolete_dials
+            .drain(..)
+            .for_each(|name| out.disconnect(&name));
+        let mut sent_count = 0;
+        for (node, message) in self.outgoing.drain(..) {
+            let link = self.links.entry(node).or_default();
+            let Some(&face) = link.faces.last() else {
+                if link.dialed_address.is_none()
+                    && let Some(node) = topology.map.get_node(node)
+                    && !node.records.is_empty()
+                {
+                    out.connect(&node.name, &node.address);
+                    link.dialed_address = Some(node.address.clone());
+                }
+                continue;
+            };
+            if message.expects_reply() {
+                link.silent_intervals.get_or_insert(0);
+            }
+            if out.get_queued_bytes(face) > MAX_QUEUED_BYTES {
+                continue;
+            }
+            let write = |buffer: &mut Vec<u8>| {
+                encode_message(
+                    buffer,
+                    Channel::Replica,
+                    &(topology.local.generation, &message),
+                )
+            };
+            if message.is_bulk() {
+                out.send_bulk(face, write)
+            } else {
+                out.send(face, write)
+            }
+            sent_count += 1;
+        }
+        sent_count
+    }
+}

@@ -1,0 +1,323 @@
+//! The engine that a compute node embeds: its inputs, its timers and the dispatch of messages.
+
+mod catch_up;
+mod downloads;
+mod links;
+mod maintenance;
+mod operations;
+mod reconfiguration;
+mod report;
+mod source;
+mod survivor;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_control::{ClusterMap, Incarnation, NodeId};
+use nearfield_wire::{FaceId, Key, Outbox, Peer, Role, Time, decode_message};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use report::{GrantReport, KeyReport, OutcomeReport, Statistics};
+
+use crate::ballot::BallotClock;
+use crate::database::{Database, StorageResult};
+use crate::limits::{MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
+use crate::message::Message;
+use crate::operation::Action;
+use crate::replica::Replica;
+use crate::topology::Topology;
+use crate::{Event, OpenError, Storage, StorageError, SyncId};
+
+/// The pause between two windows of segments that a node transfers to or from its own disk.
+const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// Syncs the grants of short functions before they run, as for long ones. A simultaneous power
+    /// loss on all replicas then forgets no attempt. It is off because it doubles the syncs per
+    /// request and adds one to the latency; turn it on if short functions must never exceed two
+    /// attempts. See `journal/claims.md`.
+    pub sync_grants_first: bool,
+}
+
+/// The earliest time at which any part of the engine may have work.
+struct Wakeup(Time);
+
+impl Wakeup {
+    /// Returns `deadline`, after making sure that the engine wakes by then.
+    fn schedule(&mut self, deadline: Time) -> Time {
+        self.0 = self.0.min(deadline);
+        deadline
+    }
+
+    fn schedule_retransmission(&mut self, now: Time) -> Time {
+        self.schedule((now + RETRANSMIT_INTERVAL).round_up(TIMER_GRANULARITY))
+    }
+
+    /// Returns whether `deadline` has passed, and schedules it otherwise.
+    fn check_deadline(&mut self, now: Time, deadline: Time) -> bool {
+        if deadline > now {
+            self.schedule(deadline);
+        }
+        deadline <= now
+    }
+}
+
+/// The coordinator and the replica of one incarnation.
+///
+/// After any input, drain [`poll_event`](Self::poll_event). Nothing is sent until
+/// [`handle_batch_end`](Self::handle_batch_end).
+pub struct Engine<S> {
+    settings: Settings,
+    topology: Topology,
+    replica: Replica<S>,
+    links: links::Links,
+    clock: BallotClock,
+    operations: BTreeMap<Key, Box<operations::Entry>>,
+    /// The number of operations that hold a claim or may still send one.
+    claiming_count: usize,
+    claim_deadline: Time,
+    /// Reused by every operation, and empty between calls.
+    actions: Vec<Action>,
+    /// Messages that wait for a sync.
+    unsynced_messages: Vec<(SyncId, NodeId, Message)>,
+    downloads: downloads::Downloads,
+    catch_up: catch_up::CatchUp,
+    contacts: survivor::Contacts,
+    steps: reconfiguration::Steps,
+    maintenance: maintenance::Maintenance,
+    events: VecDeque<Event>,
+    counters: Statistics,
+    random: SmallRng,
+    now: Time,
+    wakeup: Wakeup,
+    storage_error: Option<StorageError>,
+}
+
+impl<S: Storage> Engine<S> {
+    /// Opens `storage` for `incarnation`, which must be later than any that has used it.
+    pub fn new(
+        now: Time,
+        storage: S,
+        incarnation: Incarnation,
+        map: Arc<ClusterMap>,
+        settings: Settings,
+        seed: u64,
+    ) -> Result<Self, OpenError> {
+        let database = Database::open(storage, &map, incarnation)?;
+        let mut random = SmallRng::seed_from_u64(seed);
+        // A random phase keeps the nodes of one host from polling at the same instant.
+        let maintenance_time = now + MAINTENANCE_INTERVAL.mul_f64(random.random());
+        let mut engine = Self {
+            settings,
+            topology: Topology::new(incarnation, map),
+            replica: Replica::load(database)?,
+            links: links::Links::new(incarnation.node),
+            clock: BallotClock::new(incarnation),
+            operations: BTreeMap::new(),
+            claiming_count: 0,
+            claim_deadline: Time::ZERO,
+            actions: Vec::new(),
+            unsynced_messages: Vec::new(),
+            downloads: downloads::Downloads::new(),
+            catch_up: catch_up::CatchUp::new(incarnation),
+            contacts: survivor::Contacts::default(),
+            steps: reconfiguration::Steps::default(),
+            maintenance: maintenance::Maintenance::new(maintenance_time),
+            events: VecDeque::new(),
+            counters: Statistics::default(),
+            random,
+            now,
+            wakeup: Wakeup(now),
+            storage_error: None,
+        };
+        engine.apply_map(None)?;
+        Ok(engine)
+    }
+
+    /// Installs a newer cluster map.
+    pub fn set_map(&mut self, now: Time, map: Arc<ClusterMap>) {
+        if map.get_version() > self.topology.map.get_version() {
+            self.process_input(now, |engine| {
+                let previous = engine.topology.replace_map(map);
+                engine.apply_map(Some(&previous))
+            });
+        }
+    }
+
+    /// Allows new claims before `deadline` only. It is [`Time::ZERO`] at first, and for a drain.
+    pub fn set_claim_deadline(&mut self, deadline: Time) {
+        self.claim_deadline = deadline;
+    }
+
+    /// Returns whether the node holds a claim or is about to send one. The kill timer must then be
+    /// armed before [`handle_batch_end`](Self::handle_batch_end).
+    pub fn holds_claims(&self) -> bool {
+        self.claiming_count > 0
+    }
+
+    /// Reports an open face. Those of peers other than compute nodes are ignored.
+    pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
+        if peer.role == Role::Compute {
+            self.links.add_face(face, &peer.name);
+            self.process_input(now, Self::resolve_faces);
+        }
+    }
+
+    pub fn handle_close(&mut self, face: FaceId) {
+        if let Some(node) = self.links.remove_face(face) {
+            self.process_input(self.now, |engine| engine.retransmit_to_node(node));
+        }
+    }
+
+    /// Handles the payload of a message on the Replica channel.
+    pub fn handle_message(&mut self, now: Time, face: FaceId, payload: &[u8]) {
+        let Some(node) = self.links.record_arrival(face) else {
+            return;
+        };
+        let Ok((generation, message)) = decode_message(payload) else {
+            self.counters.malformed_messages += 1;
+            return;
+        };
+        let sender = Incarnation::new(node, generation);
+        if !self.topology.map.is_dead(sender) {
+            self.process_input(now, |engine| engine.dispatch_message(sender, message));
+        }
+    }
+
+    /// Reports that the sync `id`, and so every earlier one, has completed.
+    pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
+        self.process_input(now, |engine| {
+            engine.replica.database.complete_sync(id);
+            for (_, node, message) in engine
+                .unsynced_messages
+                .extract_if(.., |(sync, ..)| *sync <= id)
+            {
+                engine.links.send(node, message);
+            }
+            engine.advance_steps()
+        });
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if now < self.wakeup.0 {
+            return;
+        }
+        self.wakeup = Wakeup(Time::MAX);
+        self.process_input(now, |engine| {
+            engine.links.release_bulk_loopback();
+            engine.run_maintenance()?;
+            engine.expire_operation_timers()?;
+            engine.expire_download_timers()?;
+            engine.advance_pulls();
+            engine.advance_steps()
+        });
+    }
+
+    /// Writes the log, then sends the messages of the batch.
+    pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.process_input(now, |engine| {
+            engine.replica.database.flush()?;
+            engine.counters.messages_sent += engine.links.flush(&engine.topology, out);
+            Ok(())
+        });
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.wakeup.0
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Returns the failure that has stopped the engine. The process must then exit.
+    pub fn get_storage_error(&self) -> Option<&StorageError> {
+        self.storage_error.as_ref()
+    }
+
+    pub fn get_storage(&self) -> &S {
+        &self.replica.database.storage
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        &mut self.replica.database.storage
+    }
+
+    pub fn into_storage(self) -> S {
+        self.replica.database.storage
+    }
+
+    /// Runs `handle` and the messages that it makes this node send to itself.
+    fn process_input(&mut self, now: Time, handle: impl FnOnce(&mut Self) -> StorageResult) {
+        if self.storage_error.is_some() {
+            return;
+        }
+        self.contacts.detect_pause(self.now, now);
+        self.now = now;
+        let mut result = handle(self);
+        while result.is_ok()
+            && let Some(message) = self.links.pop_loopback()
+        {
+            result = self.dispatch_message(self.topology.local, message);
+        }
+        if self.links.has_bulk_loopback() {
+            self.wakeup.schedule(now + BULK_LOOPBACK_PAUSE);
+        }
+        self.storage_error = result.err();
+    }
+
+    fn dispatch_message(&mut self, sender: Incarnation, message: Message) -> StorageResult {
+        match message {
+            Message::Claim(key, message) => self.handle_claim_message(sender, key, message),
+            Message::Progress { key, fraction } => {
+                self.handle_progress(sender.node, key, fraction);
+                Ok(())
+            }
+            Message::Segment(key, body, message) => {
+                self.handle_segment_message(sender.node, key, body, message)
+            }
+            Message::CatchUp(id, message) => self.handle_catch_up_message(sender, id, message),
+            Message::Step(step, message) => self.handle_step_message(sender, step, message),
+        }
+    }
+
+    fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
+        self.links.cancel_obsolete_dials(&self.topology.map);
+        self.resolve_faces()?;
+        self.drive_all_operations(|operation, context| operation.handle_map_change(context))?;
+        self.update_sources()?;
+        self.update_steps(previous);
+        self.update_unused_shards();
+        self.advance_pulls();
+        self.advance_steps()
+    }
+
+    fn resolve_faces(&mut self) -> StorageResult {
+        self.links
+            .resolve_faces(&self.topology.map)
+            .into_iter()
+            .try_for_each(|node| self.retransmit_to_node(node))
+    }
+
+    /// Repeats every request that `node` may have missed while it had no working face.
+    fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
+        self.drive_all_operations(|operation, context| {
+            operation.handle_reconnection(context, node)
+        })?;
+        self.retransmit_downloads(node);
+        self.retransmit_pulls(node);
+        self.retransmit_steps(node);
+        Ok(())
+    }
+
+    fn send_after_sync(&mut self, sync: SyncId, node: NodeId, message: Message) {
+        if self.replica.database.is_synced(sync) {
+            self.links.send(node, message);
+        } else {
+            self.unsynced_messages.push((sync, node, message));
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! Drives this node's operations, and routes claim messages to them and to the replica.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_control::{Incarnation, NodeId};
+use nearfield_wire::limits::PROGRESS_INTERVAL;
+use nearfield_wire::{Identity, Key, Time};
+use rand::Rng;
+
+use super::Engine;
+use super::downloads::Consumer;
+use crate::database::StorageResult;
+use crate::limits::{
+    HOLDER_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL,
+    TIMER_GRANULARITY,
+};
+use crate::message::{ClaimMessage, HolderStatus, Message, Request};
+use crate::operation::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Timer};
+use crate::outcome::{Body, SegmentedBody};
+use crate::{Event, FailureReason, Outcome, Storage};
+
+pub(super) struct Entry {
+    pub operation: Operation,
+    /// The content of this node's outcome, from which replicas fetch segments.
+    content: Option<Bytes>,
+    deadline: Time,
+    timer_duration: Duration,
+    /// The sum of the timers that have expired without a quorum. Unlike elapsed time, it does not
+    /// count a pause of this process.
+    quorum_wait: Duration,
+    is_attached: bool,
+    next_transfer_report: Time,
+}
+
+impl Entry {
+    /// Returns the content of `body` if this node's execution produced it.
+    pub fn get_content(&self, body: SegmentedBody) -> Option<&Bytes> {
+        let is_own = self.operation.get_held_claim()?.ballot == body.origin;
+        self.content
+            .as_ref()
+            .filter(|content| is_own && content.len() == body.length as usize)
+    }
+}
+
+impl<S: Storage> Engine<S> {
+    /// Looks for a saved outcome or a running holder. It never claims.
+    ///
+    /// Like every `start_` method, it does nothing and returns false if `key` has an operation.
+    pub fn start_lookup(&mut self, now: Time, key: Key, identity: Identity) -> bool {
+        self.start_operation(now, key, identity, Goal::Lookup)
+    }
+
+    /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
+    pub fn start_claim(&mut self, now: Time, key: Key, identity: Identity, is_long: bool) -> bool {
+        let sync_first = is_long || self.settings.sync_grants_first;
+        self.start_operation(
+            now,
+            key,
+            identity,
+            Goal::Claim {
+                attempt: 1,
+                sync_first,
+            },
+        )
+    }
+
+    /// Clears a saved error or exhausted attempts.
+    pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
+        self.start_operation(now, key, identity, Goal::Reset { has_cleared: false })
+    }
+
+    /// Saves the outcome of the execution that [`Event::Granted`] allowed, retrying until it is
+    /// saved. It expires after `retention`, if there is one.
+    pub fn save_outcome(
+        &mut self,
+        now: Time,
+        key: Key,
+        outcome: Outcome,
+        retention: Option<Duration>,
+    ) {
+        let (kind, content) = outcome.into_parts();
+        let expires_at =
+            retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
+        if let Some(entry) = self.operations.get_mut(&key) {
+            entry.content.get_or_insert_with(|| content.clone());
+        }
+        self.process_input(now, |engine| {
+            engine.drive_operation(key, |operation, context| {
+                operation.save_outcome(context, kind, &content, expires_at)
+            })
+        });
+    }
+
+    /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
+    /// may be cancelled only if its execution has not started; it then uses no attempt.
+    pub fn cancel_operation(&mut self, now: Time, key: Key) {
+        self.process_input(now, |engine| {
+            let mut is_cancelled = true;
+            engine.drive_operation(key, |operation, context| {
+                is_cancelled = operation.cancel(context)
+            })?;
+            if is_cancelled {
+                engine.operations.remove(&key);
+                engine.cancel_delivery(key);
+                engine.events.retain(|event| event.get_key() != Some(key));
+            }
+            Ok(())
+        });
+    }
+
+    /// Relays the progress of this node's execution to the nodes that are attached to it.
+    pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
+        let followers = self
+            .operations
+            .get(&key)
+            .map_or(&[][..], |entry| entry.operation.get_followers());
+        for follower in followers
+            .iter()
+            .filter(|follower| **follower != self.topology.local.node)
+        {
+            self.links
+                .send(*follower, Message::Progress { key, fraction });
+        }
+    }
+
+    pub(super) fn handle_progress(&mut self, sender: NodeId, key: Key, fraction: Option<f32>) {
+        if self
+            .operations
+            .get_mut(&key)
+            .is_some_and(|entry| entry.operation.handle_progress(sender))
+        {
+            self.events.push_back(Event::Progress { key, fraction });
+        }
+    }
+
+    /// Reports that segments of the outcome of `key` have been transferred.
+    pub(super) fn report_transfer_progress(&mut self, key: Key) {
+        if let Some(entry) = self.operations.get_mut(&key)
+            && entry.next_transfer_report <= self.now
+        {
+            entry.next_transfer_report = self.now + PROGRESS_INTERVAL;
+            entry.quorum_wait = Duration::ZERO;
+            self.events.push_back(Event::Progress {
+                key,
+                fraction: None,
+            });
+            self.report_progress(key, None);
+        }
+    }
+
+    pub(super) fn handle_claim_message(
+        &mut self,
+        sender: Incarnation,
+        key: Key,
+        message: ClaimMessage,
+    ) -> StorageResult {
+        match message {
+            ClaimMessage::Request(request) => self.handle_request(sender.node, key, request),
+            ClaimMessage::Reply(reply) => self.drive_operation(key, |operation, context| {
+                operation.handle_reply(context, sender, reply)
+            }),
+            ClaimMessage::Withdraw(ballot) => self
+                .replica
+                .update_record(key, |record| record.withdraw_claim(ballot)),
+            ClaimMessage::Release(ballot) => self
+                .replica
+                .update_record(key, |record| record.release_claim(ballot)),
+            ClaimMessage::QueryHolder(ballot) => {
+                if ballot.owner == self.topology.local {
+                    let entry = self.operations.get_mut(&key);
+                    let status = entry.map_or(HolderStatus::Left, |entry| {
+                        entry.operation.handle_query(sender.node, ballot)
+                    });
+                    self.links.send(
+                        sender.node,
+                        Message::Claim(key, ClaimMessage::HolderStatus(ballot, status)),
+                    );
+                }
+                Ok(())
+            }
+            ClaimMessage::HolderStatus(ballot, status) => {
+                if status == HolderStatus::Left && self.replica.get_record(key).is_some() {
+                    self.replica
+                        .update_record(key, |record| record.release_claim(ballot))?;
+                }
+                self.drive_operation(key, |operation, context| {
+                    operation.handle_holder_status(context, ballot, status)
+                })
+            }
+        }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        sender: NodeId,
+        key: Key,
+        request: Request,
+    ) -> StorageResult {
+        self.clock.observe_ballot(request.get_ballot());
+        match (
+            self.replica
+                .handle_request(&mut self.topology, key, &request)?,
+            request,
+        ) {
+            (Some((reply, sync)), _) => self.send_after_sync(
+                sync,
+                sender,
+                Message::Claim(key, ClaimMessage::Reply(reply)),
+            ),
+            (None, Request::Store { record, source }) => {
+                self.start_download(
+                    key,
+                    LocatedOutcome { record, source },
+                    Consumer::Store {
+                        coordinator: sender,
+                    },
+                )?;
+            }
+            (None, _) => unreachable!("only a store has segments"),
+        }
+        Ok(())
+    }
+
+    pub(super) fn expire_operation_timers(&mut self) -> StorageResult {
+        let mut expired = Vec::new();
+        for (key, entry) in &mut self.operations {
+            if self.wakeup.check_deadline(self.now, entry.deadline) {
+                entry.quorum_wait = if entry.operation.may_time_out() {
+                    entry.quorum_wait + entry.timer_duration
+                } else {
+                    Duration::ZERO
+                };
+                expired.push((*key, entry.quorum_wait >= QUORUM_TIMEOUT));
+            }
+        }
+        expired.into_iter().try_for_each(|(key, is_unavailable)| {
+            self.drive_operation(key, |operation, context| {
+                if is_unavailable {
+                    operation.conclude(context, Conclusion::Failed(FailureReason::Unavailable));
+                } else {
+                    operation.handle_timeout(context);
+                }
+            })
+        })
+    }
+
+    pub(super) fn drive_all_operations(
+        &mut self,
+        drive: impl Fn(&mut Operation, &mut Context),
+    ) -> StorageResult {
+        let keys: Vec<Key> = self.operations.keys().copied().collect();
+        keys.into_iter()
+            .try_for_each(|key| self.drive_operation(key, &drive))
+    }
+
+    /// Calls `drive` on the operation on `key`, if there is one, and performs its actions.
+    pub(super) fn drive_operation(
+        &mut self,
+        key: Key,
+        drive: impl FnOnce(&mut Operation, &mut Context),
+    ) -> StorageResult {
+        let Some(entry) = self.operations.get_mut(&key) else {
+            return Ok(());
+        };
+        self.claiming_count -= usize::from(entry.operation.is_claiming());
+        let mut context = Context {
+            topology: &mut self.topology,
+            clock: &mut self.clock,
+            may_claim: self.now < self.claim_deadline,
+            is_suspected: &|node| self.links.is_suspected(node),
+            actions: &mut self.actions,
+        };
+        drive(&mut entry.operation, &mut context);
+        self.claiming_count += usize::from(entry.operation.is_claiming());
+
+        let mut conclusion = None;
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Send(node, message) => self.links.send(node, Message::Claim(key, message)),
+                Action::Suspect(node) => self.links.suspect_node(node),
+                Action::SetTimer(timer) => {
+                    entry.timer_duration = choose_duration(timer, &mut self.random);
+                    entry.deadline = self.now + entry.timer_duration;
+                    if !matches!(timer, Timer::Backoff { .. }) {
+                        entry.deadline = entry.deadline.round_up(TIMER_GRANULARITY);
+                    }
+                }
+                Action::Run { attempt } => {
+                    self.counters.claims_granted += 1;
+                    self.events.push_back(Event::Granted { key, attempt });
+                }
+                Action::ReportAttached => {
+                    if !std::mem::replace(&mut entry.is_attached, true) {
+                        self.events.push_back(Event::Attached { key });
+                    }
+                }
+                Action::Conclude(value) => conclusion = Some(value),
+            }
+        }
+        self.wakeup.schedule(entry.deadline);
+        conclusion.map_or(Ok(()), |conclusion| self.handle_conclusion(key, conclusion))
+    }
+
+    fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {
+        let std::collections::btree_map::Entry::Vacant(slot) = self.operations.entry(key) else {
+            return false;
+        };
+        let operation = Operation::new(key, identity, goal);
+        self.claiming_count += usize::from(operation.is_claiming());
+        slot.insert(Box::new(Entry {
+            operation,
+            content: None,
+            deadline: Time::MAX,
+            timer_duration: Duration::ZERO,
+            quorum_wait: Duration::ZERO,
+            is_attached: false,
+            next_transfer_report: now,
+        }));
+        self.process_input(now, |engine| {
+            engine.drive_operation(key, Operation::start_round)
+        });
+        true
+    }
+
+    fn handle_conclusion(&mut self, key: Key, conclusion: Conclusion) -> StorageResult {
+        let event = match conclusion {
+            Conclusion::NotFound => Event::NotFound { key },
+            Conclusion::Failed(reason) => Event::Failed { key, reason },
+            Conclusion::Reset(result) => Event::Reset { key, result },
+            Conclusion::Saved { outcome, is_own } => {
+                let content = match &outcome.record.body {
+                    Body::Inline(content) => Some(content.clone()),
+                    Body::Segmented(_) => self
+                        .operations
+                        .get_mut(&key)
+                        .and_then(|entry| entry.content.take())
+                        .filter(|_| is_own),
+                };
+                let Some(content) = content else {
+                    return self.start_download(key, outcome, Consumer::Operation);
+                };
+                Event::Saved {
+                    key,
+                    outcome: Outcome::from_parts(outcome.record.header.kind, content),
+                }
+            }
+        };
+        self.operations.remove(&key);
+        self.events.push_back(event);
+        Ok(())
+    }
+}
+
+fn choose_duration(timer: Timer, random: &mut impl Rng) -> Duration {
+    match timer {
+        Timer::Probe => PROBE_TIMEOUT,
+        Timer::Retransmit => RETRANSMIT_INTERVAL,
+        Timer::Holder => HOLDER_TIMEOUT,
+        Timer::Never => Duration::MAX,
+        Timer::Backoff { retry_count } => {
+            let limit = MIN_BACKOFF.saturating_mul(2_u32.saturating_pow(retry_count.into()));
+            limit
+                .min(MAX_BACKOFF)
+                .mul_f64(random.random_range(0.1..1.0))
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! This node's part in the reconfigurations that the map announces.
+//!
+//! The controllers decide who copies from whom. Each step here ends in one report to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use nearfield_control::{
+    ClusterMap, Copyset, Incarnation, Members, NodeId, Phase, QUORUM, Reconfiguration, Recovery,
+    Step, StepKind,
+};
+use nearfield_wire::{Key, Time};
+
+use super::Engine;
+use super::survivor::ContactQuery;
+use crate::database::{LogPosition, StorageResult, get_first_key};
+use crate::message::{HeldClaim, Message, StepMessage};
+use crate::{Event, Storage, SyncId};
+
+enum Work {
+    /// A survivor first checks that it has missed no claim.
+    Copy(Option<ContactQuery>),
+    Merge {
+        /// The end of each source's change log at the time of its snapshot.
+        positions: BTreeMap<Incarnation, LogPosition>,
+        /// The sync that makes the complete merge durable.
+        sync: Option<SyncId>,
+    },
+    Reassert(Vec<(Key, HeldClaim)>),
+}
+
+struct Task {
+    work: Work,
+    /// The peers that have not answered the task's request.
+    awaited_peers: BTreeSet<Incarnation>,
+    send_time: Time,
+}
+
+impl Task {
+    fn create_request(&self, step: Step) -> Message {
+        let request = match &self.work {
+            Work::Copy(query) => StepMessage::QueryContact(
+                query
+                    .iter()
+                    .flat_map(|query| query.lost_members.clone())
+                    .collect(),
+            ),
+            Work::Merge { .. } => StepMessage::FetchSnapshot,
+            Work::Reassert(claims) => StepMessage::Reassert(claims.clone()),
+        };
+        Message::Step(step, request)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Steps {
+    /// The steps that this node has yet to report.
+    tasks: BTreeMap<Step, Task>,
+    /// Requests for snapshots of a seal that this node's map does not show yet.
+    early_requests: BTreeSet<(Step, NodeId)>,
+}
+
+impl Steps {
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+}
+
+/// Returns the reconfiguration of `map` that is in the phase to which `step` belongs.
+fn find_reconfiguration(map: &ClusterMap, step: Step) -> Option<(&Copyset, &Reconfiguration)> {
+    let copyset = map.get_copyset(step.copyset)?;
+    let phase = if step.kind == StepKind::Copied {
+        Phase::Copying
+    } else {
+        Phase::Sealing
+    };
+    let next = copyset.next.as_ref()?;
+    (next.configuration.number == step.number && next.phase == phase).then_some((copyset, next))
+}
+
+/// Returns whether the incarnations that satisfy `is_merged` hold all state that `next` needs.
+fn has_enough_sources(next: &Reconfiguration, is_merged: impl Fn(Incarnation) -> bool) -> bool {
+    let required_count = if next.recovery == Recovery::Quorum {
+        QUORUM
+    } else {
+        next.sources.len()
+    };
+    next.sources
+        .iter()
+        .filter(|source| is_merged(**source))
+        .count()
+        >= required_count
+        && next.returned_disks.iter().all(|disk| is_merged(*disk))
+}
+
+impl<S: Storage> Engine<S> {
+    /// Drops the tasks that the map has made obsolete, and creates those that are new in it.
+    pub(super) fn update_steps(&mut self, previous: Option<&ClusterMap>) {
+        let map = Arc::clone(&self.topology.map);
+        self.steps
+            .tasks
+            .retain(|step, _| find_reconfiguration(&map, *step).is_some());
+        for (copyset, next) in map
+            .get_copysets()
+            .iter()
+            .filter_map(|copyset| Some((copyset, copyset.next.as_ref()?)))
+        {
+            for kind in [StepKind::Copied, StepKind::Merged, StepKind::Reasserted] {
+                let step = Step {
+                    copyset: copyset.id,
+                    number: next.configuration.number,
+                    kind,
+                };
+                if find_reconfiguration(&map, step).is_some()
+                    && previous
+                        .is_none_or(|previous| find_reconfiguration(previous, step).is_none())
+                    && let Some((work, awaited_peers)) = self.plan_step(copyset, next, kind)
+                {
+                    self.steps.tasks.insert(
+                        step,
+                        Task {
+                            work,
+                            awaited_peers,
+                            send_time: self.now,
+                        },
+                    );
+                }
+            }
+        }
+        for (step, receiver) in std::mem::take(&mut self.steps.early_requests) {
+            self.send_snapshot(receiver, step);
+        }
+    }
+
+    /// Reports the steps that are complete, and sends or repeats the requests of the others.
+    pub(super) fn advance_steps(&mut self) -> StorageResult {
+        for (step, mut task) in std::mem::take(&mut self.steps.tasks) {
+            if let Some(kind) = self.check_completion(step, &mut task)? {
+                tracing::debug!(
+                    copyset = step.copyset.0,
+                    number = step.number,
+                    ?kind,
+                    "completed a reconfiguration step"
+                );
+                self.events.push_back(Event::Step(Step { kind, ..step }));
+                continue;
+            }
+            if self.wakeup.check_deadline(self.now, task.send_time) {
+                task.send_time = self.wakeup.schedule_retransmission(self.now);
+                for peer in &task.awaited_peers {
+                    self.links.send(peer.node, task.create_request(step));
+                }
+            }
+            self.steps.tasks.insert(step, task);
+        }
+        Ok(())
+    }
+
+    pub(super) fn retransmit_steps(&mut self, node: NodeId) {
+        for (step, task) in &self.steps.tasks {
+            if task.awaited_peers.iter().any(|peer| peer.node == node) {
+                self.links.send(node, task.create_request(*step));
+            }
+        }
+    }
+
+    pub(super) fn handle_step_message(
+        &mut self,
+        sender: Incarnation,
+        step: Step,
+        message: StepMessage,
+    ) -> StorageResult {
+        match message {
+            StepMessage::FetchSnapshot => self.send_snapshot(sender.node, step),
+            StepMessage::Reassert(claims) => {
+                for (key, claim) in claims {
+                    self.replica
+                        .update_record(key, |record| record.reassert_claim(claim, step.number))?;
+                }
+                let sync = self.replica.database.schedule_sync();
+                self.send_after_sync(
+                    sync,
+                    sender.node,
+                    Message::Step(step, StepMessage::Reasserted),
+                );
+            }
+            StepMessage::QueryContact(peers) => {
+                let ages = self.contacts.get_response_ages(self.now, &peers);
+                self.links
+                    .send(sender.node, Message::Step(step, StepMessage::Contact(ages)));
+            }
+            reply => self.handle_step_reply(sender, step, reply)?,
+        }
+        Ok(())
+    }
+
+    fn handle_step_reply(
+        &mut self,
+        sender: Incarnation,
+        step: Step,
+        reply: StepMessage,
+    ) -> StorageResult {
+        let Some(task) = self
+            .steps
+            .tasks
+            .get_mut(&step)
+            .filter(|task| task.awaited_peers.contains(&sender))
+        else {
+            return Ok(());
+        };
+        match (&mut task.work, reply) {
+            (Work::Copy(Some(query)), StepMessage::Contact(ages)) => query.record_ages(&ages),
+            (Work::Reassert(_), StepMessage::Reasserted) => {}
+            (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
+                for (key, other) in &records {
+                    self.replica
+                        .update_record(*key, |record| record.merge_record(other))?;
+                }
+                positions.insert(sender, position);
+                self.catch_up.request_polls(|node| node == sender.node);
+            }
+            _ => {
+                self.counters.malformed_messages += 1;
+                return Ok(());
+            }
+        }
+        task.awaited_peers.remove(&sender);
+        self.advance_pulls();
+        self.advance_steps()
+    }
+
+    /// Returns what this node must do for the step of `kind`, and whom it must ask.
+    fn plan_step(
+        &self,
+        copyset: &Copyset,
+        next: &Reconfiguration,
+        kind: StepKind,
+    ) -> Option<(Work, BTreeSet<Incarnation>)> {
+        let local = self.topology.local;
+        let is_receiver = next.receivers.contains(&local);
+        match kind {
+            // With two members every quorum includes the survivor, so it cannot have missed a claim.
+            StepKind::Copied
+                if next.recovery == Recovery::Survivor
+                    && next.sources.first() == Some(&local)
+                    && copyset.current.members.len() > QUORUM =>
+            {
+                let lost_members: Members = copyset
+                    .current
+                    .members
+                    .iter()
+                    .copied()
+                    .filter(|member| *member != local)
+                    .collect();
+                let query = ContactQuery::new(self.now, lost_members);
+                let observers = query.find_observers(&self.topology.map);
+                Some((Work::Copy(Some(query)), observers))
+            }
+            StepKind::Copied if is_receiver => Some((Work::Copy(None), BTreeSet::new())),
+            StepKind::Merged if is_receiver => {
+                let sources = next
+                    .sources
+                    .iter()
+                    .chain(&next.returned_disks)
+                    .copied()
+                    .filter(|source| *source != local);
+                Some((
+                    Work::Merge {
+                        positions: BTreeMap::new(),
+                        sync: None,
+                    },
+                    sources.collect(),
+                ))
+            }
+            StepKind::Reasserted if next.recovery != Recovery::Quorum => {
+                let operations = self
+                    .operations
+                    .range(get_first_key(copyset.shards.start)..get_first_key(copyset.shards.end));
+                let claims: Vec<_> = operations
+                    .filter_map(|(key, entry)| Some((*key, entry.operation.get_held_claim()?)))
+                    .collect();
+                let receivers = next
+                    .receivers
+                    .iter()
+                    .copied()
+                    .filter(|_| !claims.is_empty())
+                    .collect();
+                Some((Work::Reassert(claims), receivers))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the report to make if `task` is complete.
+    fn check_completion(&mut self, step: Step, task: &mut Task) -> StorageResult<Option<StepKind>> {
+        let Some((copyset, next)) = find_reconfiguration(&self.topology.map, step) else {
+            return Ok(None);
+        };
+        let local = self.topology.local;
+        let is_complete = match &mut task.work {
+            Work::Reassert(_) => task.awaited_peers.is_empty(),
+            Work::Copy(Some(query)) if query.has_found_gap(&self.contacts) => {
+                return Ok(Some(StepKind::SurvivorIncomplete));
+            }
+            Work::Copy(Some(query))
+                if !task.awaited_peers.is_empty()
+                    && !self.wakeup.check_deadline(self.now, query.deadline) =>
+            {
+                false
+            }
+            Work::Copy(_) => has_enough_sources(next, |peer| {
+                peer == local
+                    || self
+                        .catch_up
+                        .get_source(peer)
+                        .is_some_and(|source| source.has_copied(&copyset.shards))
+            }),
+            Work::Merge {
+                sync: Some(sync), ..
+            } => self.replica.database.is_synced(*sync),
+            Work::Merge { positions, sync } => {
+                let is_merged = has_enough_sources(next, |peer| {
+                    let progress = self.catch_up.get_source(peer).zip(positions.get(&peer));
+                    peer == local
+                        || progress.is_some_and(|(source, position)| {
+                            source.has_reached(&copyset.shards, *position)
+                        })
+                });
+                if is_merged {
+                    if next.recovery == Recovery::Survivor {
+                        self.replica.mark_in_doubt(&copyset.shards, step.number)?;
+                    }
+                    task.awaited_peers.clear();
+                    *sync = Some(self.replica.database.schedule_sync());
+                }
+                false
+            }
+        };
+        Ok(is_complete.then_some(step.kind))
+    }
+
+    fn send_snapshot(&mut self, receiver: NodeId, step: Step) {
+        let map = &self.topology.map;
+        if let Some((copyset, _)) = find_reconfiguration(map, step) {
+            let records = self
+                .replica
+                .iter_records(&copyset.shards)
+                .map(|(key, record)| (key, record.clone()))
+                .collect();
+            let position = self.replica.database.get_log_end();
+            self.links.send(
+                receiver,
+                Message::Step(step, StepMessage::Snapshot { records, position }),
+            );
+        } else if step.number > map.get_version()
+            || find_reconfiguration(
+                map,
+                Step {
+                    kind: StepKind::Copied,
+                    ..step
+                },
+            )
+            .is_some()
+        {
+            self.steps.early_requests.insert((step, receiver));
+        }
+    }
+}

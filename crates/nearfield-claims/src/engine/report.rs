@@ -1,0 +1,137 @@
+//! What the engine tells operators about itself and about one identity.
+
+use nearfield_control::{Incarnation, Members, SHARD_COUNT};
+use nearfield_wire::{Key, Shard};
+
+use super::Engine;
+use crate::outcome::Body;
+use crate::{Ballot, OutcomeKind, Storage, StorageError};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// This node's lookups, claims and resets in progress.
+    pub operations: usize,
+    /// Transfers of large outcomes to this node.
+    pub downloads: usize,
+    /// Identities for which this replica has a grant of a holder that is not dead.
+    pub live_grants: usize,
+    /// Identities with unfinished claims, including crashed attempts that nobody has repeated.
+    pub claim_records: usize,
+    /// Shards on which this node votes.
+    pub replica_shards: usize,
+    /// Shards that are assigned to this node, and on which it does not vote yet.
+    pub joining_shards: usize,
+    pub is_disk_full: bool,
+    /// This and the following fields are totals since the engine was created.
+    pub claims_granted: u64,
+    /// Outcomes fetched from peers by catch-up and repair.
+    pub outcomes_copied: u64,
+    pub messages_sent: u64,
+    pub malformed_messages: u64,
+}
+
+/// One node's local state for an identity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyReport {
+    pub replicas: Members,
+    /// Whether this node is a caught-up replica. Otherwise the other fields may be stale.
+    pub is_replica: bool,
+    pub is_in_doubt: bool,
+    pub grants: Vec<GrantReport>,
+    pub outcome: Option<OutcomeReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GrantReport {
+    pub holder: Incarnation,
+    pub is_holder_dead: bool,
+    pub attempt: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutcomeReport {
+    pub kind: OutcomeKind,
+    pub ballot: Ballot,
+    pub size_bytes: u64,
+    /// The message of an error.
+    pub message: Option<String>,
+}
+
+impl<S: Storage> Engine<S> {
+    /// Returns whether this node's disk has an outcome for `key`, which is then likely to be saved.
+    pub fn has_local_outcome(&self, key: Key) -> bool {
+        matches!(self.replica.database.read_outcome_header(key), Ok(Some(header)) if header.kind != OutcomeKind::Tombstone)
+    }
+
+    /// Returns whether this node votes on every shard that the map assigns to it.
+    pub fn is_ready(&self) -> bool {
+        self.storage_error.is_none() && self.count_joining_shards() == 0
+    }
+
+    /// Takes time in proportion to the copysets and the claim records.
+    pub fn get_statistics(&self) -> Statistics {
+        let map = &self.topology.map;
+        let all_shards = 0..SHARD_COUNT as Shard;
+        let iter_records = || self.replica.iter_records(&all_shards);
+        Statistics {
+            operations: self.operations.len(),
+            downloads: self.downloads.len(),
+            live_grants: iter_records()
+                .filter(|(_, record)| record.iter_live_grants(map).next().is_some())
+                .count(),
+            claim_records: iter_records().count(),
+            replica_shards: map.count_shards(|copyset| copyset.has_member(self.topology.local)),
+            joining_shards: self.count_joining_shards(),
+            is_disk_full: self.replica.database.is_full(),
+            ..self.counters
+        }
+    }
+
+    /// Reads the local state of `key`. It changes nothing and contacts no other node.
+    pub fn inspect_key(&self, key: Key) -> Result<KeyReport, StorageError> {
+        let shard = key.get_shard();
+        let record = self.replica.get_record(key);
+        let grants = record
+            .iter()
+            .flat_map(|record| record.iter_grants())
+            .map(|grant| GrantReport {
+                holder: grant.ballot.owner,
+                is_holder_dead: self.topology.map.is_dead(grant.ballot.owner),
+                attempt: grant.attempt,
+            });
+        let outcome = self
+            .replica
+            .database
+            .read_outcome(key)?
+            .map(|outcome| OutcomeReport {
+                kind: outcome.header.kind,
+                ballot: outcome.header.ballot,
+                size_bytes: outcome.get_content_length() as u64,
+                message: match (outcome.header.kind, &outcome.body) {
+                    (OutcomeKind::Error, Body::Inline(content)) => {
+                        Some(String::from_utf8_lossy(content).into_owned())
+                    }
+                    _ => None,
+                },
+            });
+        Ok(KeyReport {
+            replicas: self.topology.get_configuration(shard).members.clone(),
+            is_replica: self.topology.is_replica(shard),
+            is_in_doubt: self.topology.has_missing_disks(shard)
+                && record.is_some_and(|record| record.is_in_doubt()),
+            grants: grants.collect(),
+            outcome,
+        })
+    }
+
+    fn count_joining_shards(&self) -> usize {
+        let local = self.topology.local;
+        self.topology.map.count_shards(|copyset| {
+            !copyset.has_member(local)
+                && copyset
+                    .get_target_members()
+                    .iter()
+                    .any(|member| member.node == local.node)
+        })
+    }
+}

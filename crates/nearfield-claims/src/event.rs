@@ -1,0 +1,90 @@
+//! What the engine reports to the node that embeds it.
+
+use nearfield_control::Step;
+use nearfield_wire::Key;
+
+use crate::{MAX_ATTEMPTS, Outcome};
+
+/// `Saved`, `NotFound`, `Failed` and `Reset` end the operation on their key.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The node may run the function. It must then save the outcome, or cancel without running.
+    Granted {
+        key: Key,
+        attempt: u8,
+    },
+    /// The operation waits for another node: the holder of the claim, or a silent replica. It
+    /// continues as a lookup, so it needs no slot.
+    Attached {
+        key: Key,
+    },
+    /// The holder has reported progress, or the transfer of a large outcome has advanced.
+    Progress {
+        key: Key,
+        fraction: Option<f32>,
+    },
+    /// Two replicas have synced `outcome`.
+    Saved {
+        key: Key,
+        outcome: Outcome,
+    },
+    /// Nothing is saved and nobody holds the claim.
+    NotFound {
+        key: Key,
+    },
+    Failed {
+        key: Key,
+        reason: FailureReason,
+    },
+    Reset {
+        key: Key,
+        result: ResetResult,
+    },
+    /// A reconfiguration step to report to the controllers.
+    Step(Step),
+}
+
+impl Event {
+    /// Returns the key of the operation that the event belongs to.
+    pub fn get_key(&self) -> Option<Key> {
+        match self {
+            Self::Granted { key, .. }
+            | Self::Attached { key }
+            | Self::Progress { key, .. }
+            | Self::Saved { key, .. }
+            | Self::NotFound { key }
+            | Self::Failed { key, .. }
+            | Self::Reset { key, .. } => Some(*key),
+            Self::Step(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum FailureReason {
+    #[error("{MAX_ATTEMPTS} attempts ended in a node crash; `nearfield reset` allows another")]
+    Exhausted,
+    #[error("fewer than two replicas of the request's shard are reachable")]
+    Unavailable,
+    #[error(
+        "the outcome may be saved on two lost replicas; restore them or run `nearfield node remove --force`"
+    )]
+    InDoubt,
+    #[error("disk full: fewer than two replicas of the request's shard have free space")]
+    DiskFull,
+    #[error("the node makes no new claims while it drains or its lease is not renewed")]
+    ClaimsSuspended,
+    #[error("the outcome stored under the request's key belongs to another identity")]
+    IdentityMismatch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ResetResult {
+    /// A saved failure, or the record of crashed attempts, is cleared.
+    Cleared,
+    NothingToClear,
+    /// The identity has a result, which is never cleared.
+    HasResult,
+    /// A live node holds the claim.
+    Running,
+}

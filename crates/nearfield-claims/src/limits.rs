@@ -1,0 +1,70 @@
+//! Limits and timeouts, and the relations between them.
+
+use std::time::Duration;
+
+use nearfield_wire::limits::{MAX_FRAME_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
+
+/// An identity is exhausted after this many attempts have crashed.
+pub const MAX_ATTEMPTS: u8 = 2;
+
+/// Larger outcomes are stored and transferred in segments.
+pub const MAX_INLINE_BYTES: usize = 32 << 10;
+pub const SEGMENT_BYTES: usize = 64 << 10;
+/// The number of segments that one download may have in flight.
+pub const SEGMENT_WINDOW: u32 = 8;
+/// Messages for a face with more queued bytes are dropped, and retransmitted later.
+pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// Deadlines other than back-offs are rounded up to this, so that they share wake-ups.
+pub const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
+/// Every request is a probe: a replica that leaves it unanswered for this long is suspected, and
+/// only a quorum waits for it until it sends a message again.
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+pub const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// An attached coordinator that hears nothing from the holder for this long asks the replicas again.
+pub const HOLDER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The upper bound of the first random back-off. It doubles with each retry.
+pub const MIN_BACKOFF: Duration = Duration::from_millis(2);
+pub const MAX_BACKOFF: Duration = Duration::from_millis(128);
+/// An operation that holds no claim fails as unavailable after waiting this long for a quorum.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A download fails after this many consecutive retransmissions.
+pub const MAX_DOWNLOAD_RETRIES: u32 = 4;
+
+/// The period of change log polls, stale grant queries and expiry.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A link is reconnected after this many maintenance intervals without an expected reply.
+pub const MAX_SILENT_INTERVALS: u8 = 5;
+/// A replica queries the holder of a grant, or forgets a withdrawal, after this many intervals.
+pub const STALE_RECORD_INTERVALS: u8 = 3;
+/// The number of entries that expiry or shard removal deletes before it yields the event loop.
+pub const DELETE_BATCH_SIZE: usize = 128;
+/// The pause between two batches of background deletes or bulk copies.
+pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
+/// A node keeps a shard that has moved away for this long, since that shortens a move back.
+pub const SHARD_REMOVAL_DELAY: Duration = Duration::from_secs(600);
+
+/// The change log is a ring of this many entries. A peer that lags by more compares all keys.
+pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
+/// Startup reads at most this many entries to find the end of the change log.
+pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;
+/// The number of change log entries or outcomes that one listing covers.
+pub const LISTING_SIZE: usize = 512;
+/// A reply with copied outcomes ends at the first record that reaches this size.
+pub const FETCH_BYTES: usize = 128 << 10;
+/// A full disk still copies this much from its reserve, so that it can rejoin and serve reads.
+pub const FULL_DISK_COPY_BYTES: usize = 8 << 20;
+
+/// A survivor is incomplete if both lost replicas answered another node this much later than the
+/// start of its own last complete poll of either.
+pub const MAX_SURVIVOR_LAG: Duration = Duration::from_secs(2);
+/// How long a survivor waits for other nodes to report their last contact with the lost replicas.
+pub const CONTACT_QUERY_TIMEOUT: Duration = Duration::from_millis(750);
+
+const _: () = assert!(
+    QUORUM_TIMEOUT.as_millis() + 2 * RETRANSMIT_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis()
+);
+const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() <= HOLDER_TIMEOUT.as_millis());
+const _: () = assert!(2 * MAINTENANCE_INTERVAL.as_millis() <= MAX_SURVIVOR_LAG.as_millis());
+const _: () = assert!(CHANGE_LOG_CAPACITY.is_multiple_of(CHANGE_LOG_CHECKPOINT_INTERVAL));
+const _: () = assert!(FETCH_BYTES + 2 * MAX_INLINE_BYTES < MAX_FRAME_BYTES);

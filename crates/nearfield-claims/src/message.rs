@@ -1,0 +1,218 @@
+//! The messages of the Replica channel. Any of them may be lost, repeated or reordered.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_control::{Configuration, Members, NodeId, Step};
+use nearfield_wire::{Key, Shard};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::Ballot;
+use crate::database::LogPosition;
+use crate::outcome::{OutcomeRecord, SegmentedBody};
+use crate::replica::ClaimRecord;
+use crate::topology::VoterSet;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The claim protocol of one identity.
+    Claim(Key, ClaimMessage),
+    /// From a holder to the coordinators that are attached to it.
+    Progress {
+        key: Key,
+        fraction: Option<f32>,
+    },
+    Segment(Key, SegmentedBody, SegmentMessage),
+    /// A catch-up request or its reply, with the request's identifier.
+    CatchUp(u64, CatchUpMessage),
+    /// A request that the sender needs answered to complete the step, or its reply.
+    Step(Step, StepMessage),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ClaimMessage {
+    Request(Request),
+    Reply(Reply),
+    /// From a claim's owner: it has not run and will never store under this ballot.
+    Withdraw(Ballot),
+    /// The owner no longer holds the claim, but may have stored under its ballot.
+    Release(Ballot),
+    /// Asks the owner of a ballot about its claim, and attaches the sender if it is held.
+    QueryHolder(Ballot),
+    HolderStatus(Ballot, HolderStatus),
+}
+
+/// From a coordinator to each replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Lookup(Ballot),
+    Claim {
+        ballot: Ballot,
+        attempt: u8,
+        sync_first: bool,
+    },
+    Prepare(Ballot),
+    /// `source` has the segments, if the record has any.
+    Store {
+        record: Arc<OutcomeRecord>,
+        source: NodeId,
+    },
+}
+
+impl Request {
+    pub fn get_ballot(&self) -> Ballot {
+        match self {
+            Self::Lookup(ballot) | Self::Claim { ballot, .. } | Self::Prepare(ballot) => *ballot,
+            Self::Store { record, .. } => record.header.ballot,
+        }
+    }
+
+    pub fn is_store(&self) -> bool {
+        matches!(self, Self::Store { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub ballot: Ballot,
+    /// A store shares its ballot with the claim or prepare before it.
+    pub is_store: bool,
+    /// The members with whose votes this one may form a quorum.
+    pub voters: VoterSet,
+    pub vote: Vote,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Vote {
+    /// The claim is granted, or the store is synced.
+    Accepted,
+    /// A lookup or a successful prepare found no outcome.
+    Empty {
+        dead_attempt: u8,
+    },
+    /// The replica's synced outcome. In reply to a prepare it is also a promise.
+    Outcome {
+        record: Arc<OutcomeRecord>,
+        has_higher_promise: bool,
+    },
+    /// Another incarnation, which is not dead, has a grant.
+    Held(Ballot),
+    /// The ballot or the attempt is too low.
+    Refused {
+        promise: Ballot,
+        dead_attempt: u8,
+    },
+    /// The outcome may be saved on disks that are missing.
+    InDoubt,
+    DiskFull,
+    /// The ballot's configuration has been replaced by this one.
+    Outdated(Configuration),
+    /// The replica does not vote in the ballot's configuration at present.
+    Abstained,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum HolderStatus {
+    /// The claim has no quorum yet.
+    Claiming,
+    /// The function is running, or its outcome is being stored.
+    Holding,
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SegmentMessage {
+    Fetch(Range<u32>),
+    Content(u32, Bytes),
+    Missing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CatchUpMessage {
+    List(ListRequest),
+    Listing(Listing),
+    /// The change log does not reach back to the position, or belongs to another disk.
+    UnknownPosition,
+    Fetch(Vec<Key>),
+    /// The outcomes of a prefix of the fetched keys, in order.
+    Outcomes(Vec<Option<OutcomeRecord>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ListRequest {
+    /// Lists the writes to `shards` since `position`.
+    Changes {
+        shards: Vec<Range<Shard>>,
+        position: LogPosition,
+    },
+    /// Lists the stored outcomes from `start` up to the first key of `end_shard`.
+    Outcomes { start: Key, end_shard: Shard },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub entries: Vec<(Key, Ballot)>,
+    /// For changes, where the listing ends. For outcomes, the end of the change log.
+    pub position: LogPosition,
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum StepMessage {
+    /// Asks a source for its state, once its own map shows the seal.
+    FetchSnapshot,
+    /// All claim records of the copyset, and the end of the change log at the same instant.
+    Snapshot {
+        records: Vec<(Key, ClaimRecord)>,
+        position: LogPosition,
+    },
+    Reassert(Vec<(Key, HeldClaim)>),
+    Reasserted,
+    /// Asks how long ago each of these incarnations was last known to be running.
+    QueryContact(Members),
+    Contact(Vec<Option<Duration>>),
+}
+
+/// A claim that a quorum has granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct HeldClaim {
+    pub ballot: Ballot,
+    pub attempt: u8,
+}
+
+pub(crate) type ShardSet = RangeSet<Shard>;
+
+impl Message {
+    /// Returns whether the message can be large, so that others may overtake it.
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::Segment(_, _, SegmentMessage::Content(..))
+                | Self::CatchUp(_, CatchUpMessage::Listing(_) | CatchUpMessage::Outcomes(_))
+        )
+    }
+
+    /// Returns whether a healthy peer answers the message promptly.
+    pub fn expects_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::Claim(_, ClaimMessage::Request(_) | ClaimMessage::QueryHolder(_))
+                | Self::Segment(_, _, SegmentMessage::Fetch(_))
+                | Self::CatchUp(_, CatchUpMessage::List(_) | CatchUpMessage::Fetch(_))
+                | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryContact(_))
+        )
+    }
+}
+
+impl Listing {
+    /// Returns the key at which an incomplete listing of outcomes continues.
+    pub fn get_resume_key(&self) -> Option<Key> {
+        self.entries
+            .last()
+            .filter(|_| !self.is_complete)
+            .map(|(key, _)| *key)
+    }
+}

@@ -1,0 +1,176 @@
+//! What an operation does once a round is decided.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::round::Decision;
+use super::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Phase, Timer};
+use crate::message::{HeldClaim, Request, Vote};
+use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};
+
+impl Operation {
+    /// Acts on the votes so far, and returns whether the round has ended.
+    pub(super) fn evaluate_round(&mut self, context: &mut Context) -> bool {
+        let Phase::Voting(round) = &self.phase else {
+            return false;
+        };
+        let ballot = round.request.get_ballot();
+        if !self.is_current(context, ballot) {
+            self.start_round(context);
+            return true;
+        }
+        let topology = &*context.topology;
+        // A store waits for a third replica that has not seen the claim, since a survivor must know
+        // of every identity that may be saved on the other two.
+        let decision = round.decide(
+            topology.get_voters(self.key.get_shard()),
+            topology.local.node,
+            |member| {
+                let has_seen_claim = round.request.is_store() && self.grantors.contains(&member);
+                !(has_seen_claim
+                    || topology.map.is_dead(member)
+                    || (context.is_suspected)(member.node))
+            },
+        );
+        match (decision, &mut self.goal) {
+            // An executor keeps its outcome until it can be saved.
+            (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
+            (Some(Decision::Granted), &mut Goal::Claim { attempt, .. }) => {
+                let grantors = round
+                    .iter_members()
+                    .filter(|(_, vote)| *vote == Some(&Vote::Accepted));
+                self.grantors = grantors.map(|(member, _)| member).collect();
+                self.held_claim = Some(HeldClaim { ballot, attempt });
+                self.phase = Phase::Running;
+                self.retry_count = 0;
+                context
+                    .actions
+                    .extend([Action::SetTimer(Timer::Never), Action::Run { attempt }]);
+            }
+            (Some(Decision::Granted), _) => unreachable!("only a claim goal sends claims"),
+            (
+                Some(Decision::Refused {
+                    dead_attempt: MAX_ATTEMPTS..,
+                }),
+                Goal::Claim { .. },
+            ) => {
+                self.conclude(context, Conclusion::Failed(FailureReason::Exhausted));
+            }
+            (Some(Decision::Refused { dead_attempt }), goal) => {
+                if let Goal::Claim { attempt, .. } = goal {
+                    *attempt = (*attempt).max(dead_attempt + 1);
+                }
+                self.retry_round(context);
+            }
+            (Some(Decision::Unconfirmed), _) if matches!(round.request, Request::Prepare(_)) => {
+                self.retry_round(context)
+            }
+            (Some(Decision::Unconfirmed), _) => {
+                self.leave_round(context);
+                let request = Request::Prepare(self.create_ballot(context));
+                self.broadcast_request(context, request);
+            }
+            (
+                Some(Decision::Prepared {
+                    highest,
+                    has_dead_attempt,
+                }),
+                _,
+            ) => self.propose_outcome(context, ballot, highest, has_dead_attempt),
+            (Some(Decision::Saved(outcome)), _) => self.handle_saved_outcome(context, outcome),
+            (Some(Decision::Held(holders)), _) => self.query_holders(context, holders),
+            (Some(Decision::NotFound), _) => self.conclude(context, Conclusion::NotFound),
+            (Some(Decision::Failed(reason)), _) => {
+                self.conclude(context, Conclusion::Failed(reason))
+            }
+        }
+        true
+    }
+
+    /// Retries at once the first time, and after a random back-off from then on.
+    fn retry_round(&mut self, context: &mut Context) {
+        if self.retry_count == 0 {
+            self.retry_count = 1;
+            self.start_round(context);
+        } else {
+            self.back_off(context);
+        }
+    }
+
+    pub fn back_off(&mut self, context: &mut Context) {
+        self.leave_round(context);
+        context.actions.push(Action::SetTimer(Timer::Backoff {
+            retry_count: self.retry_count,
+        }));
+        self.retry_count = self.retry_count.saturating_add(1);
+    }
+
+    /// Stores the outcome that a prepare under `ballot` has made safe.
+    fn propose_outcome(
+        &mut self,
+        context: &mut Context,
+        ballot: Ballot,
+        highest: Option<LocatedOutcome>,
+        has_dead_attempt: bool,
+    ) {
+        let local = context.topology.local.node;
+        let highest_header = highest.as_ref().map(|outcome| outcome.record.header);
+        let proposal = match &mut self.goal {
+            Goal::Save(own)
+                if highest_header.is_none_or(|header| header.ballot <= own.header.ballot) =>
+            {
+                Some(LocatedOutcome {
+                    record: Arc::clone(own),
+                    source: local,
+                })
+            }
+            Goal::Reset { has_cleared }
+                if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
+            {
+                *has_cleared |= has_dead_attempt || highest.is_some();
+                let header = OutcomeHeader {
+                    ballot,
+                    kind: OutcomeKind::Tombstone,
+                    expires_at: None,
+                };
+                let record = Arc::new(OutcomeRecord::new(
+                    header,
+                    self.identity.clone(),
+                    &Bytes::new(),
+                ));
+                Some(LocatedOutcome {
+                    record,
+                    source: local,
+                })
+            }
+            _ => highest,
+        };
+        let Some(LocatedOutcome { mut record, source }) = proposal else {
+            return self.retry_round(context);
+        };
+        Arc::make_mut(&mut record).header.ballot = ballot;
+        self.broadcast_request(context, Request::Store { record, source });
+    }
+
+    fn handle_saved_outcome(&mut self, context: &mut Context, outcome: LocatedOutcome) {
+        let conclusion = match (&self.goal, outcome.record.is_tombstone()) {
+            _ if outcome.record.identity != self.identity => {
+                Conclusion::Failed(FailureReason::IdentityMismatch)
+            }
+            (Goal::Reset { .. }, false) => Conclusion::Reset(ResetResult::HasResult),
+            (Goal::Reset { has_cleared: true }, true) => Conclusion::Reset(ResetResult::Cleared),
+            (Goal::Reset { has_cleared: false }, true) => {
+                Conclusion::Reset(ResetResult::NothingToClear)
+            }
+            (Goal::Claim { .. }, true) => return self.start_round(context),
+            (_, true) => Conclusion::NotFound,
+            (goal, false) => Conclusion::Saved {
+                is_own: matches!(goal, Goal::Save(own) if own.body == outcome.record.body),
+                outcome,
+            },
+        };
+        self.conclude(context, conclusion);
+    }
+}

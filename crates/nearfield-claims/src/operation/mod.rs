@@ -1,0 +1,427 @@
+//! The coordinator: one node's lookup, claim or reset of one identity.
+//!
+//! An operation knows no clock. It names the timer that it needs, and its driver reports expiry.
+
+mod decisions;
+mod holders;
+mod round;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nearfield_control::{Incarnation, Members, NodeId};
+use nearfield_wire::{Identity, Key};
+use smallvec::SmallVec;
+
+pub(crate) use round::LocatedOutcome;
+use round::{Holders, Round};
+
+use crate::ballot::BallotClock;
+use crate::message::{ClaimMessage, HeldClaim, Reply, Request, Vote};
+use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::topology::{Topology, VoterSet};
+use crate::{Ballot, FailureReason, OutcomeKind, ResetResult};
+
+/// After this many timeouts, a claim without a quorum frees its slot, and a store whose segments
+/// come from another node looks for a new source.
+const STALLED_ROUND_TIMEOUTS: u8 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Goal {
+    Lookup,
+    Claim {
+        attempt: u8,
+        sync_first: bool,
+    },
+    /// Saves the outcome of this node's execution, whose ballot is that of the claim.
+    Save(Arc<OutcomeRecord>),
+    /// `has_cleared` is set once a round has found an error or a dead attempt.
+    Reset {
+        has_cleared: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timer {
+    Probe,
+    Retransmit,
+    Holder,
+    Backoff { retry_count: u8 },
+    Never,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Conclusion {
+    /// `is_own` tells whether this operation's execution produced the content.
+    Saved {
+        outcome: LocatedOutcome,
+        is_own: bool,
+    },
+    NotFound,
+    Failed(FailureReason),
+    Reset(ResetResult),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Send(NodeId, ClaimMessage),
+    /// Replaces the operation's timer.
+    SetTimer(Timer),
+    /// The node has missed a probe.
+    Suspect(NodeId),
+    Run {
+        attempt: u8,
+    },
+    ReportAttached,
+    Conclude(Conclusion),
+}
+
+/// The state that the operations of one node share.
+pub(crate) struct Context<'a> {
+    pub topology: &'a mut Topology,
+    pub clock: &'a mut BallotClock,
+    pub may_claim: bool,
+    pub is_suspected: &'a dyn Fn(NodeId) -> bool,
+    pub actions: &'a mut Vec<Action>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// Waits for a back-off to end, or for the map to name a quorum.
+    Waiting,
+    Voting(Round),
+    /// Waits for the holders that have blocked a round to say whether they are running.
+    Querying(Holders),
+    Attached {
+        holder: Ballot,
+        has_heard: bool,
+    },
+    Running,
+    Concluded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Operation {
+    key: Key,
+    identity: Identity,
+    goal: Goal,
+    phase: Phase,
+    held_claim: Option<HeldClaim>,
+    /// The replicas that are known to have recorded `held_claim`.
+    grantors: Members,
+    /// The nodes that are attached to `held_claim`.
+    followers: SmallVec<[NodeId; 4]>,
+    retry_count: u8,
+}
+
+impl Operation {
+    /// Creates an operation that does nothing until [`start_round`](Self::start_round).
+    pub fn new(key: Key, identity: Identity, goal: Goal) -> Self {
+        Self {
+            key,
+            identity,
+            goal,
+            phase: Phase::Waiting,
+            held_claim: None,
+            grantors: Members::new(),
+            followers: SmallVec::new(),
+            retry_count: 0,
+        }
+    }
+
+    pub fn get_held_claim(&self) -> Option<HeldClaim> {
+        self.held_claim
+    }
+
+    pub fn get_followers(&self) -> &[NodeId] {
+        &self.followers
+    }
+
+    /// Returns whether the operation holds a claim or may still send one.
+    pub fn is_claiming(&self) -> bool {
+        matches!(self.goal, Goal::Claim { .. } | Goal::Save(_))
+    }
+
+    /// Returns whether the operation waits for a quorum, and has no execution to lose by failing.
+    pub fn may_time_out(&self) -> bool {
+        self.held_claim.is_none() && matches!(self.phase, Phase::Waiting | Phase::Voting(_))
+    }
+
+    /// Abandons the current round, and sends the first request for the goal under a new ballot.
+    pub fn start_round(&mut self, context: &mut Context) {
+        self.leave_round(context);
+        let shard = self.key.get_shard();
+        let voters = context.topology.get_voters(shard);
+        if !voters.is_quorum()
+            && self.held_claim.is_none()
+            && context.topology.get_reconfiguration(shard).is_none()
+        {
+            return self.conclude(context, Conclusion::Failed(FailureReason::Unavailable));
+        }
+        if matches!(self.goal, Goal::Claim { .. }) {
+            let members = &context.topology.get_configuration(shard).members;
+            let responsive =
+                VoterSet::select(members, |member| !(context.is_suspected)(member.node));
+            if !context.may_claim {
+                return self.conclude(context, Conclusion::Failed(FailureReason::ClaimsSuspended));
+            } else if !voters.intersect(responsive).is_quorum() {
+                self.free_slot(context);
+            }
+        }
+        if !voters.is_quorum() {
+            return context.actions.push(Action::SetTimer(Timer::Retransmit));
+        }
+        let ballot = self.create_ballot(context);
+        let request = match self.goal {
+            Goal::Lookup => Request::Lookup(ballot),
+            // A second attempt may supersede a stored outcome, so its promise must be durable.
+            Goal::Claim {
+                attempt,
+                sync_first,
+            } => Request::Claim {
+                ballot,
+                attempt,
+                sync_first: sync_first || attempt > 1,
+            },
+            Goal::Save(_) | Goal::Reset { .. } => Request::Prepare(ballot),
+        };
+        self.broadcast_request(context, request);
+    }
+
+    /// Stores the outcome of the execution that [`Action::Run`] allowed.
+    pub fn save_outcome(
+        &mut self,
+        context: &mut Context,
+        kind: OutcomeKind,
+        content: &Bytes,
+        expires_at: Option<u64>,
+    ) {
+        let (Phase::Running, Some(HeldClaim { ballot, .. })) = (&self.phase, self.held_claim)
+        else {
+            return;
+        };
+        let header = OutcomeHeader {
+            ballot,
+            kind,
+            expires_at,
+        };
+        let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));
+        self.goal = Goal::Save(Arc::clone(&record));
+        if self.is_current(context, ballot) {
+            let source = context.topology.local.node;
+            self.broadcast_request(context, Request::Store { record, source });
+        } else {
+            self.start_round(context);
+        }
+    }
+
+    /// Ends the operation without running, and returns true, unless it has an outcome to save.
+    pub fn cancel(&mut self, context: &mut Context) -> bool {
+        if matches!(self.goal, Goal::Save(_)) {
+            return false;
+        }
+        if let Some(claim) = self.held_claim {
+            self.send_to_replicas(context, &ClaimMessage::Withdraw(claim.ballot));
+        }
+        self.end_operation(context);
+        true
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, sender: Incarnation, reply: Reply) {
+        match &reply.vote {
+            Vote::Refused {
+                promise: ballot, ..
+            }
+            | Vote::Held(ballot) => context.clock.observe_ballot(*ballot),
+            Vote::Outcome { record, .. } => context.clock.observe_ballot(record.header.ballot),
+            Vote::Outdated(configuration) => context
+                .topology
+                .learn_configuration(self.key.get_shard(), configuration.clone()),
+            Vote::Accepted
+                if self
+                    .held_claim
+                    .is_some_and(|claim| claim.ballot == reply.ballot)
+                    && !self.grantors.contains(&sender) =>
+            {
+                self.grantors.push(sender)
+            }
+            _ => {}
+        }
+        if let Phase::Voting(round) = &mut self.phase {
+            if round.is_answered_by(&reply) {
+                round.record_reply(sender, reply);
+            }
+            self.evaluate_round(context);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        match &mut self.phase {
+            Phase::Waiting
+            | Phase::Attached {
+                has_heard: false, ..
+            } => self.start_round(context),
+            Phase::Attached { has_heard, .. } => {
+                *has_heard = false;
+                context.actions.push(Action::SetTimer(Timer::Holder));
+            }
+            Phase::Querying(holders) => {
+                let holder = holders[0];
+                self.attach_to_holder(context, holder);
+            }
+            Phase::Voting(round) => {
+                round.timeout_count = (round.timeout_count + 1).min(STALLED_ROUND_TIMEOUTS);
+                let silent_members = round
+                    .iter_members()
+                    .filter(|(member, vote)| vote.is_none() && !self.grantors.contains(member));
+                context
+                    .actions
+                    .extend(silent_members.map(|(member, _)| Action::Suspect(member.node)));
+                if !self.evaluate_round(context) {
+                    self.continue_stalled_round(context);
+                }
+            }
+            Phase::Running | Phase::Concluded => {}
+        }
+    }
+
+    pub fn handle_map_change(&mut self, context: &mut Context) {
+        let is_dead = |holder: &Ballot| context.topology.map.is_dead(holder.owner);
+        match &self.phase {
+            Phase::Waiting => self.start_round(context),
+            Phase::Querying(holders) if holders.iter().any(is_dead) => self.start_round(context),
+            Phase::Attached { holder, .. } if is_dead(holder) => self.start_round(context),
+            _ => _ = self.evaluate_round(context),
+        }
+    }
+
+    /// Repeats what `node` may have missed while it had no connection.
+    pub fn handle_reconnection(&self, context: &mut Context, node: NodeId) {
+        self.send_request(context, |member| member == node);
+        if let Phase::Querying(holders) = &self.phase {
+            let holders = holders.iter().filter(|holder| holder.owner.node == node);
+            context.actions.extend(
+                holders.map(|holder| Action::Send(node, ClaimMessage::QueryHolder(*holder))),
+            );
+        }
+    }
+
+    /// Sends the current request to the selected replicas. Those that have voted may vote differently.
+    fn send_request(&self, context: &mut Context, is_selected: impl Fn(NodeId) -> bool) {
+        if let Phase::Voting(round) = &self.phase {
+            let nodes = round
+                .members
+                .iter()
+                .map(|member| member.node)
+                .filter(|node| is_selected(*node));
+            context.actions.extend(
+                nodes.map(|node| Action::Send(node, ClaimMessage::Request(round.request.clone()))),
+            );
+        }
+    }
+
+    pub fn conclude(&mut self, context: &mut Context, conclusion: Conclusion) {
+        self.end_operation(context);
+        context.actions.push(Action::Conclude(conclusion));
+    }
+
+    fn continue_stalled_round(&mut self, context: &mut Context) {
+        let Phase::Voting(round) = &self.phase else {
+            return;
+        };
+        match (&round.request, round.timeout_count) {
+            (
+                Request::Claim {
+                    sync_first: false, ..
+                },
+                STALLED_ROUND_TIMEOUTS,
+            ) => {
+                self.free_slot(context);
+                self.start_round(context);
+            }
+            (Request::Store { record, source }, STALLED_ROUND_TIMEOUTS)
+                if record.get_segmented_body().is_some()
+                    && *source != context.topology.local.node =>
+            {
+                self.start_round(context)
+            }
+            _ => {
+                self.send_request(context, |_| true);
+                context.actions.push(Action::SetTimer(Timer::Retransmit));
+            }
+        }
+    }
+
+    fn end_operation(&mut self, context: &mut Context) {
+        self.leave_round(context);
+        self.detach_followers(context);
+        self.goal = Goal::Lookup;
+        self.phase = Phase::Concluded;
+        self.held_claim = None;
+        self.grantors.clear();
+        context.actions.push(Action::SetTimer(Timer::Never));
+    }
+
+    /// Withdraws the claim of the current round, if it has one.
+    fn leave_round(&mut self, context: &mut Context) {
+        if let Phase::Voting(round) = std::mem::replace(&mut self.phase, Phase::Waiting)
+            && let Request::Claim { ballot, .. } = round.request
+        {
+            let possible_grantors = round
+                .iter_members()
+                .filter(|(_, vote)| !matches!(vote, Some(Vote::Outcome { .. })));
+            context.actions.extend(
+                possible_grantors
+                    .map(|(member, _)| Action::Send(member.node, ClaimMessage::Withdraw(ballot))),
+            );
+        }
+    }
+
+    /// Turns a claim into a lookup, so that waiting for another node occupies no slot.
+    fn free_slot(&mut self, context: &mut Context) {
+        if matches!(self.goal, Goal::Lookup | Goal::Claim { .. }) {
+            self.goal = Goal::Lookup;
+            context.actions.push(Action::ReportAttached);
+        }
+    }
+
+    fn is_current(&self, context: &Context, ballot: Ballot) -> bool {
+        ballot.configuration
+            == context
+                .topology
+                .get_configuration(self.key.get_shard())
+                .number
+    }
+
+    fn create_ballot(&self, context: &mut Context) -> Ballot {
+        context.clock.create_ballot(
+            context
+                .topology
+                .get_configuration(self.key.get_shard())
+                .number,
+        )
+    }
+
+    fn broadcast_request(&mut self, context: &mut Context, request: Request) {
+        let members = context
+            .topology
+            .get_configuration(self.key.get_shard())
+            .members
+            .clone();
+        self.phase = Phase::Voting(Round::new(request, members));
+        self.send_request(context, |_| true);
+        context.actions.push(Action::SetTimer(Timer::Probe));
+    }
+
+    fn send_to_replicas(&self, context: &mut Context, message: &ClaimMessage) {
+        let members = &context
+            .topology
+            .get_configuration(self.key.get_shard())
+            .members;
+        context.actions.extend(
+            members
+                .iter()
+                .map(|member| Action::Send(member.node, message.clone())),
+        );
+    }
+}

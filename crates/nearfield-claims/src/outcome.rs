@@ -1,0 +1,130 @@
+//! Outcomes, and the records in which replicas store them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use nearfield_wire::Identity;
+use serde::{Deserialize, Serialize};
+
+use crate::Ballot;
+use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+
+/// What an execution produced.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Result(Bytes),
+    /// The message of a function's error, timeout or worker crash.
+    Error(String),
+}
+
+impl Outcome {
+    pub(crate) fn into_parts(self) -> (OutcomeKind, Bytes) {
+        match self {
+            Self::Result(content) => (OutcomeKind::Result, content),
+            Self::Error(message) => (OutcomeKind::Error, message.into()),
+        }
+    }
+
+    pub(crate) fn from_parts(kind: OutcomeKind, content: Bytes) -> Self {
+        match kind {
+            OutcomeKind::Result => Self::Result(content),
+            _ => Self::Error(String::from_utf8_lossy(&content).into_owned()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OutcomeKind {
+    Result,
+    Error,
+    /// Written by a reset. It hides older errors and attempts, and readers treat it as absent.
+    Tombstone,
+}
+
+/// The prefix of an encoded [`OutcomeRecord`], which decodes without allocating.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct OutcomeHeader {
+    pub ballot: Ballot,
+    pub kind: OutcomeKind,
+    /// Unix seconds.
+    pub expires_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct OutcomeRecord {
+    pub header: OutcomeHeader,
+    pub identity: Identity,
+    pub body: Body,
+}
+
+impl OutcomeRecord {
+    pub fn new(header: OutcomeHeader, identity: Identity, content: &Bytes) -> Self {
+        let body = if content.len() <= MAX_INLINE_BYTES {
+            Body::Inline(content.clone())
+        } else {
+            Body::Segmented(SegmentedBody {
+                origin: header.ballot,
+                length: content.len() as u32,
+            })
+        };
+        Self {
+            header,
+            identity,
+            body,
+        }
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.header.kind == OutcomeKind::Tombstone
+    }
+
+    pub fn get_segmented_body(&self) -> Option<SegmentedBody> {
+        match self.body {
+            Body::Inline(_) => None,
+            Body::Segmented(body) => Some(body),
+        }
+    }
+
+    pub fn get_content_length(&self) -> usize {
+        match &self.body {
+            Body::Inline(content) => content.len(),
+            Body::Segmented(body) => body.length as usize,
+        }
+    }
+
+    /// Estimates the bytes that the record and its segments occupy.
+    pub fn estimate_size(&self) -> usize {
+        let identity = self.identity.as_ref();
+        size_of::<OutcomeHeader>()
+            + identity.function.len()
+            + identity.params.len()
+            + self.get_content_length()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Inline(Bytes),
+    Segmented(SegmentedBody),
+}
+
+/// Refers to content that is stored apart from its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentedBody {
+    /// The claim whose execution produced the content. Storing the record again under a higher
+    /// ballot keeps it, so no segment is transferred twice.
+    pub origin: Ballot,
+    pub length: u32,
+}
+
+impl SegmentedBody {
+    pub fn count_segments(self) -> u32 {
+        self.length.div_ceil(SEGMENT_BYTES as u32)
+    }
+
+    /// Returns the byte range of segment `index`, which must be below the segment count.
+    pub fn get_segment_range(self, index: u32) -> Range<usize> {
+        let start = index as usize * SEGMENT_BYTES;
+        start..(start + SEGMENT_BYTES).min(self.length as usize)
+    }
+}

@@ -1,0 +1,218 @@
+//! The acceptor: the claim records and outcomes of the shards that a node replicates.
+
+mod record;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as MapEntry;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nearfield_control::{ClusterMap, ConfigurationNumber};
+use nearfield_wire::{Key, Shard};
+
+pub(crate) use record::ClaimRecord;
+
+use crate::database::{Database, StorageResult, get_first_key};
+use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
+use crate::outcome::OutcomeRecord;
+use crate::{Ballot, Storage, Table};
+
+/// An identity with unfinished claims. All of them are in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Entry {
+    record: ClaimRecord,
+    /// A cache of the stored outcome, so that a claim and its store share one read.
+    outcome: Option<Arc<OutcomeRecord>>,
+    /// Maintenance intervals since the entry was created or its holders were queried.
+    age: u8,
+}
+
+impl Entry {
+    fn get_outcome_ballot(&self) -> Ballot {
+        self.outcome
+            .as_ref()
+            .map_or(Ballot::ZERO, |outcome| outcome.header.ballot)
+    }
+
+    /// Keeps the outcome with the higher ballot. That is safe even below the promise, because such
+    /// a copy is never acknowledged and no reader counts it.
+    fn merge_outcome(&mut self, outcome: &Arc<OutcomeRecord>) {
+        if outcome.header.ballot > self.get_outcome_ballot() {
+            self.outcome = Some(Arc::clone(outcome));
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Replica<S> {
+    pub database: Database<S>,
+    entries: BTreeMap<Key, Entry>,
+    /// The highest counter of any expired outcome. New claims must exceed it, so that a copy on a
+    /// replica with a slow clock cannot override their outcomes.
+    expired_counter: u64,
+    /// The Unix second below which the expiry index is empty. Scans skip its deleted entries.
+    expiry_start: u64,
+}
+
+impl<S: Storage> Replica<S> {
+    pub fn load(database: Database<S>) -> StorageResult<Self> {
+        let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
+        let mut replica = Self {
+            database,
+            entries: BTreeMap::new(),
+            expired_counter: 0,
+            expiry_start: 0,
+        };
+        for (key, record) in records {
+            let key = Key(key);
+            let outcome = replica.database.read_outcome(key)?.map(Arc::new);
+            replica.entries.insert(
+                key,
+                Entry {
+                    record,
+                    outcome,
+                    age: 0,
+                },
+            );
+            // A crash may have separated the write of an outcome from the deletion of its record.
+            replica.update_entry(key, |_| ())?;
+        }
+        Ok(replica)
+    }
+
+    pub fn get_record(&self, key: Key) -> Option<&ClaimRecord> {
+        self.entries.get(&key).map(|entry| &entry.record)
+    }
+
+    pub fn iter_records(&self, shards: &Range<Shard>) -> impl Iterator<Item = (Key, &ClaimRecord)> {
+        self.entries
+            .range(get_first_key(shards.start)..get_first_key(shards.end))
+            .map(|(key, entry)| (*key, &entry.record))
+    }
+
+    pub fn update_record(
+        &mut self,
+        key: Key,
+        update: impl FnOnce(&mut ClaimRecord),
+    ) -> StorageResult {
+        self.update_entry(key, |entry| update(&mut entry.record))
+    }
+
+    /// Stores a copy of another replica's outcome, unless this one has a higher ballot.
+    pub fn merge_outcome(&mut self, key: Key, outcome: &Arc<OutcomeRecord>) -> StorageResult {
+        self.update_entry(key, |entry| entry.merge_outcome(outcome))
+    }
+
+    /// Marks every unfinished claim in `shards` as possibly saved on lost disks.
+    pub fn mark_in_doubt(
+        &mut self,
+        shards: &Range<Shard>,
+        recovery: ConfigurationNumber,
+    ) -> StorageResult {
+        self.update_records(shards, |record| record.mark_in_doubt(recovery))
+    }
+
+    /// Forgets old withdrawals, and returns the old grants whose holders should be queried.
+    pub fn age_records(&mut self, map: &ClusterMap) -> Vec<(Key, Ballot)> {
+        let mut old_grants = Vec::new();
+        self.entries.retain(|key, entry| {
+            entry.age = (entry.age + 1) % STALE_RECORD_INTERVALS;
+            if entry.age == 0 {
+                old_grants.extend(
+                    entry
+                        .record
+                        .iter_live_grants(map)
+                        .map(|ballot| (*key, ballot)),
+                );
+            }
+            entry.age != 0 || entry.record.has_promise()
+        });
+        old_grants
+    }
+
+    /// Deletes one batch of expired outcomes, and returns whether more remain.
+    pub fn expire_outcomes(&mut self, unix_seconds: u64) -> StorageResult<bool> {
+        let expired = self.database.delete_expired_outcomes(
+            self.expiry_start,
+            unix_seconds,
+            DELETE_BATCH_SIZE,
+        )?;
+        self.expiry_start = expired.resume_seconds.unwrap_or(unix_seconds);
+        for (key, ballot) in expired.deleted {
+            self.expired_counter = self.expired_counter.max(ballot.counter);
+            if let Some(entry) = self.entries.get_mut(&key) {
+                entry.outcome = None;
+            }
+        }
+        Ok(expired.resume_seconds.is_some())
+    }
+
+    /// Deletes the records of `shards` and one batch of their outcomes from `start`. Returns the
+    /// key at which to continue, if outcomes remain.
+    pub fn delete_shards(
+        &mut self,
+        shards: &Range<Shard>,
+        start: Key,
+    ) -> StorageResult<Option<Key>> {
+        self.update_records(shards, |record| *record = ClaimRecord::default())?;
+        let listing = self
+            .database
+            .list_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
+        for (key, _) in &listing.entries {
+            self.database.delete_outcome(*key)?;
+        }
+        Ok(listing.get_resume_key())
+    }
+
+    fn update_records(
+        &mut self,
+        shards: &Range<Shard>,
+        update: impl Fn(&mut ClaimRecord),
+    ) -> StorageResult {
+        let keys: Vec<Key> = self.iter_records(shards).map(|(key, _)| key).collect();
+        keys.into_iter()
+            .try_for_each(|key| self.update_record(key, &update))
+    }
+
+    /// Applies `update` to the state of `key` and writes what it has changed.
+    fn update_entry<T>(
+        &mut self,
+        key: Key,
+        update: impl FnOnce(&mut Entry) -> T,
+    ) -> StorageResult<T> {
+        let mut slot = match self.entries.entry(key) {
+            MapEntry::Occupied(slot) => slot,
+            MapEntry::Vacant(slot) => slot.insert_entry(Entry {
+                outcome: self.database.read_outcome(key)?.map(Arc::new),
+                ..Entry::default()
+            }),
+        };
+        let entry = slot.get_mut();
+        let previous = entry.clone();
+        let result = update(entry);
+        entry.record.discard_up_to(entry.get_outcome_ballot());
+
+        // The outcome is written first, so that a crash cannot lose both it and its grant.
+        if let Some(outcome) = &entry.outcome
+            && outcome.header.ballot != previous.get_outcome_ballot()
+        {
+            self.database
+                .write_outcome(key, outcome, previous.outcome.as_deref())?;
+            self.expiry_start = self
+                .expiry_start
+                .min(outcome.header.expires_at.unwrap_or(u64::MAX));
+        }
+        if entry.record.has_promise() {
+            if entry.record != previous.record {
+                self.database.write(Table::Claims, &key.0, &entry.record)?;
+            }
+        } else if previous.record.has_promise() {
+            self.database.delete(Table::Claims, &key.0)?;
+        }
+        if entry.record.is_empty() {
+            slot.remove();
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,181 @@
+//! How a replica answers lookups, claims, prepares and stores.
+
+use std::cmp::Ordering;
+
+use nearfield_control::ClusterMap;
+use nearfield_wire::Key;
+
+use super::{Entry, Replica};
+use crate::database::StorageResult;
+use crate::message::{HeldClaim, Reply, Request, Vote};
+use crate::rule::Rule;
+use crate::topology::{Topology, VoterSet};
+use crate::{Ballot, Storage, SyncId};
+
+/// What a vote depends on besides the identity's own state.
+struct Conditions<'a> {
+    map: &'a ClusterMap,
+    has_missing_disks: bool,
+    is_full: bool,
+    expired_counter: u64,
+}
+
+impl<S: Storage> Replica<S> {
+    /// Returns the reply to `request`, and the sync that must complete before it is sent.
+    /// Returns `None` for a store whose segments must be downloaded first.
+    pub fn handle_request(
+        &mut self,
+        topology: &mut Topology,
+        key: Key,
+        request: &Request,
+    ) -> StorageResult<Option<(Reply, SyncId)>> {
+        let (shard, ballot) = (key.get_shard(), request.get_ballot());
+        let create_reply = |voters, vote| Reply {
+            ballot,
+            is_store: request.is_store(),
+            voters,
+            vote,
+        };
+        if let Err(vote) = check_configuration(topology, key, ballot) {
+            return Ok(Some((create_reply(VoterSet::ALL, vote), SyncId::default())));
+        }
+        let conditions = Conditions {
+            map: &topology.map,
+            has_missing_disks: topology.has_missing_disks(shard),
+            is_full: self.database.is_full(),
+            expired_counter: self.expired_counter,
+        };
+        let Some(vote) = self.update_entry(key, |entry| entry.cast_vote(request, &conditions))?
+        else {
+            return Ok(None);
+        };
+        let sync = match (request, &vote) {
+            (
+                Request::Claim {
+                    sync_first: true, ..
+                },
+                Vote::Accepted,
+            )
+            | (Request::Prepare(_), Vote::Empty { .. } | Vote::Outcome { .. }) => {
+                self.database.schedule_sync()
+            }
+            (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
+                self.database.get_outcome_sync()
+            }
+            _ => SyncId::default(),
+        };
+        Ok(Some((create_reply(topology.get_voters(shard), vote), sync)))
+    }
+}
+
+/// Fails with the vote to send unless this node is a replica in the configuration of `ballot`.
+fn check_configuration(topology: &mut Topology, key: Key, ballot: Ballot) -> Result<(), Vote> {
+    let shard = key.get_shard();
+    topology.learn_number(shard, ballot.configuration);
+    let configuration = topology.get_configuration(shard);
+    match ballot.configuration.cmp(&configuration.number) {
+        Ordering::Less if Rule::SingleConfiguration.is_enforced() => {
+            Err(Vote::Outdated(configuration.clone()))
+        }
+        Ordering::Less | Ordering::Equal if topology.is_replica(shard) => Ok(()),
+        _ => Err(Vote::Abstained),
+    }
+}
+
+impl Entry {
+    fn cast_vote(&mut self, request: &Request, conditions: &Conditions) -> Option<Vote> {
+        let ballot = request.get_ballot();
+        let promise = self.record.get_promise().max(self.get_outcome_ballot());
+        let dead_attempt = self.record.get_dead_attempt(conditions.map);
+        let is_below_promise = ballot < promise && Rule::RefuseBelowPromise.is_enforced();
+        let refusal = Vote::Refused {
+            promise,
+            dead_attempt,
+        };
+        if let Some(vote) = self.find_conflict(request, conditions) {
+            return Some(vote);
+        }
+        Some(match request {
+            Request::Lookup(_) => Vote::Empty { dead_attempt },
+            Request::Claim { .. } if conditions.is_full => Vote::DiskFull,
+            Request::Claim { attempt, .. }
+                if is_below_promise
+                    || *attempt <= dead_attempt
+                    || self.record.has_ended(ballot) =>
+            {
+                refusal
+            }
+            Request::Claim { .. } if ballot.counter <= conditions.expired_counter => {
+                Vote::Refused {
+                    promise: Ballot {
+                        counter: conditions.expired_counter,
+                        ..ballot
+                    },
+                    dead_attempt,
+                }
+            }
+            &Request::Claim { attempt, .. } => {
+                self.record.grant_claim(HeldClaim { ballot, attempt });
+                Vote::Accepted
+            }
+            Request::Prepare(_) if is_below_promise => refusal,
+            Request::Prepare(_) => {
+                self.record.raise_promise(ballot);
+                self.report_outcome()
+                    .unwrap_or(Vote::Empty { dead_attempt })
+            }
+            // The reserve below the free-space floor is for rounds that this replica has joined.
+            Request::Store { .. }
+                if conditions.is_full && !self.record.has_promise() && ballot > promise =>
+            {
+                Vote::DiskFull
+            }
+            Request::Store { record, .. } => {
+                let has_content = record.get_segmented_body().is_none()
+                    || self
+                        .outcome
+                        .as_ref()
+                        .is_some_and(|stored| stored.body == record.body);
+                if !has_content && ballot > self.get_outcome_ballot() {
+                    return None;
+                }
+                self.merge_outcome(record);
+                if is_below_promise {
+                    refusal
+                } else {
+                    Vote::Accepted
+                }
+            }
+        })
+    }
+
+    /// Returns the holder, doubt or outcome that answers `request` whatever its ballot is.
+    fn find_conflict(&self, request: &Request, conditions: &Conditions) -> Option<Vote> {
+        if request.is_store() {
+            return None;
+        }
+        let is_prepare = matches!(request, Request::Prepare(_));
+        if let Some(holder) = self
+            .record
+            .find_other_holder(conditions.map, request.get_ballot().owner)
+            && (!is_prepare || Rule::GrantRefusesPrepare.is_enforced())
+        {
+            return Some(Vote::Held(holder));
+        }
+        if conditions.has_missing_disks && self.record.is_in_doubt() {
+            return Some(Vote::InDoubt);
+        }
+        if is_prepare || self.outcome.as_ref()?.is_tombstone() {
+            return None;
+        }
+        self.report_outcome()
+    }
+
+    fn report_outcome(&self) -> Option<Vote> {
+        let record = self.outcome.clone()?;
+        Some(Vote::Outcome {
+            has_higher_promise: self.record.get_promise() > record.header.ballot,
+            record,
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! Names for the protocol's safety rules, so that the model check can remove one at a time.
+//!
+//! Outside this crate's unit tests every rule is a compile-time `true`.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rule {
+    /// Each round has a ballot that no other round has.
+    FreshBallots,
+    /// A replica refuses claims, prepares and stores below its promise.
+    RefuseBelowPromise,
+    /// A release ends only grants up to its ballot.
+    SequencedReleases,
+    /// A blocked coordinator asks the holder whether it still holds its claim.
+    QueryHolder,
+    /// Another live holder's grant refuses a prepare.
+    GrantRefusesPrepare,
+    /// Attempts are numbered, instead of counting the dead holders.
+    NumberedAttempts,
+    /// All votes of a quorum come from one configuration.
+    SingleConfiguration,
+    /// A sealed replica votes only together with members of the next configuration.
+    SealRestrictsQuorum,
+    /// A receiver merges the sources' grants and attempts.
+    MergeGrants,
+    /// A receiver merges the sources' promises.
+    MergePromises,
+    /// A reader ignores a copy whose replica has promised a higher ballot.
+    ReadChecksPromise,
+    /// Only a withdrawal, and no other release, takes back the promise of a grant.
+    ReleaseKeepsPromise,
+    /// An outcome is reported only after the third replica has seen its claim or its store.
+    AwaitThirdReplica,
+    /// After a survivor recovery, an unfinished claim makes its identity unavailable.
+    DoubtUnfinishedClaims,
+    /// Live executors restore their grants in a recovery without a quorum.
+    ReassertClaims,
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}
+
+impl Rule {
+    #[cfg(not(test))]
+    pub const fn is_enforced(self) -> bool {
+        true
+    }
+
+    #[cfg(test)]
+    pub fn is_enforced(self) -> bool {
+        REMOVED_RULE.get() != Some(self)
+    }
+}

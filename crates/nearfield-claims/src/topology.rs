@@ -1,0 +1,138 @@
+//! One node's view of who votes on each shard.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nearfield_control::{
+    ClusterMap, Configuration, ConfigurationNumber, Incarnation, Phase, QUORUM, REPLICA_COUNT,
+    Reconfiguration, Recovery,
+};
+use nearfield_wire::Shard;
+use serde::{Deserialize, Serialize};
+
+use crate::rule::Rule;
+
+/// A set of indexes into the members of a configuration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct VoterSet(u8);
+
+impl VoterSet {
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn select(members: &[Incarnation], predicate: impl Fn(Incarnation) -> bool) -> Self {
+        let bits = members
+            .iter()
+            .enumerate()
+            .map(|(index, member)| u8::from(predicate(*member)) << index);
+        Self(bits.sum())
+    }
+
+    pub fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn is_quorum(self) -> bool {
+        self.0.count_ones() as usize >= QUORUM
+    }
+}
+
+/// The cluster map, plus configurations that peers have seen open before this node's map did.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Topology {
+    pub local: Incarnation,
+    pub map: Arc<ClusterMap>,
+    newer_configurations: BTreeMap<Shard, Configuration>,
+}
+
+impl Topology {
+    pub fn new(local: Incarnation, map: Arc<ClusterMap>) -> Self {
+        Self {
+            local,
+            map,
+            newer_configurations: BTreeMap::new(),
+        }
+    }
+
+    /// Installs `map` and returns the previous one.
+    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> Arc<ClusterMap> {
+        self.newer_configurations
+            .retain(|shard, newer| newer.number > map.get_shard_copyset(*shard).current.number);
+        std::mem::replace(&mut self.map, map)
+    }
+
+    /// Returns the newest configuration of `shard` that is known to have opened.
+    pub fn get_configuration(&self, shard: Shard) -> &Configuration {
+        self.newer_configurations
+            .get(&shard)
+            .unwrap_or_else(|| &self.map.get_shard_copyset(shard).current)
+    }
+
+    pub fn get_reconfiguration(&self, shard: Shard) -> Option<&Reconfiguration> {
+        self.map.get_shard_copyset(shard).next.as_ref()
+    }
+
+    /// Records that `configuration` has opened.
+    pub fn learn_configuration(&mut self, shard: Shard, configuration: Configuration) {
+        if configuration.number > self.get_configuration(shard).number
+            && configuration.members.len() <= REPLICA_COUNT
+        {
+            self.newer_configurations.insert(shard, configuration);
+        }
+    }
+
+    /// Records that a peer uses configuration `number`, which proves that it has opened.
+    pub fn learn_number(&mut self, shard: Shard, number: ConfigurationNumber) {
+        if let Some(next) = self.get_reconfiguration(shard)
+            && next.configuration.number == number
+        {
+            self.learn_configuration(shard, next.configuration.clone());
+        }
+    }
+
+    /// Returns the members of the shard's configuration that may form a quorum.
+    ///
+    /// A seal leaves the members that continue into the next configuration. Two of them are a
+    /// quorum of both configurations, so their votes need not reach the receivers.
+    pub fn get_voters(&self, shard: Shard) -> VoterSet {
+        let configuration = self.get_configuration(shard);
+        let seal = self.get_reconfiguration(shard).filter(|next| {
+            next.phase == Phase::Sealing
+                && next.configuration.number > configuration.number
+                && Rule::SealRestrictsQuorum.is_enforced()
+        });
+        VoterSet::select(&configuration.members, |member| {
+            !self.map.is_dead(member)
+                && seal.is_none_or(|next| {
+                    next.recovery == Recovery::Quorum
+                        && next.configuration.members.contains(&member)
+                })
+        })
+    }
+
+    /// Returns whether this node has caught up as a member of the shard's configuration.
+    ///
+    /// A configuration opens only after its live members have merged. For one that is newer than
+    /// the map, the map must show that this node was among them.
+    pub fn is_replica(&self, shard: Shard) -> bool {
+        let is_member = match self.newer_configurations.get(&shard) {
+            None => self.map.get_shard_copyset(shard).has_member(self.local),
+            Some(newer) => self.get_reconfiguration(shard).is_some_and(|next| {
+                next.configuration.number == newer.number && next.receivers.contains(&self.local)
+            }),
+        };
+        is_member && self.map.is_live(self.local)
+    }
+
+    pub fn has_missing_disks(&self, shard: Shard) -> bool {
+        let copyset = self.map.get_shard_copyset(shard);
+        !copyset.missing_disks.is_empty()
+            || copyset
+                .next
+                .as_ref()
+                .is_some_and(|next| !next.missing_disks.is_empty())
+    }
+}
