@@ -17,7 +17,9 @@ pub struct Edge {
 pub fn select_edges(preferred: usize, edge_count: usize) -> Vec<usize> {
     let mut indexes = Vec::new();
     for offset in [0, 1, edge_count / 2, edge_count / 4, edge_count * 3 / 4] {
-        let index = (preferred + offset) % edge_count;
+        let Some(index) = (preferred + offset).checked_rem(edge_count) else {
+            break;
+        };
         if !indexes.contains(&index) {
             indexes.push(index);
         }

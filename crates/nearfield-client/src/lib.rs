@@ -1,10 +1,32 @@
 //! The Nearfield device library.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//!
+//! use nearfield_client::{Client, ClientConfig, Request};
+//!
+//! # async fn read_container_id(params: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(ClientConfig::from_addresses(["edge-0:6363", "edge-1:6363"]))?;
+//! let request = Request::new("/port/ocr-container-id", params)?;
+//! let result = client.call(request.with_deadline(Duration::from_secs(2))).await?;
+//! println!("{}", String::from_utf8_lossy(&result.content));
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! [`Device`] is the protocol state machine, without I/O. [`Client`] runs one on sockets. The crate
+//! depends on no router or compute code.
 
+mod client;
+mod command;
 mod device;
 mod edge;
 mod request;
 
+pub use client::{Call, Client, ClientConfig, Update};
+pub use command::Command;
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, MAX_EDGE_COUNT, select_edges};
+pub use nearfield_server::DeviceCredentials;
 pub use nearfield_wire::{ErrorCode, Failure};
 pub use request::{Blob, CallResult, Progress, Request};

@@ -1,0 +1,202 @@
+//! The `call` command.
+
+use std::fs::File;
+use std::io::{self, IsTerminal, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use nearfield_config::ClusterArguments;
+use nearfield_security::CredentialsDirectory;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::{ErrorCode, Failure};
+
+use crate::{Blob, Client, ClientConfig, DeviceCredentials, Progress, Request};
+
+/// `EX_TEMPFAIL` of sysexits.h: the same call may succeed later.
+const RETRYABLE_EXIT_CODE: u8 = 75;
+/// The interval between progress lines when standard error is not a terminal.
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Call a function: the result goes to standard output and progress to standard error
+    #[command(
+        after_help = "Exit status: 0 for a result, 75 for a failure that a retry may clear, 1 otherwise."
+    )]
+    Call(CallArguments),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CallArguments {
+    /// Function name, such as /port/ocr-container-id
+    name: String,
+    /// Parameters as a JSON object; @FILE reads JSON or CBOR from a file, and @- from standard input
+    #[arg(long, value_name = "JSON|@FILE")]
+    params: String,
+    /// Attach a file that the parameters name by its SHA-256 (repeatable)
+    #[arg(long, value_name = "FILE")]
+    blob: Vec<PathBuf>,
+    /// Time to wait for the reply
+    #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
+    deadline: Duration,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// NDN address of an edge router, instead of a cluster file (repeatable, in order of preference)
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["data_dir", "config"])]
+    edge: Vec<String>,
+    /// The cluster's CA certificate in PEM; turns on TLS
+    #[arg(long, value_name = "FILE", requires = "token_file")]
+    ca_file: Option<PathBuf>,
+    /// File with a device token [default: the administrator's token beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self::Call(arguments) = self;
+        let request = arguments.build_request()?;
+        let client = Client::new(arguments.build_client_config()?)?;
+        let mut display = ProgressDisplay::new();
+        let call = client.call_with_progress(request, |progress| display.show_progress(progress));
+        let reply = tokio::runtime::Builder::new_current_thread()
+            .build()?
+            .block_on(call);
+        display.bar.finish_and_clear();
+        match reply {
+            Ok(result) => {
+                write_result(&result.content).context("cannot write the result")?;
+                Ok(ExitCode::SUCCESS)
+            }
+            Err(failure) => {
+                // The message may quote a function's output, which must not control the terminal.
+                let is_unsafe =
+                    |character: char| character.is_control() && !"\n\t".contains(character);
+                eprintln!(
+                    "error: {}",
+                    failure.to_string().replace(is_unsafe, "\u{fffd}")
+                );
+                Ok(if failure.retryable {
+                    RETRYABLE_EXIT_CODE.into()
+                } else {
+                    ExitCode::FAILURE
+                })
+            }
+        }
+    }
+}
+
+impl CallArguments {
+    fn build_request(&self) -> Result<Request> {
+        let params = match self.params.strip_prefix('@') {
+            Some(path) => read_input(Path::new(path), MAX_PARAMS_BYTES)?,
+            None => self.params.clone().into_bytes(),
+        };
+        let mut request = Request::new(&self.name, params)?.with_deadline(self.deadline);
+        for path in &self.blob {
+            request = request.with_blob(Blob::new(read_input(path, MAX_BLOB_BYTES)?)?)?;
+        }
+        Ok(request)
+    }
+
+    fn build_client_config(&self) -> Result<ClientConfig> {
+        let (config, directory) = if self.edge.is_empty() {
+            let cluster = self.cluster.load_config()?;
+            (
+                ClientConfig::from_cluster(&cluster, 0),
+                cluster.credentials.map(CredentialsDirectory::new),
+            )
+        } else {
+            (ClientConfig::from_addresses(&self.edge), None)
+        };
+        let authority = match (&self.ca_file, &directory) {
+            (Some(path), _) => read_text(path)?,
+            (None, Some(directory)) => directory.read_authority()?,
+            (None, None) if self.token_file.is_some() => bail!("--token-file needs --ca-file"),
+            (None, None) => return Ok(config),
+        };
+        let token = match &self.token_file {
+            Some(path) => read_text(path)?,
+            None => directory
+                .context("--ca-file needs --token-file")?
+                .read_admin_token()?,
+        };
+        Ok(config.with_credentials(DeviceCredentials::new(&authority, &token)?))
+    }
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a file, or standard input for `-`, and stops as soon as it exceeds `max_bytes`.
+fn read_input(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {
+    let mut content = Vec::new();
+    let mut read =
+        |reader: &mut dyn Read| reader.take(max_bytes as u64 + 1).read_to_end(&mut content);
+    match path.to_str() {
+        Some("-") => read(&mut io::stdin()),
+        _ => File::open(path).and_then(|mut file| read(&mut file)),
+    }
+    .with_context(|| format!("cannot read {}", path.display()))?;
+    if content.len() > max_bytes {
+        let message = format!("{} exceeds the limit of {max_bytes} bytes", path.display());
+        bail!(Failure::new(ErrorCode::TooLarge, message));
+    }
+    Ok(content)
+}
+
+/// Writes exactly the function's bytes, and a final newline only to a terminal.
+fn write_result(content: &[u8]) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    let ending: &[u8] = if stdout.is_terminal() && !content.ends_with(b"\n") {
+        b"\n"
+    } else {
+        b""
+    };
+    match io::copy(&mut content.chain(ending), &mut stdout).and_then(|_| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
+}
+
+/// A spinner or a bar on a terminal, and otherwise one line a second.
+struct ProgressDisplay {
+    bar: ProgressBar,
+    next_line: Instant,
+}
+
+impl ProgressDisplay {
+    const BAR_LENGTH: f32 = 1000.0;
+
+    fn new() -> Self {
+        Self {
+            bar: ProgressBar::new(Self::BAR_LENGTH as u64),
+            next_line: Instant::now(),
+        }
+    }
+
+    fn show_progress(&mut self, Progress { fraction }: Progress) {
+        if !self.bar.is_hidden() {
+            let template = match fraction {
+                Some(_) => "{spinner} running {elapsed} {wide_bar} {percent}%",
+                None => "{spinner} running {elapsed}",
+            };
+            self.bar
+                .set_style(ProgressStyle::with_template(template).expect("the template is valid"));
+            self.bar
+                .set_position((fraction.unwrap_or(0.0) * Self::BAR_LENGTH) as u64);
+        } else if Instant::now() >= self.next_line {
+            self.next_line = Instant::now() + PROGRESS_LINE_INTERVAL;
+            let state =
+                fraction.map_or("running".to_owned(), |done| format!("{:.0}%", done * 100.0));
+            eprintln!(
+                "progress: {state} after {:.1} s",
+                self.bar.elapsed().as_secs_f64()
+            );
+        }
+    }
+}
