@@ -1,6 +1,22 @@
-//! Observes a running cluster: the JSON that nodes report, the commands that print it, and the dashboard.
+//! Observes a running cluster: the JSON and metrics that nodes report, the commands that print
+//! them, and the dashboard.
 //!
 //! It reaches nodes only over HTTP. The node crates depend on it, so it may not depend on them.
 
+mod commands;
+mod dashboard;
+mod endpoints;
+pub mod failures;
 pub mod inspection;
+mod interval;
+mod latency;
+mod metrics;
+mod overview;
+mod polling;
 pub mod status;
+
+pub use commands::Command;
+pub use dashboard::Dashboard;
+pub use endpoints::serve_node_endpoint;
+pub use latency::LatencyHistogram;
+pub use polling::poll_nodes;

@@ -5,7 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
+
+use crate::LatencyHistogram;
+use crate::failures::FailureRecord;
 
 pub const STATUS_PATH: &str = "/v1/status";
 
@@ -30,6 +34,32 @@ pub enum RoleStatus {
 #[serde(default)]
 pub struct RouterStatus {
     pub pit_entries: u64,
+    pub content_store_bytes: u64,
+    pub device_connections: u64,
+    /// Connected neighbours that requests can be forwarded to.
+    pub next_hops: u64,
+    /// The version of each function that new requests get, and the cost of reaching it.
+    pub functions: Vec<FunctionRoute>,
+    pub counters: RouterCounters,
+    /// Failure notices to devices, by error code. Busy refusals are only in `counters`.
+    pub failures_by_code: BTreeMap<String, u64>,
+    /// Time from a device's request to its result, by function name.
+    pub latency: BTreeMap<String, LatencyHistogram>,
+    pub recent_failures: Vec<FailureRecord>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RouterCounters {
+    pub requests: u64,
+    pub results: u64,
+    pub busy: u64,
+    pub failures: u64,
+    /// Requests that joined an existing PIT entry.
+    pub merged: u64,
+    pub cache_hits: u64,
+    pub identity_mismatches: u64,
+    pub failovers: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,63 @@
+// The tables of answer sources, executions and failures.
+
+import { createElement, getElement } from "./dom.js";
+import { formatDuration, formatPercent, formatTime } from "./format.js";
+
+/**
+ * @param {string} id
+ * @param {(Node | string)[][]} rows
+ * @param {string} emptyText
+ */
+function renderRows(id, rows, emptyText) {
+  const createCell = (/** @type {Node | string} */ content) =>
+    Object.assign(createElement("td", "", content), { title: typeof content === "string" ? content : "" });
+  const placeholder = Object.assign(createElement("td", "muted", emptyText), { colSpan: 5 });
+  const cellRows = rows.length ? rows.map((row) => row.map(createCell)) : [[placeholder]];
+  getElement(id).replaceChildren(...cellRows.map((cells) => createElement("tr", "", ...cells)));
+}
+
+/**
+ * @param {number} fraction
+ * @param {string} color
+ */
+function createBarCells(fraction, color) {
+  return [Object.assign(createElement("progress", color), { value: fraction }), formatPercent(fraction)];
+}
+
+/** @param {Totals} totals */
+export function renderSources(totals) {
+  const sources = [
+    { label: "Executed", count: totals.executions, color: "primary" },
+    { label: "Merged", count: totals.merged, color: "good" },
+    { label: "Router cache", count: totals.cache_hits, color: "good" },
+    { label: "Storage", count: totals.storage_hits, color: "good" },
+  ];
+  const total = sources.reduce((sum, { count }) => sum + count, 0);
+  const rows = total ? sources.map(({ label, count, color }) => [label, ...createBarCells(count / total, color)]) : [];
+  renderRows("sources", rows, "No request has been answered yet.");
+}
+
+/** @param {Execution[]} executions */
+export function renderExecutions(executions) {
+  getElement("execution-count").textContent = `${executions.length} running`;
+  const rows = executions.map((execution) => [
+    execution.attempt > 1 ? `${execution.function} (rerun)` : execution.function,
+    createElement("code", "", execution.params_sha256.slice(0, 8)),
+    execution.node,
+    formatDuration(execution.elapsed_ms),
+    ...(execution.fraction === null ? ["not reported", ""] : createBarCells(execution.fraction, "primary")),
+  ]);
+  renderRows("executions", rows, "Nothing has been running for more than a second.");
+}
+
+/** @param {FailureRecord[]} failures */
+export function renderFailures(failures) {
+  const rows = failures.map((failure) => [
+    formatTime(failure.unix_ms),
+    failure.device,
+    createElement("span", `badge ${failure.code === "busy" ? "warning" : "error"}`, failure.code),
+    failure.node,
+    failure.message,
+  ]);
+  renderRows("failures", rows, "No failures.");
+}

@@ -1,0 +1,154 @@
+//! `nearfield status`.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+
+use super::{CommonArguments, format_table};
+use crate::overview::{NodeState, NodeSummary, Overview, Totals};
+use crate::poll_nodes;
+use crate::status::STATUS_PATH;
+
+/// A larger cluster is summarized by zone and role.
+const MAX_LISTED_NODES: usize = 40;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List every node, even in a large cluster
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+pub(super) async fn create_report(Arguments { all, common }: Arguments) -> anyhow::Result<String> {
+    let (config, client) = common.load_cluster()?;
+    let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
+    if responses.iter().all(|(_, response)| response.is_err())
+        && let Some((_, Err(error))) = responses.first()
+    {
+        bail!(
+            "no node in {} reported its status: {error}",
+            common.cluster.get_config_path().display()
+        );
+    }
+    common.format_report(&Overview::new(&responses), |overview| {
+        format_overview(overview, all)
+    })
+}
+
+fn format_overview(overview: &Overview, list_all: bool) -> String {
+    let list_all = list_all || overview.nodes.len() <= MAX_LISTED_NODES;
+    let mut sections = Vec::new();
+    if !list_all {
+        sections.push(format_groups(&overview.nodes));
+    }
+    let listed_nodes = overview
+        .nodes
+        .iter()
+        .filter(|node| list_all || node.state != NodeState::Ready);
+    let rows = Vec::from_iter(listed_nodes.map(format_node));
+    if !rows.is_empty() {
+        sections.push(format_table(
+            ["NODE", "ROLE", "ZONE", "PENDING", "SLOTS", "STATE"],
+            rows,
+        ));
+    }
+    sections.push(format_totals(overview));
+    sections.join("\n")
+}
+
+fn format_node(node: &NodeSummary) -> [String; 6] {
+    let reason = node.reason.as_deref().unwrap_or_default();
+    let state = match node.state {
+        NodeState::Ready => "ready".into(),
+        NodeState::NotReady => format!("not ready: {reason}"),
+        NodeState::Unreachable => format!("unreachable: {reason}"),
+    };
+    [
+        node.name.clone(),
+        node.role.to_string(),
+        node.zone.clone(),
+        node.pending_entries.to_string(),
+        format_slots(&[node]),
+        state,
+    ]
+}
+
+fn format_groups(nodes: &[NodeSummary]) -> String {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        groups
+            .entry((&node.zone, node.role))
+            .or_default()
+            .push(node);
+    }
+    let rows = groups.into_iter().map(|((zone, role), nodes)| {
+        let pending_entries: u64 = nodes.iter().map(|node| node.pending_entries).sum();
+        let ready = format!(
+            "{}/{}",
+            count_ready_nodes(nodes.iter().copied()),
+            nodes.len()
+        );
+        [
+            zone.clone(),
+            role.to_string(),
+            ready,
+            pending_entries.to_string(),
+            format_slots(&nodes),
+        ]
+    });
+    format_table(["ZONE", "ROLE", "READY", "PENDING", "SLOTS"], rows)
+}
+
+fn count_ready_nodes<'a>(nodes: impl Iterator<Item = &'a NodeSummary>) -> usize {
+    nodes.filter(|node| node.state == NodeState::Ready).count()
+}
+
+fn format_slots(nodes: &[&NodeSummary]) -> String {
+    let used_slots: u64 = nodes.iter().map(|node| node.used_slots).sum();
+    match nodes.iter().map(|node| node.total_slots).sum::<u64>() {
+        0 => "-".into(),
+        total_slots => format!("{used_slots}/{total_slots}"),
+    }
+}
+
+fn format_totals(overview: &Overview) -> String {
+    let Totals {
+        requests,
+        results,
+        busy,
+        failures,
+        merged,
+        cache_hits,
+        storage_hits,
+        executions,
+    } = overview.totals;
+    let shards = match overview
+        .under_replicated_shards
+        .zip(overview.unavailable_shards)
+    {
+        Some((under_replicated, unavailable)) => {
+            format!("{under_replicated} ({unavailable} unavailable)")
+        }
+        None => "unknown, because no controller answered".into(),
+    };
+    let functions = overview
+        .function_versions
+        .iter()
+        .map(|(name, version)| format!("{name} (version {version})"));
+    format!(
+        "Nodes ready: {} of {}\n\
+         Controller leader: {}\n\
+         Pending entries: {}\n\
+         Under-replicated shards: {shards}\n\
+         Functions: {}\n\
+         Requests: {requests} ({results} results, {busy} busy, {failures} failures)\n\
+         Executions: {executions} ({merged} requests merged, {cache_hits} answered from cache, {storage_hits} from storage)\n",
+        count_ready_nodes(overview.nodes.iter()),
+        overview.nodes.len(),
+        overview.leader.as_deref().unwrap_or("none"),
+        overview.pending_entries,
+        Vec::from_iter(functions).join(", "),
+    )
+}

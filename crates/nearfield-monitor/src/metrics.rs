@@ -1,0 +1,196 @@
+//! Renders a node's status as Prometheus metrics. Request paths only increment plain integers.
+
+use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use nearfield_config::NodeConfig;
+use nearfield_server::NodeContext;
+use nearfield_wire::Role;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::latency::BUCKET_BOUNDS_US;
+use crate::status::{ComputeStatus, ControllerStatus, NodeStatus, RoleStatus, RouterStatus};
+
+pub(crate) const METRICS_CONTENT_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) fn encode_metrics(context: &NodeContext, status: NodeStatus) -> String {
+    let mut registry = Registry::with_prefix("nearfield");
+    registry.register_collector(Box::new(NodeCollector {
+        node: context.node.clone(),
+        certificate_expiry: context.get_certificate_expiry(),
+        status,
+    }));
+    let mut output = String::new();
+    text::encode(&mut output, &registry).expect("writing to a String cannot fail");
+    output
+}
+
+#[derive(Debug)]
+struct NodeCollector {
+    node: NodeConfig,
+    certificate_expiry: Option<SystemTime>,
+    status: NodeStatus,
+}
+
+impl Collector for NodeCollector {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut writer = MetricWriter(encoder);
+        let NodeConfig {
+            name, role, zone, ..
+        } = &self.node;
+        let labels = [
+            ("node", &**name),
+            ("role", role.as_str()),
+            ("zone", zone),
+            ("version", env!("CARGO_PKG_VERSION")),
+        ];
+        writer
+            .0
+            .encode_descriptor(
+                "node_info",
+                "This node and its release.",
+                None,
+                MetricType::Gauge,
+            )?
+            .encode_family(&labels)?
+            .encode_gauge(&1)?;
+        writer.write_gauge(
+            "ready",
+            "1 when /readyz succeeds.",
+            self.status.not_ready_reason.is_none().into(),
+        )?;
+        if let Some(expiry) = self.certificate_expiry {
+            let seconds = expiry
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs();
+            writer.write_gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the node's certificate expires.",
+                seconds,
+            )?;
+        }
+        match &self.status.detail {
+            RoleStatus::Router(router) if *role == Role::Edge => {
+                writer.write_router_metrics(router)?;
+                writer.write_device_metrics(router)?;
+                writer.write_labeled_device_metrics(router)
+            }
+            RoleStatus::Router(router) => writer.write_router_metrics(router),
+            RoleStatus::Compute(compute) => writer.write_compute_metrics(compute),
+            RoleStatus::Controller(controller) => writer.write_controller_metrics(name, controller),
+        }
+    }
+}
+
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
+
+// One metric a line.
+#[rustfmt::skip]
+impl MetricWriter<'_> {
+    fn write_interest_metrics(&mut self, received: u64, merged: u64, mismatches: u64) -> fmt::Result {
+        self.write_counter("interests", "Requests received at this hop.", received)?;
+        self.write_counter("merged", "Requests that joined identical pending work.", merged)?;
+        self.write_counter("identity_mismatches", "Results rejected for a wrong input identity.", mismatches)
+    }
+
+    fn write_router_metrics(&mut self, router: &RouterStatus) -> fmt::Result {
+        let counters = router.counters;
+        self.write_interest_metrics(counters.requests, counters.merged, counters.identity_mismatches)?;
+        self.write_counter("cache_hits", "Requests answered from the content store.", counters.cache_hits)?;
+        self.write_counter("failovers", "Pending entries moved to another next hop.", counters.failovers)?;
+        self.write_gauge("pit_entries", "Pending entries.", router.pit_entries)?;
+        self.write_gauge("content_store_bytes", "Size of the content store.", router.content_store_bytes)?;
+        self.write_gauge("next_hops", "Connected next hops.", router.next_hops)
+    }
+
+    fn write_device_metrics(&mut self, edge: &RouterStatus) -> fmt::Result {
+        self.write_counter("requests", "Requests from devices.", edge.counters.requests)?;
+        self.write_counter("results", "Results sent to devices.", edge.counters.results)?;
+        self.write_counter("busy", "Busy refusals sent to devices.", edge.counters.busy)?;
+        self.write_gauge("device_connections", "Open device connections.", edge.device_connections)
+    }
+
+    fn write_compute_metrics(&mut self, compute: &ComputeStatus) -> fmt::Result {
+        let counters = compute.counters;
+        self.write_interest_metrics(counters.requests, counters.merged, counters.identity_mismatches)?;
+        self.write_counter("executions_started", "Executions started.", counters.executions_started)?;
+        self.write_counter("reruns", "Executions started after a crashed attempt.", counters.reruns)?;
+        self.write_counter("storage_hits", "Requests answered from storage.", counters.storage_hits)?;
+        self.write_counter("compute_busy", "Busy refusals sent to routers.", counters.busy)?;
+        self.write_counter("compute_failures", "Failure notices sent to routers.", counters.failures)?;
+        self.write_gauge("pending_identities", "Identities being looked up, run or saved.", compute.pending_identities)?;
+        self.write_gauge("store_bytes", "Size of the store on disk.", compute.store_bytes)?;
+        self.write_gauge("disk_available_bytes", "Space left before claims are refused.", compute.disk_available_bytes)?;
+        for (class, slots) in [("short", compute.short_slots), ("long", compute.long_slots)] {
+            self.write_gauge(&format!("{class}_slots"), "Execution slots.", slots.total)?;
+            self.write_gauge(&format!("{class}_slots_used"), "Execution slots in use.", slots.used)?;
+            self.write_gauge(&format!("{class}_queue_length"), "Requests waiting for a slot.", slots.queued)?;
+        }
+        Ok(())
+    }
+
+    fn write_controller_metrics(&mut self, name: &str, controller: &ControllerStatus) -> fmt::Result {
+        let is_leader = controller.leader.as_deref() == Some(name);
+        self.write_gauge("controller_is_leader", "1 on the Raft leader.", is_leader.into())?;
+        self.write_gauge("map_version", "Version of the cluster map.", controller.map_version)?;
+        self.write_gauge("under_replicated_shards", "Shards that lack a replica.", controller.under_replicated_shards)?;
+        self.write_gauge("unavailable_shards", "Shards that lack a quorum.", controller.unavailable_shards)
+    }
+}
+
+impl MetricWriter<'_> {
+    fn write_gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        let value = i64::try_from(value).unwrap_or(i64::MAX);
+        self.0
+            .encode_descriptor(name, help, None, MetricType::Gauge)?
+            .encode_gauge(&value)
+    }
+
+    fn write_counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.0
+            .encode_descriptor(name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    /// Label values need no escaping, because function names are percent-encoded.
+    fn write_labeled_device_metrics(&mut self, edge: &RouterStatus) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(
+            "failures",
+            "Failure notices sent to devices.",
+            None,
+            MetricType::Counter,
+        )?;
+        for (code, count) in &edge.failures_by_code {
+            family
+                .encode_family(&[("code", &**code)])?
+                .encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+        let mut family = self.0.encode_descriptor(
+            "request_duration_seconds",
+            "Time from a device's request to its result.",
+            None,
+            MetricType::Histogram,
+        )?;
+        for (function, histogram) in &edge.latency {
+            let bounds = BUCKET_BOUNDS_US
+                .iter()
+                .map(|&bound| bound as f64 / 1e6)
+                .chain([f64::MAX]);
+            let buckets = Vec::from_iter(bounds.zip(histogram.buckets));
+            family
+                .encode_family(&[("function", &**function)])?
+                .encode_histogram::<NoLabelSet>(
+                    histogram.sum_us as f64 / 1e6,
+                    histogram.get_count(),
+                    &buckets,
+                    None,
+                )?;
+        }
+        Ok(())
+    }
+}

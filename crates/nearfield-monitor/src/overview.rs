@@ -1,0 +1,216 @@
+//! Combines the nodes' statuses into one view, for `nearfield status` and the dashboard.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use nearfield_config::NodeConfig;
+use nearfield_server::AdminError;
+use nearfield_wire::Role;
+use serde::Serialize;
+
+use crate::failures::{FailureRecord, read_unix_ms};
+use crate::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+
+const RECENT_FAILURE_COUNT: usize = 50;
+
+pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Overview {
+    pub unix_ms: i64,
+    /// PIT entries, over all routers.
+    pub pending_entries: u64,
+    pub device_connections: u64,
+    /// The shard counts are `None` when no controller answered.
+    pub under_replicated_shards: Option<u64>,
+    pub unavailable_shards: Option<u64>,
+    pub leader: Option<String>,
+    pub function_versions: BTreeMap<String, String>,
+    pub totals: Totals,
+    pub nodes: Vec<NodeSummary>,
+    /// Longest first.
+    pub executions: Vec<Execution>,
+    /// Newest first.
+    pub recent_failures: Vec<FailureRecord>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct NodeSummary {
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    pub state: NodeState,
+    pub reason: Option<String>,
+    /// PIT entries on a router, and pending identities on a compute node.
+    pub pending_entries: u64,
+    pub used_slots: u64,
+    pub total_slots: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum NodeState {
+    Ready,
+    NotReady,
+    Unreachable,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Execution {
+    pub node: String,
+    #[serde(flatten)]
+    pub detail: RunningExecution,
+}
+
+/// Counters summed over nodes. Only edge routers count requests and replies, so each counts once.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct Totals {
+    pub requests: u64,
+    pub results: u64,
+    pub busy: u64,
+    pub failures: u64,
+    pub merged: u64,
+    pub cache_hits: u64,
+    pub storage_hits: u64,
+    pub executions: u64,
+}
+
+impl Totals {
+    pub fn from_status(role: Role, status: &NodeStatus) -> Self {
+        let mut totals = Self::default();
+        match &status.detail {
+            RoleStatus::Router(router) => {
+                totals.merged = router.counters.merged;
+                totals.cache_hits = router.counters.cache_hits;
+                if role == Role::Edge {
+                    totals.requests = router.counters.requests;
+                    totals.results = router.counters.results;
+                    totals.busy = router.counters.busy;
+                    totals.failures = router.counters.failures;
+                }
+            }
+            RoleStatus::Compute(compute) => {
+                totals.merged = compute.counters.merged;
+                totals.storage_hits = compute.counters.storage_hits;
+                totals.executions = compute.counters.executions_started;
+            }
+            RoleStatus::Controller(_) => {}
+        }
+        totals
+    }
+
+    /// Adds what one node counted between `earlier` and `later`.
+    pub fn add_difference(&mut self, later: Self, earlier: Self) {
+        self.requests += later.requests.saturating_sub(earlier.requests);
+        self.results += later.results.saturating_sub(earlier.results);
+        self.busy += later.busy.saturating_sub(earlier.busy);
+        self.failures += later.failures.saturating_sub(earlier.failures);
+        self.merged += later.merged.saturating_sub(earlier.merged);
+        self.cache_hits += later.cache_hits.saturating_sub(earlier.cache_hits);
+        self.storage_hits += later.storage_hits.saturating_sub(earlier.storage_hits);
+        self.executions += later.executions.saturating_sub(earlier.executions);
+    }
+}
+
+impl Overview {
+    pub fn new(responses: &[StatusResponse<'_>]) -> Self {
+        let mut overview = Self {
+            unix_ms: read_unix_ms(),
+            ..Self::default()
+        };
+        for (node, response) in responses {
+            overview.add_node(node, response);
+        }
+        let controllers =
+            responses
+                .iter()
+                .filter_map(|(node, response)| match &response.as_ref().ok()?.detail {
+                    RoleStatus::Controller(controller) => {
+                        Some((controller.leader.as_ref() == Some(&node.name), controller))
+                    }
+                    _ => None,
+                });
+        if let Some((_, controller)) =
+            controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
+        {
+            overview.apply_cluster_map(controller);
+        }
+        overview
+            .executions
+            .sort_by_key(|execution| Reverse(execution.detail.elapsed_ms));
+        overview
+            .recent_failures
+            .sort_by_key(|record| Reverse(record.unix_ms));
+        overview.recent_failures.truncate(RECENT_FAILURE_COUNT);
+        overview
+    }
+
+    fn add_node(&mut self, node: &NodeConfig, response: &Result<NodeStatus, AdminError>) {
+        let (state, reason) = match response {
+            Ok(NodeStatus {
+                not_ready_reason: None,
+                ..
+            }) => (NodeState::Ready, None),
+            Ok(status) => (NodeState::NotReady, status.not_ready_reason.clone()),
+            Err(AdminError::Unreachable {
+                address, reason, ..
+            }) => (NodeState::Unreachable, Some(format!("{address}: {reason}"))),
+            Err(error) => (NodeState::Unreachable, Some(error.to_string())),
+        };
+        let mut summary = NodeSummary {
+            name: node.name.clone(),
+            role: node.role,
+            zone: node.zone.clone(),
+            state,
+            reason,
+            pending_entries: 0,
+            used_slots: 0,
+            total_slots: 0,
+        };
+        if let Ok(status) = response {
+            self.totals
+                .add_difference(Totals::from_status(node.role, status), Totals::default());
+            match &status.detail {
+                RoleStatus::Router(router) => {
+                    summary.pending_entries = router.pit_entries;
+                    self.pending_entries += router.pit_entries;
+                    self.device_connections += router.device_connections;
+                    self.recent_failures
+                        .extend_from_slice(&router.recent_failures);
+                }
+                RoleStatus::Compute(compute) => {
+                    summary.pending_entries = compute.pending_identities;
+                    summary.used_slots = compute.short_slots.used + compute.long_slots.used;
+                    summary.total_slots = compute.short_slots.total + compute.long_slots.total;
+                    self.executions
+                        .extend(compute.executions.iter().map(|detail| Execution {
+                            node: node.name.clone(),
+                            detail: detail.clone(),
+                        }));
+                }
+                RoleStatus::Controller(_) => {}
+            }
+        }
+        self.nodes.push(summary);
+    }
+
+    fn apply_cluster_map(&mut self, controller: &ControllerStatus) {
+        self.under_replicated_shards = Some(controller.under_replicated_shards);
+        self.unavailable_shards = Some(controller.unavailable_shards);
+        self.leader = controller.leader.clone();
+        self.function_versions = controller.function_versions.clone();
+        for node in &mut self.nodes {
+            let Some(map_state) = controller.inactive_nodes.get(&node.name) else {
+                continue;
+            };
+            let own_reason = node
+                .reason
+                .take()
+                .map_or(String::new(), |reason| format!("; {reason}"));
+            node.reason = Some(format!("{map_state} in the cluster map{own_reason}"));
+            if node.state == NodeState::Ready {
+                node.state = NodeState::NotReady;
+            }
+        }
+    }
+}
