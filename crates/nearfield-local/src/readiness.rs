@@ -1,0 +1,61 @@
+//! Waits until nodes report that they are ready.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper::Method;
+use nearfield_config::{ClusterConfig, NodeConfig};
+use nearfield_server::{AdminClient, create_runtime};
+use tokio::time::{Instant, sleep};
+
+pub const READY_TIMEOUT: Duration = Duration::from_secs(120);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub async fn wait_for_nodes(
+    config: &ClusterConfig,
+    nodes: impl IntoIterator<Item = &NodeConfig>,
+) -> Result<()> {
+    let client = AdminClient::new(config)?;
+    let deadline = Instant::now() + READY_TIMEOUT;
+    for node in nodes {
+        while let Err(reason) = check_readiness(&client, node).await {
+            ensure!(
+                Instant::now() < deadline,
+                "{} is not ready after {READY_TIMEOUT:?}: {reason}",
+                node.name
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+/// Blocks until the node `name` is ready. It uses its own thread, so async tests may call it.
+pub fn wait_for_node(config: &ClusterConfig, name: &str) -> Result<()> {
+    let node = find_node(config, name)?;
+    let wait = || create_runtime()?.block_on(wait_for_nodes(config, [node]));
+    std::thread::scope(|scope| {
+        scope
+            .spawn(wait)
+            .join()
+            .expect("the readiness thread panicked")
+    })
+}
+
+pub fn find_node<'a>(config: &'a ClusterConfig, name: &str) -> Result<&'a NodeConfig> {
+    config.find_node(name).with_context(|| {
+        format!("the cluster has no node named {name:?}; `nearfield status` lists them")
+    })
+}
+
+async fn check_readiness(client: &AdminClient, node: &NodeConfig) -> Result<()> {
+    let (status, body) = client
+        .send_request(node, Method::GET, "/readyz", Vec::new())
+        .await?;
+    ensure!(
+        status.is_success(),
+        "{}",
+        String::from_utf8_lossy(&body).trim()
+    );
+    Ok(())
+}
