@@ -9,6 +9,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
+    #[command(flatten)]
+    Client(nearfield_client::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -16,6 +18,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Client(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
