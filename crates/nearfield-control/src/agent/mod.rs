@@ -120,7 +120,16 @@ impl Agent {
     /// Returns whether the node may send a new claim: it is not draining, and at least half of its
     /// lease is left.
     pub fn may_claim(&self, now: Time) -> bool {
-        self.intent == Intent::Serve && !self.has_exited && self.lease.may_claim(now)
+        now < self.get_claim_deadline()
+    }
+
+    /// Returns the time at which [`may_claim`](Self::may_claim) turns false without a renewal.
+    pub fn get_claim_deadline(&self) -> Time {
+        if self.intent == Intent::Serve && !self.has_exited {
+            self.lease.get_claim_deadline()
+        } else {
+            Time::ZERO
+        }
     }
 
     pub fn is_draining(&self) -> bool {

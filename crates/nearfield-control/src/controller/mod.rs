@@ -14,6 +14,7 @@ mod recovery;
 mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::fmt;
 use std::sync::Arc;
 
 use nearfield_wire::Time;
@@ -30,6 +31,17 @@ pub enum Command {
     Bootstrap(Arc<ClusterMap>),
     /// Advances the map, unless another proposal has taken this version.
     Update(Arc<MapDelta>),
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Bootstrap(map) => {
+                write!(formatter, "bootstrap of cluster {}", map.get_cluster_id())
+            }
+            Self::Update(delta) => write!(formatter, "map version {}", delta.version),
+        }
+    }
 }
 
 impl Command {

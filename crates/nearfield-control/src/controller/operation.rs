@@ -17,6 +17,11 @@ pub enum Operation {
         node: String,
         force: bool,
     },
+    /// Declares the node's evicting incarnations dead on the operator's word, for a machine that was
+    /// lost together with its witnesses.
+    ConfirmDead {
+        node: String,
+    },
     Activate {
         function: String,
         version: String,
@@ -71,6 +76,15 @@ impl Operation {
         let (name, state, liveness) = match self {
             Self::Activate { function, version } => {
                 return draft.set_active_version(function, version);
+            }
+            Self::ConfirmDead { node } => {
+                let records = draft
+                    .get_base()
+                    .find_node(node)
+                    .into_iter()
+                    .flat_map(|node| &node.records);
+                let evicting = records.filter(|record| record.liveness == Liveness::Evicting);
+                return evicting.for_each(|record| draft.declare_dead(record.incarnation));
             }
             Self::Drain { node } => (node, NodeState::Member, Liveness::Draining),
             Self::Remove { node, force: false } => (node, NodeState::Removed, Liveness::Draining),

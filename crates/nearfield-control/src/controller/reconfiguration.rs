@@ -301,17 +301,12 @@ fn finish_drains(balancer: &Balancer, draft: &mut Draft) {
     {
         let id = record.incarnation.node;
         let is_needed = |copyset: &Arc<Copyset>| {
-            let mut members = copyset
-                .current
-                .members
-                .iter()
-                .chain(copyset.get_target_members());
             let can_move = || {
                 balancer
                     .find_candidate(&copyset.current.members, Some(id))
                     .is_some()
             };
-            (copyset.missing_disks.contains(&id) || members.any(|member| member.node == id))
+            copyset.depends_on(id)
                 && (copyset.next.is_some()
                     || can_move()
                     || draft.get_base().get_copyset(copyset.id) != Some(copyset))

@@ -24,8 +24,9 @@ impl Holder {
         self.expiry.is_some_and(|expiry| now < expiry)
     }
 
-    pub fn may_claim(&self, now: Time) -> bool {
-        self.is_valid(now + CLAIM_MARGIN)
+    pub fn get_claim_deadline(&self) -> Time {
+        self.expiry
+            .map_or(Time::ZERO, |expiry| expiry - CLAIM_MARGIN)
     }
 
     pub fn handle_controller_renewal(&mut self, now: Time, request: LeaseRequest) {

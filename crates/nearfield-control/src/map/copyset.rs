@@ -94,6 +94,12 @@ impl Copyset {
         self.current.members.contains(&incarnation)
     }
 
+    /// Returns whether node `id` is a current or next member, or has a disk that is missing.
+    pub fn depends_on(&self, id: NodeId) -> bool {
+        let mut members = self.current.members.iter().chain(self.get_target_members());
+        self.missing_disks.contains(&id) || members.any(|member| member.node == id)
+    }
+
     /// Returns the members that the copyset has once its pending reconfiguration opens.
     pub fn get_target_members(&self) -> &Members {
         self.next

@@ -161,7 +161,19 @@ impl Node {
         (record.incarnation.generation == self.generation).then_some(record.liveness)
     }
 
-    /// Returns whether the node may receive shards and witness duties.
+    /// Returns the word that operators see for the node's state.
+    pub fn describe_state(&self) -> &'static str {
+        match self.get_liveness() {
+            Some(Liveness::Active) => "active",
+            Some(Liveness::Draining | Liveness::Drained) => "draining",
+            Some(Liveness::Evicting) => "evicting",
+            None if self.state != NodeState::Member => "removed",
+            None if self.generation == 0 => "never-started",
+            None => "dead",
+        }
+    }
+
+    /// Returns whether the node may receive shards.
     pub fn is_active(&self) -> bool {
         self.get_liveness() == Some(Liveness::Active)
     }
