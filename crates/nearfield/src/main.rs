@@ -11,6 +11,8 @@ use clap::Parser;
 enum Command {
     #[command(flatten)]
     Client(nearfield_client::Command),
+    #[command(flatten)]
+    Local(nearfield_local::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -19,6 +21,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Client(command) => command.run(),
+        Command::Local(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
