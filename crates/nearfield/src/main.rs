@@ -13,6 +13,8 @@ enum Command {
     Client(nearfield_client::Command),
     #[command(flatten)]
     Local(nearfield_local::Command),
+    #[command(flatten)]
+    Monitor(nearfield_monitor::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -22,6 +24,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Client(command) => command.run(),
         Command::Local(command) => command.run(),
+        Command::Monitor(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
