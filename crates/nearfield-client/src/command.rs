@@ -29,13 +29,20 @@ pub enum Command {
     Call(CallArguments),
 }
 
+/// The options that name a request.
 #[derive(Debug, clap::Args)]
-pub struct CallArguments {
+pub struct RequestArguments {
     /// Function name, such as /port/ocr-container-id
     name: String,
     /// Parameters as a JSON object; @FILE reads JSON or CBOR from a file, and @- from standard input
     #[arg(long, value_name = "JSON|@FILE")]
     params: String,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CallArguments {
+    #[command(flatten)]
+    request: RequestArguments,
     /// Attach a file that the parameters name by its SHA-256 (repeatable)
     #[arg(long, value_name = "FILE")]
     blob: Vec<PathBuf>,
@@ -89,13 +96,19 @@ impl Command {
     }
 }
 
-impl CallArguments {
-    fn build_request(&self) -> Result<Request> {
+impl RequestArguments {
+    pub fn to_request(&self) -> Result<Request> {
         let params = match self.params.strip_prefix('@') {
             Some(path) => read_input(Path::new(path), MAX_PARAMS_BYTES)?,
             None => self.params.clone().into_bytes(),
         };
-        let mut request = Request::new(&self.name, params)?.with_deadline(self.deadline);
+        Ok(Request::new(&self.name, params)?)
+    }
+}
+
+impl CallArguments {
+    fn build_request(&self) -> Result<Request> {
+        let mut request = self.request.to_request()?.with_deadline(self.deadline);
         for path in &self.blob {
             request = request.with_blob(Blob::new(read_input(path, MAX_BLOB_BYTES)?)?)?;
         }

@@ -24,7 +24,7 @@ mod edge;
 mod request;
 
 pub use client::{Call, Client, ClientConfig, Update};
-pub use command::Command;
+pub use command::{Command, RequestArguments};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, MAX_EDGE_COUNT, select_edges};
 pub use nearfield_server::DeviceCredentials;

@@ -150,7 +150,7 @@ impl Request {
     }
 
     /// Calls `visit` with the parameters as packets carry them: inline, or a reference if large.
-    fn with_wire_params<T>(&self, visit: impl FnOnce(&[u8]) -> T) -> T {
+    pub fn with_wire_params<T>(&self, visit: impl FnOnce(&[u8]) -> T) -> T {
         let Blob {
             sha256,
             ref content,
