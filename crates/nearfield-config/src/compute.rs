@@ -1,5 +1,6 @@
 //! The `[compute]` table of the cluster file.
 
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::{InvalidKey, require};
@@ -11,6 +12,23 @@ pub struct ComputeSettings {
     pub slots: u32,
     /// Concurrent executions of long functions on each node.
     pub long_slots: u32,
+    /// Requests that may wait for each short slot.
+    pub queue_per_slot: u32,
+    /// Requests that may wait for each long slot.
+    pub long_queue_per_slot: u32,
+    /// Identities that a node may have pending, in any phase.
+    pub max_pending_identities: usize,
+    /// Memory for large parameters and blobs. It applies once to transfers in progress and once to
+    /// the complete inputs of pending requests.
+    pub input_memory_bytes: u64,
+    /// Memory for large results that routers have not yet pulled.
+    pub result_memory_bytes: u64,
+    /// Memory for blobs that later requests may name again.
+    pub blob_cache_bytes: u64,
+    /// Syncs the grants of short functions before the run, as those of long functions always are.
+    /// No power loss can then forget an attempt. It is off because it adds a disk sync to every new
+    /// request; turn it on when short functions have side effects. See journal/claims.md.
+    pub sync_grants_first: bool,
 }
 
 impl Default for ComputeSettings {
@@ -18,13 +36,46 @@ impl Default for ComputeSettings {
         Self {
             slots: 8,
             long_slots: 4,
+            queue_per_slot: 8,
+            long_queue_per_slot: 2,
+            max_pending_identities: 16_384,
+            input_memory_bytes: 512 << 20,
+            result_memory_bytes: 512 << 20,
+            blob_cache_bytes: 128 << 20,
+            sync_grants_first: false,
         }
     }
 }
 
 impl ComputeSettings {
     pub(crate) fn validate(&self) -> Result<(), InvalidKey> {
-        require(self.slots > 0, "slots", "must be at least 1")?;
-        require(self.long_slots > 0, "long_slots", "must be at least 1")
+        let largest_input_bytes = (MAX_PARAMS_BYTES + MAX_BLOB_BYTES) as u64;
+        [
+            ("slots", self.slots.into(), 1),
+            ("long_slots", self.long_slots.into(), 1),
+            (
+                "max_pending_identities",
+                self.max_pending_identities as u64,
+                1,
+            ),
+            (
+                "input_memory_bytes",
+                self.input_memory_bytes,
+                largest_input_bytes,
+            ),
+            (
+                "result_memory_bytes",
+                self.result_memory_bytes,
+                MAX_BLOB_BYTES as u64,
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(key, value, minimum)| {
+            require(
+                value >= minimum,
+                key,
+                format_args!("must be at least {minimum}"),
+            )
+        })
     }
 }

@@ -1,0 +1,62 @@
+//! What a compute node asks of its driver.
+
+use bytes::Bytes;
+use nearfield_claims::{ResetResult, StorageError};
+use nearfield_wire::{Failure, Identity, Key, Sha256Digest, Time};
+
+/// The driver carries out every action after `handle_batch_end` and before that batch's frames
+/// reach a socket.
+#[derive(Clone, Debug)]
+pub enum Action {
+    StartExecution(Execution),
+    /// Kill this process and its workers at the given time, or with `None` do not.
+    SetKillTimer(Option<Time>),
+    /// A reset that [`Executor::start_reset`](crate::Executor::start_reset) began has ended.
+    FinishReset {
+        key: Key,
+        result: Result<ResetResult, Failure>,
+    },
+    /// End this process. The node ignores all further events.
+    Exit(ExitReason),
+}
+
+/// A run of a function that two replicas have granted.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    /// Names the execution when the driver reports its progress and its end.
+    pub id: u64,
+    /// The index in [`ComputeConfig::list_installed_functions`](crate::ComputeConfig::list_installed_functions).
+    pub function_index: usize,
+    pub identity: Identity,
+    /// The whole canonical parameters, even if the identity holds only a reference to them.
+    pub params: Bytes,
+    /// The verified blobs that the parameters name.
+    pub blobs: Vec<(Sha256Digest, Bytes)>,
+    /// 1, or 2 after a crash.
+    pub attempt: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExitReason {
+    #[error("the node has drained")]
+    Drained,
+    /// The node must start again as a new incarnation.
+    #[error("the controllers have evicted this incarnation")]
+    Evicted,
+    /// Starting again would not help.
+    #[error("the node cannot join the cluster: {0}")]
+    Refused(String),
+    /// The node must start again, with an empty store if this one is corrupt.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl From<nearfield_control::ExitReason> for ExitReason {
+    fn from(reason: nearfield_control::ExitReason) -> Self {
+        match reason {
+            nearfield_control::ExitReason::Left => Self::Drained,
+            nearfield_control::ExitReason::Evicted => Self::Evicted,
+            nearfield_control::ExitReason::Refused(message) => Self::Refused(message),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The faces to zone routers, and what this node announces on them.
+
+use std::sync::Arc;
+
+use nearfield_claims::Storage;
+use nearfield_control::{ClusterMap, Incarnation};
+use nearfield_transfer::send_to;
+use nearfield_wire::link::{LinkMessage, TransferMessage};
+use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
+
+use super::Executor;
+
+impl<S: Storage> Executor<S> {
+    /// Returns the version of `function` that this node announces.
+    pub fn get_active_version(&self, function: &FunctionName) -> Option<&str> {
+        let route = self
+            .announcement
+            .functions
+            .iter()
+            .find(|route| route.function == *function)?;
+        Some(&route.version)
+    }
+
+    pub(crate) fn set_map(
+        &mut self,
+        now: Time,
+        incarnation: Incarnation,
+        map: &Arc<ClusterMap>,
+        out: &mut impl Outbox,
+    ) {
+        self.engine.set_map(now, map.clone());
+        let copysets = map
+            .get_copysets()
+            .iter()
+            .filter(|copyset| copyset.has_member(incarnation));
+        let shards: Vec<_> = copysets
+            .flat_map(|copyset| copyset.shards.clone())
+            .collect();
+        // The epoch changes only with a version, so that other map changes never reach the edges.
+        let list_routes = |epoch| self.catalog.list_routes(map.get_active_versions(), epoch);
+        let routes = &mut self.announcement.functions;
+        let has_new_version = routes
+            .first()
+            .is_none_or(|route| list_routes(route.epoch) != *routes);
+        if has_new_version {
+            *routes = list_routes(map.get_version());
+        }
+        if has_new_version || shards != self.announcement.shards {
+            self.announcement.shards = shards;
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// Allows new claims before `claim_deadline` only, and none once the node is draining.
+    pub(crate) fn set_lease(
+        &mut self,
+        now: Time,
+        claim_deadline: Time,
+        is_draining: bool,
+        out: &mut impl Outbox,
+    ) {
+        self.claim_deadline = claim_deadline;
+        self.engine.set_claim_deadline(claim_deadline);
+        if is_draining && !self.announcement.draining {
+            self.announcement.draining = true;
+            self.send_announcement(&self.routers, out);
+            self.refuse_blocked_jobs(now, out);
+        }
+    }
+
+    pub(crate) fn handle_open(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        peer: &Peer,
+        out: &mut impl Outbox,
+    ) {
+        if peer.role == Role::ZoneRouter {
+            self.routers.push(face);
+            self.send_announcement(&[face], out);
+        }
+        self.engine.handle_open(now, face, peer);
+    }
+
+    /// The work of a closed face continues: its Interests arrive again through another router.
+    pub(crate) fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        if let Some(index) = self.routers.iter().position(|router| *router == face) {
+            self.routers.remove(index);
+            for job in self.jobs.values_mut() {
+                job.waiters.retain(|waiter| waiter.face != face);
+            }
+            self.fetcher.handle_close(now, face, &mut send_to(out));
+            self.offers.handle_close(face);
+        }
+        self.engine.handle_close(face);
+    }
+
+    pub(crate) fn handle_router_packet(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        packet: &Packet<'_>,
+        out: &mut impl Outbox,
+    ) {
+        match packet {
+            Packet::Interest(interest) => self.handle_interest(now, face, interest, out),
+            Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
+                Ok(LinkMessage::Probe(value)) => LinkMessage::ProbeReply(value).send(face, out),
+                Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
+                    self.offers
+                        .handle_request(now, face, &request, &mut send_to(out));
+                }
+                Ok(LinkMessage::Transfer(message)) => {
+                    self.fetcher
+                        .handle_message(now, face, &message, &mut send_to(out));
+                }
+                // A newer router may send messages that this release does not know.
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub(crate) fn has_router(&self) -> bool {
+        !self.routers.is_empty()
+    }
+
+    fn send_announcement(&self, faces: &[FaceId], out: &mut impl Outbox) {
+        let message = LinkMessage::Announcement(self.announcement.clone());
+        faces.iter().for_each(|face| message.send(*face, out));
+    }
+}

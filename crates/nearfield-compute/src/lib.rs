@@ -1,0 +1,33 @@
+//! The state machine of a compute node.
+//!
+//! [`ComputeNode`] joins the cluster through a membership agent, and from then on answers its zone
+//! routers' Interests. Each pending identity is one job:
+//!
+//! ```text
+//!               free slot, inline inputs
+//! Interest ─┬───────────────────────────────────┬─> claim ─> run ─> save ─> reply
+//!           └─> lookup ─> queue ─> fetch inputs ─┘
+//! ```
+//!
+//! A lookup or a claim may instead find a saved outcome, or attach to another node's execution.
+//!
+//! This crate is sans-IO: it reads no clock, opens no socket and runs no function. The process in
+//! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO
+//! crates, and on the types of `nearfield-config`.
+
+mod action;
+mod catalog;
+mod executor;
+mod inputs;
+mod job;
+mod node;
+mod scheduler;
+mod statistics;
+
+pub use action::{Action, Execution, ExitReason};
+pub use executor::Executor;
+pub use node::{ComputeConfig, ComputeNode};
+pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
+
+/// A hash map whose iteration order is the same in every process.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,46 @@
+//! A snapshot of a node's load and counters.
+
+use nearfield_wire::{Identity, Time};
+
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    pub short_slots: SlotUsage,
+    pub long_slots: SlotUsage,
+    /// Pending identities, in any phase.
+    pub job_count: usize,
+    /// Bytes of inputs and results that pending work holds.
+    pub transfer_bytes: u64,
+    pub counters: Counters,
+    pub executions: Vec<RunningExecution>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SlotUsage {
+    pub used: u32,
+    pub total: u32,
+    pub queued: u32,
+}
+
+/// Counts since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub requests: u64,
+    pub executions_started: u64,
+    /// Executions with an attempt number above 1.
+    pub reruns: u64,
+    /// Jobs that an outcome saved earlier has answered.
+    pub storage_hits: u64,
+    /// Requests that joined a job on this node or an execution on another.
+    pub merged: u64,
+    pub busy: u64,
+    pub failures: u64,
+    pub identity_mismatches: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct RunningExecution {
+    pub identity: Identity,
+    pub attempt: u8,
+    pub started_at: Time,
+    pub fraction: Option<f32>,
+}

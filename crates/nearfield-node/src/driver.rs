@@ -1,0 +1,97 @@
+//! Carries out the state machine's actions between the end of a batch and its socket writes.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use nearfield_claims::{ResetResult, StorageError};
+use nearfield_compute::{Action, ComputeNode, ExitReason};
+use nearfield_function::{Execution, Runner};
+use nearfield_store::DiskStorage;
+use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
+use tokio::sync::oneshot;
+
+use crate::kill_timer::KillTimer;
+use crate::store::quarantine_store;
+use crate::supervisor::FATAL_EXIT_CODE;
+
+pub(crate) struct Driver {
+    pub node: ComputeNode<DiskStorage>,
+    pub runner: Runner,
+    pub kill_timer: KillTimer,
+    pub node_directory: PathBuf,
+    pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
+}
+
+impl Driver {
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::StartExecution(execution) => {
+                if execution.attempt > 1 {
+                    tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
+                }
+                self.runner.start(Execution {
+                    id: execution.id,
+                    function_index: execution.function_index,
+                    params: execution.params,
+                    blobs: execution.blobs,
+                });
+            }
+            Action::SetKillTimer(Some(expiry)) => self.kill_timer.arm(expiry),
+            Action::SetKillTimer(None) => self.kill_timer.disarm(),
+            Action::FinishReset { key, result } => {
+                tracing::info!(?key, ?result, "reset finished");
+                if let Some(sender) = self.pending_resets.remove(&key) {
+                    // The operator may have disconnected.
+                    let _ = sender.send(result);
+                }
+            }
+            Action::Exit(reason) => exit_process(&reason, &self.node_directory),
+        }
+    }
+}
+
+/// Exits without running destructors, which could block on a failed disk or delete the kill timer
+/// while a function still runs.
+pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
+    if *reason == ExitReason::Drained {
+        tracing::info!("exiting: {reason}");
+        std::process::exit(0);
+    }
+    tracing::error!("exiting: {reason}");
+    let is_fatal = match reason {
+        ExitReason::Storage(StorageError::Corrupt(_)) => quarantine_store(node_directory)
+            .inspect_err(|error| tracing::error!("{error:#}"))
+            .is_err(),
+        reason => matches!(reason, ExitReason::Refused(_)),
+    };
+    std::process::exit(if is_fatal { FATAL_EXIT_CODE.into() } else { 1 })
+}
+
+impl Endpoint for Driver {
+    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        self.node.handle_open(now, face, peer, out);
+    }
+
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        self.node.handle_frame(now, face, frame, out);
+    }
+
+    fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.node.handle_close(now, face, out);
+    }
+
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        self.node.handle_timeout(now, out);
+    }
+
+    fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.node.handle_batch_end(now, out);
+        while let Some(action) = self.node.poll_action() {
+            self.perform_action(action);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.node.poll_timeout()
+    }
+}

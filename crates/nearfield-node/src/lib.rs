@@ -1,0 +1,41 @@
+//! The `nearfield compute` command: a supervisor, and under it the process that drives a
+//! [`ComputeNode`](nearfield_compute::ComputeNode) with sockets, a disk store, the function runner
+//! and the kernel kill timer.
+//!
+//! Protocol decisions belong in `nearfield-compute`, where the simulator runs them too.
+
+mod administration;
+mod driver;
+mod kill_timer;
+mod process;
+mod status;
+mod store;
+mod supervisor;
+
+use std::process::ExitCode;
+
+use nearfield_config::NodeArguments;
+use nearfield_server::run_node;
+use nearfield_wire::Role;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Run a compute node, and restart it when it crashes. SIGTERM drains it
+    Compute(NodeArguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self::Compute(arguments) = self;
+        let Some((launch, dead_host_locks)) = supervisor::get_launch()? else {
+            return supervisor::run(&arguments);
+        };
+        run_node(&arguments, &[Role::Compute], async |context| {
+            process::run_process(context, launch, dead_host_locks).await
+        })
+        .or_else(|error| {
+            tracing::error!("cannot start: {error:#}");
+            Ok(supervisor::FATAL_EXIT_CODE.into())
+        })
+    }
+}

@@ -1,0 +1,182 @@
+//! Assembles the compute process, and feeds the state machine the events that are not frames.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
+use nearfield_config::ComputeSettings;
+use nearfield_control::{HostLockId, Launch, NodeDescriptor};
+use nearfield_function::{Event, Runner, RunnerOptions};
+use nearfield_server::{Links, NodeContext, Reactor, http};
+use nearfield_store::DiskStorage;
+use nearfield_wire::{Outbox, Role, Time};
+use tokio::task::spawn_local;
+
+use crate::administration::handle_request;
+use crate::driver::{Driver, exit_process};
+use crate::kill_timer::KillTimer;
+use crate::store::{SyncReceiver, open_store};
+
+/// How often the node reads the wall clock, which it needs only for retention.
+const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Serves until the state machine ends the process. It returns only if startup fails.
+pub(crate) async fn run_process(
+    context: Rc<NodeContext>,
+    launch: Launch,
+    dead_host_locks: Vec<HostLockId>,
+) -> anyhow::Result<ExitCode> {
+    let termination = context.watch_termination()?;
+    let config = create_config(&context, launch, dead_host_locks);
+    let functions = config.list_installed_functions();
+    let (storage, syncs) = open_store(&context.directory, context.config.store.clone())
+        .unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
+    let node = ComputeNode::new(nearfield_server::read_clock(), config, storage)
+        .unwrap_or_else(|reason| exit_process(&reason, &context.directory));
+
+    let runner_options = RunnerOptions {
+        node_name: context.node.name.clone(),
+        functions,
+        execution_log_path: context
+            .config
+            .get_executions_directory()
+            .join(format!("{}.jsonl", context.node.name)),
+        scratch_directory: context.directory.join("scratch"),
+        reaper_executable: "/proc/self/exe".into(),
+    };
+    let reactor_cell = Rc::new(OnceCell::new());
+    let event_target = reactor_cell.clone();
+    let runner = Runner::new(runner_options, move |event| {
+        handle_runner_event(
+            event_target
+                .get()
+                .expect("no task runs before the reactor exists"),
+            event,
+        );
+    })?;
+    let driver = Driver {
+        node,
+        runner,
+        kill_timer: KillTimer::new()?,
+        node_directory: context.directory.clone(),
+        pending_resets: HashMap::new(),
+    };
+    let reactor = Reactor::listen(&context, driver)?;
+    reactor_cell.get_or_init(|| reactor.clone());
+
+    let (http_context, http_reactor) = (context.clone(), reactor.clone());
+    http::serve(&context, move |request, _| {
+        handle_request(http_context.clone(), http_reactor.clone(), request)
+    })?;
+    spawn_local(forward_syncs(context.clone(), reactor.clone(), syncs));
+    spawn_local(forward_wall_clock(reactor.clone()));
+    reactor.with(|_, _, links| {
+        let routers = context
+            .config
+            .list_nodes(Role::ZoneRouter)
+            .filter(|router| router.zone == context.node.zone);
+        for peer in context.config.list_nodes(Role::Controller).chain(routers) {
+            links.connect(&peer.name, &peer.ndn_address);
+        }
+    });
+    tracing::info!(
+        node = context.node.name,
+        launch = launch.sequence,
+        "compute node started"
+    );
+
+    termination.await;
+    tracing::info!("draining");
+    reactor.with(|driver, now, links| driver.node.start_drain(now, links));
+    std::future::pending().await
+}
+
+fn create_config(
+    context: &NodeContext,
+    launch: Launch,
+    dead_host_locks: Vec<HostLockId>,
+) -> ComputeConfig {
+    let (node, cluster) = (&context.node, &context.config);
+    ComputeConfig {
+        descriptor: NodeDescriptor {
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.ndn_address.clone(),
+        },
+        controllers: cluster
+            .list_nodes(Role::Controller)
+            .map(|controller| controller.name.clone())
+            .collect(),
+        launch,
+        dead_host_locks,
+        settings: ComputeSettings {
+            slots: node.slots.unwrap_or(cluster.compute.slots),
+            long_slots: node.long_slots.unwrap_or(cluster.compute.long_slots),
+            ..cluster.compute.clone()
+        },
+        functions: cluster.functions.clone(),
+        seed: rand::random(),
+    }
+}
+
+/// Calls `update` unless the node is unregistered or has exited.
+fn update_executor(
+    reactor: &Reactor<Driver>,
+    update: impl FnOnce(&mut Executor<DiskStorage>, Time, &mut Links),
+) {
+    reactor.with(|driver, now, links| {
+        driver
+            .node
+            .get_executor_mut()
+            .map(|executor| update(executor, now, links))
+    });
+}
+
+fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
+    match event {
+        Event::Progress { id, fraction } => {
+            update_executor(reactor, |executor, now, _| {
+                executor.handle_execution_progress(now, id, fraction)
+            });
+        }
+        Event::Finished { id, result } => {
+            update_executor(reactor, |executor, now, links| {
+                executor.handle_execution_finished(now, id, result, links)
+            });
+        }
+        Event::Availability {
+            function_index,
+            error,
+        } => {
+            reactor.with(|driver, _, _| driver.node.set_start_error(function_index, error));
+        }
+    }
+}
+
+async fn forward_syncs(
+    context: Rc<NodeContext>,
+    reactor: Reactor<Driver>,
+    mut syncs: SyncReceiver,
+) {
+    while syncs.changed().await.is_ok() {
+        let result = syncs.borrow_and_update().clone();
+        let id = result.unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
+        update_executor(&reactor, |executor, now, _| {
+            executor.handle_sync_completed(now, id)
+        });
+    }
+}
+
+async fn forward_wall_clock(reactor: Reactor<Driver>) {
+    loop {
+        reactor.with(|driver, now, _| {
+            driver
+                .node
+                .set_unix_time(now, UNIX_EPOCH.elapsed().unwrap_or_default())
+        });
+        tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
+    }
+}

@@ -1,0 +1,61 @@
+//! Converts the node's state to the status from which its metrics and readiness are served.
+
+use std::time::Duration;
+
+use nearfield_compute::{ComputeNode, Executor};
+use nearfield_monitor::status::{
+    ComputeCounters, ComputeStatus, NodeStatus, RoleStatus, RunningExecution, SlotUsage,
+};
+use nearfield_server::read_clock;
+use nearfield_store::DiskStorage;
+use nearfield_wire::format_name;
+
+const MIN_LISTED_RUNTIME: Duration = Duration::from_secs(1);
+
+pub(crate) fn get_status(name: &str, node: &ComputeNode<DiskStorage>) -> NodeStatus {
+    let now = read_clock();
+    let statistics = node
+        .get_executor()
+        .map(Executor::get_statistics)
+        .unwrap_or_default();
+    let disk_usage = node.get_storage().map(DiskStorage::get_usage);
+    let convert_usage = |usage: nearfield_compute::SlotUsage| SlotUsage {
+        used: usage.used.into(),
+        total: usage.total.into(),
+        queued: usage.queued.into(),
+    };
+    let executions = statistics
+        .executions
+        .iter()
+        .filter(|execution| now - execution.started_at >= MIN_LISTED_RUNTIME)
+        .map(|execution| RunningExecution {
+            function: format_name(execution.identity.as_ref().function),
+            params_sha256: hex::encode(execution.identity.as_ref().compute_params_sha256()),
+            attempt: execution.attempt.into(),
+            elapsed_ms: (now - execution.started_at).as_millis() as u64,
+            fraction: execution.fraction,
+        });
+    let counters = statistics.counters;
+    NodeStatus {
+        name: name.into(),
+        not_ready_reason: node.find_not_ready_reason(now).map(String::from),
+        detail: RoleStatus::Compute(ComputeStatus {
+            short_slots: convert_usage(statistics.short_slots),
+            long_slots: convert_usage(statistics.long_slots),
+            pending_identities: statistics.job_count as u64,
+            counters: ComputeCounters {
+                requests: counters.requests,
+                executions_started: counters.executions_started,
+                reruns: counters.reruns,
+                storage_hits: counters.storage_hits,
+                merged: counters.merged,
+                busy: counters.busy,
+                failures: counters.failures,
+                identity_mismatches: counters.identity_mismatches,
+            },
+            store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
+            disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
+            executions: executions.collect(),
+        }),
+    }
+}
