@@ -1,0 +1,185 @@
+//! A controller's HTTP interface.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use hyper::{Method, StatusCode};
+use nearfield_config::ClusterConfig;
+use nearfield_control::{ClusterId, ClusterMap, Command, NodeDescriptor, OperationError};
+use nearfield_monitor::serve_node_endpoint;
+use nearfield_monitor::status::{ControllerStatus, NodeStatus, RoleStatus};
+use nearfield_server::http::{self, Request, Response};
+use nearfield_wire::{ErrorCode, Failure, Role};
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+
+use crate::process::Process;
+use crate::raft::Raft;
+
+pub const BOOTSTRAP_PATH: &str = "/v1/admin/bootstrap";
+pub const MAP_PATH: &str = "/v1/admin/map";
+pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
+
+const CATCHING_UP: &str = "waiting to catch up with a majority of the other controllers; \
+    if one is lost for good, restart the rest with --trust-disk";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BootstrapResponse {
+    pub cluster_id: ClusterId,
+    /// False if the cluster existed before this request.
+    pub is_new: bool,
+}
+
+pub async fn handle_request(process: Rc<Process>, request: Request) -> Response {
+    if let Some(response) = serve_node_endpoint(&request, &process.context, || get_status(&process))
+    {
+        return response;
+    }
+    match (request.method(), request.uri().path()) {
+        (&Method::POST, BOOTSTRAP_PATH) => create_response(bootstrap_cluster(&process).await),
+        (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
+        (&Method::POST, OPERATIONS_PATH) => {
+            create_response(submit_operation(&process, request).await)
+        }
+        _ => {
+            let response = process
+                .dashboard
+                .handle_request(&request, &process.context)
+                .await;
+            response.unwrap_or_else(|| http::create_not_found_response(&request))
+        }
+    }
+}
+
+fn create_response(outcome: Result<impl Serialize, Failure>) -> Response {
+    match outcome {
+        Ok(body) => http::create_json_response(StatusCode::OK, &body),
+        Err(failure) => http::create_failure_response(&failure),
+    }
+}
+
+fn get_status(process: &Process) -> NodeStatus {
+    let mut status = ControllerStatus {
+        leader: get_leader(process),
+        ..ControllerStatus::default()
+    };
+    if let Some(map) = process.get_map() {
+        status.map_version = map.get_version();
+        status.under_replicated_shards = map.count_under_replicated_shards() as u64;
+        status.unavailable_shards = map.count_unavailable_shards() as u64;
+        let inactive_nodes = map.get_nodes().iter().filter(|node| !node.is_active());
+        status.inactive_nodes = inactive_nodes
+            .map(|node| (node.name.clone(), node.describe_state().to_owned()))
+            .collect();
+        status.function_versions = map.get_active_versions().clone();
+    }
+    NodeStatus {
+        name: process.context.node.name.clone(),
+        not_ready_reason: get_not_ready_reason(process).map(str::to_owned),
+        detail: RoleStatus::Controller(status),
+    }
+}
+
+fn get_leader(process: &Process) -> Option<String> {
+    process
+        .raft
+        .get()?
+        .server_metrics()
+        .borrow_watched()
+        .current_leader
+        .clone()
+}
+
+fn get_not_ready_reason(process: &Process) -> Option<&'static str> {
+    match process.raft.get() {
+        None => Some(CATCHING_UP),
+        Some(raft) if raft.voter_ids().next().is_none() => {
+            Some("there is no cluster yet; run `nearfield bootstrap`")
+        }
+        Some(_) if get_leader(process).is_none() => Some("the controllers have no leader"),
+        Some(_) if process.get_map().is_none() => Some("no cluster map has committed yet"),
+        Some(_) => None,
+    }
+}
+
+fn create_unavailable_failure(process: &Process) -> Failure {
+    Failure::new(
+        ErrorCode::Unavailable,
+        get_not_ready_reason(process).unwrap_or("this controller does not lead a quorum"),
+    )
+}
+
+fn get_raft(process: &Process) -> Result<&Raft, Failure> {
+    process
+        .raft
+        .get()
+        .ok_or_else(|| create_unavailable_failure(process))
+}
+
+/// Reads the map linearizably, which only the leader can do.
+async fn read_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
+    let confirmation = get_raft(process)?
+        .ensure_linearizable(ReadPolicy::ReadIndex)
+        .await;
+    confirmation
+        .ok()
+        .and(process.get_map())
+        .ok_or_else(|| create_unavailable_failure(process))
+}
+
+async fn submit_operation(process: &Process, request: Request) -> Result<(), Failure> {
+    let operation = http::read_json(request).await?;
+    tracing::info!(?operation, "operator request");
+    let outcome = process
+        .reactor
+        .with(|endpoint, now, _| endpoint.controller.submit_operation(now, operation));
+    outcome.map_err(|error| match error {
+        OperationError::NotLeader => create_unavailable_failure(process),
+        error => Failure::new(ErrorCode::InvalidParams, error.to_string()),
+    })
+}
+
+/// Creates the Raft group and the first map. The catch-up has shown that no other controller has a
+/// log unless this one has too, so a second request cannot create a second cluster.
+async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failure> {
+    let new_id = ClusterId(rand::random());
+    if process.get_map().is_none() {
+        let config = &process.context.config;
+        let map = create_initial_map(new_id, config)?;
+        let raft = get_raft(process)?;
+        let voters: BTreeSet<String> = config
+            .list_nodes(Role::Controller)
+            .map(|node| node.name.clone())
+            .collect();
+        if let Err(error) = raft.initialize(voters).await {
+            tracing::debug!(%error, "the Raft group already exists");
+        }
+        raft.client_write(Command::Bootstrap(Arc::new(map)))
+            .await
+            .map_err(|_| create_unavailable_failure(process))?;
+    }
+    let cluster_id = read_map(process).await?.get_cluster_id();
+    Ok(BootstrapResponse {
+        cluster_id,
+        is_new: cluster_id == new_id,
+    })
+}
+
+fn create_initial_map(
+    cluster_id: ClusterId,
+    config: &ClusterConfig,
+) -> Result<ClusterMap, Failure> {
+    let descriptors = config.list_nodes(Role::Compute).map(|node| NodeDescriptor {
+        name: node.name.clone(),
+        zone: node.zone.clone(),
+        address: node.ndn_address.clone(),
+    });
+    ClusterMap::new(
+        cluster_id,
+        descriptors.collect(),
+        config.control.0.copyset_width,
+    )
+    .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))
+}

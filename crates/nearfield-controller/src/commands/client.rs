@@ -1,0 +1,113 @@
+//! Finds the leading controller and sends it administration requests.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use nearfield_config::{ClusterConfig, NodeConfig};
+use nearfield_control::{ClusterMap, Operation};
+use nearfield_server::{AdminClient, AdminError};
+use nearfield_wire::{ErrorCode, Role};
+use tokio::time::{Instant, sleep};
+
+use crate::api::{BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH};
+
+/// Covers a restart of the controllers, their catch-up and an election.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Administers a cluster through its controllers.
+pub struct ControllerClient {
+    pub(super) config: ClusterConfig,
+    pub(super) admin: AdminClient,
+    /// The index of the controller to ask first.
+    leader_index: Cell<usize>,
+    last_progress: RefCell<String>,
+}
+
+impl ControllerClient {
+    pub fn new(config: ClusterConfig) -> anyhow::Result<Self> {
+        ensure!(
+            config.list_nodes(Role::Controller).next().is_some(),
+            "the cluster file has no controller"
+        );
+        let admin = AdminClient::new(&config)?.with_timeout(Duration::from_secs(2));
+        Ok(Self {
+            config,
+            admin,
+            leader_index: Cell::new(0),
+            last_progress: RefCell::default(),
+        })
+    }
+
+    /// Creates the cluster unless it exists. It waits for the controllers to start.
+    pub async fn bootstrap_cluster(&self) -> anyhow::Result<BootstrapResponse> {
+        self.ask_leader(async |controller| {
+            self.admin.post_json(controller, BOOTSTRAP_PATH, &()).await
+        })
+        .await
+    }
+
+    /// Returns the latest committed map.
+    pub async fn read_map(&self) -> anyhow::Result<ClusterMap> {
+        self.ask_leader(async |controller| self.admin.get_json(controller, MAP_PATH).await)
+            .await
+    }
+
+    /// Submits `operation` until a map satisfies `has_committed`.
+    pub(super) async fn commit_operation(
+        &self,
+        operation: &Operation,
+        has_committed: impl Fn(&ClusterMap) -> bool,
+    ) -> anyhow::Result<()> {
+        while !has_committed(&self.read_map().await?) {
+            self.ask_leader::<()>(async |controller| {
+                self.admin
+                    .post_json(controller, OPERATIONS_PATH, operation)
+                    .await
+            })
+            .await?;
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Prints what a command is waiting for, if that has changed, and waits for the next poll.
+    pub(super) async fn report_and_wait(&self, progress: String) {
+        if *self.last_progress.borrow() != progress {
+            eprintln!("{progress}");
+            self.last_progress.replace(progress);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+
+    async fn ask_leader<T>(
+        &self,
+        send_request: impl AsyncFn(&NodeConfig) -> Result<T, AdminError>,
+    ) -> anyhow::Result<T> {
+        let controllers: Vec<_> = self.config.list_nodes(Role::Controller).collect();
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        loop {
+            let mut errors = Vec::new();
+            for _ in 0..controllers.len() {
+                match send_request(controllers[self.leader_index.get()]).await {
+                    Ok(response) => return Ok(response),
+                    Err(AdminError::Refused { failure, .. })
+                        if failure.code != ErrorCode::Unavailable =>
+                    {
+                        bail!(failure.message)
+                    }
+                    Err(error) => errors.push(error.to_string()),
+                }
+                self.leader_index
+                    .update(|index| (index + 1) % controllers.len());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "found no leading controller within {LEADER_TIMEOUT:?}:\n  {}",
+                errors.join("\n  ")
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The `controller`, `bootstrap`, `node` and `function` commands.
+
+mod activate;
+mod client;
+mod node;
+
+use std::process::ExitCode;
+
+use nearfield_config::{ClusterArguments, NodeArguments};
+use nearfield_server::{create_runtime, run_node};
+use nearfield_wire::{FunctionName, Role};
+
+pub use self::client::ControllerClient;
+use crate::process::run_controller;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one controller
+    Controller {
+        #[command(flatten)]
+        arguments: NodeArguments,
+        /// Confirm that this controller's disk is not an old copy, so that it may vote although
+        /// another controller is lost for good
+        #[arg(long)]
+        trust_disk: bool,
+    },
+    /// Create the cluster on its running controllers; a second call changes nothing
+    Bootstrap(ClusterArguments),
+    /// Drain or remove a compute node
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Switch a function's version
+    #[command(subcommand)]
+    Function(FunctionCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// Let a node finish its work, move its shards and exit; it serves again when restarted
+    Drain {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Confirm that an evicting node's machine is off, when its witnesses were lost with it
+    ConfirmDead {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Take a node out of the cluster for good, draining it first if it is running
+    Remove {
+        /// Name of the compute node
+        node: String,
+        /// Confirm that the node's machine is off and give up its disk; results that were saved
+        /// only on lost disks are computed again
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum FunctionCommand {
+    /// Switch to a deployed version, and return once no edge router serves another
+    Activate {
+        /// Name of the function, such as /port/ocr-container-id
+        name: FunctionName,
+        /// A version of the function in the functions file
+        version: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Controller {
+                arguments,
+                trust_disk,
+            } => run_node(&arguments, &[Role::Controller], async |context| {
+                run_controller(context, trust_disk).await
+            }),
+            Self::Bootstrap(cluster) => run_with_client(&cluster, async |client| {
+                let response = client.bootstrap_cluster().await?;
+                let state = if response.is_new {
+                    "created"
+                } else {
+                    "already exists"
+                };
+                Ok(format!("cluster {} {state}", response.cluster_id))
+            }),
+            Self::Node(NodeCommand::Drain { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    Ok(match client.drain_node(&node).await? {
+                        0 => format!("{node} is drained"),
+                        shard_count => format!(
+                            "{node} has stopped; {shard_count} of its shards have not moved and lack a replica"
+                        ),
+                    })
+                })
+            }
+            Self::Node(NodeCommand::ConfirmDead { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    let incarnation_count = client.confirm_node_dead(&node).await?;
+                    Ok(format!(
+                        "declared {incarnation_count} evicting incarnations of {node} dead"
+                    ))
+                })
+            }
+            Self::Node(NodeCommand::Remove {
+                node,
+                force,
+                cluster,
+            }) => run_with_client(&cluster, async |client| {
+                client.remove_node(&node, force).await?;
+                Ok(format!("{node} is removed; its disk is no longer needed"))
+            }),
+            Self::Function(FunctionCommand::Activate {
+                name,
+                version,
+                cluster,
+            }) => run_with_client(&cluster, async |client| {
+                client.activate_function(&name, &version).await?;
+                Ok(format!("version {version} of {name} is active"))
+            }),
+        }
+    }
+}
+
+/// Runs `command` and prints the summary that it returns.
+fn run_with_client(
+    cluster: &ClusterArguments,
+    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
+) -> anyhow::Result<ExitCode> {
+    let client = ControllerClient::new(cluster.load_config()?)?;
+    println!("{}", create_runtime()?.block_on(command(&client))?);
+    Ok(ExitCode::SUCCESS)
+}

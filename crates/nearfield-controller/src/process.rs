@@ -1,0 +1,147 @@
+//! The controller process: catches up, starts Raft and runs the state machine's jobs on it.
+
+use std::cell::{OnceCell, RefCell};
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures_util::{StreamExt, stream};
+use nearfield_control::ClusterMap;
+use nearfield_monitor::Dashboard;
+use nearfield_server::{NodeContext, Reactor, http};
+use nearfield_wire::{Channel, Outbox, Role};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ReadPolicy, ServerState};
+use tokio::sync::mpsc;
+
+use crate::api;
+use crate::endpoint::{ControllerEndpoint, Job};
+use crate::raft::{self, Network, Raft, Rpc, StateFile, StateMachine, Vote};
+
+/// The limit on queued jobs, and on running ones.
+const MAX_JOBS: usize = 256;
+
+pub struct Process {
+    pub context: Rc<NodeContext>,
+    pub reactor: Reactor<ControllerEndpoint>,
+    pub dashboard: Dashboard,
+    /// Empty until the controller has caught up.
+    pub raft: OnceCell<Raft>,
+    file: StateFile,
+    /// The vote that made the state machine a leader.
+    leader_vote: RefCell<Option<Vote>>,
+}
+
+pub async fn run_controller(
+    context: Rc<NodeContext>,
+    trust_disk: bool,
+) -> anyhow::Result<ExitCode> {
+    let termination = context.watch_termination()?;
+    let (job_sender, mut job_receiver) = mpsc::channel(MAX_JOBS);
+    let endpoint = ControllerEndpoint::new(context.config.control.0.clone(), job_sender);
+    let process = Rc::new(Process {
+        reactor: Reactor::listen(&context, endpoint)?,
+        dashboard: Dashboard::default(),
+        raft: OnceCell::new(),
+        file: StateFile::open(&context.directory)?,
+        leader_vote: RefCell::new(None),
+        context,
+    });
+    let api_process = Rc::clone(&process);
+    http::serve(&process.context, move |request, _| {
+        api::handle_request(Rc::clone(&api_process), request)
+    })?;
+
+    let jobs = stream::poll_fn(|task_context| job_receiver.poll_recv(task_context));
+    tokio::select! {
+        outcome = process.run_raft(trust_disk) => outcome?,
+        () = jobs.for_each_concurrent(MAX_JOBS, |job| process.run_job(job)) => {}
+        () = termination => {}
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Process {
+    pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
+        self.reactor
+            .inspect(|endpoint| endpoint.controller.get_map().cloned())
+    }
+
+    /// Returns only if Raft fails.
+    async fn run_raft(&self, trust_disk: bool) -> anyhow::Result<()> {
+        let name = &self.context.node.name;
+        let mut peers = Vec::new();
+        for peer in self
+            .context
+            .config
+            .list_nodes(Role::Controller)
+            .filter(|node| node.name != *name)
+        {
+            self.reactor
+                .with(|_, _, links| links.connect(&peer.name, &peer.ndn_address));
+            peers.push(peer.name.as_str());
+        }
+        let network = Network(self.reactor.clone());
+        tracing::info!(?peers, trust_disk, "catching up before voting");
+        raft::catch_up_with_peers(&self.file, &network, &peers, trust_disk).await;
+        tracing::info!("caught up");
+
+        let state_machine = StateMachine::new(self.reactor.clone(), self.file.clone());
+        let raft = Raft::new(
+            name.clone(),
+            Arc::new(raft::create_config()),
+            network,
+            self.file.clone(),
+            state_machine,
+        )
+        .await
+        .map_err(|error| anyhow::anyhow!("cannot start Raft: {error}"))?;
+        let mut metrics = self.raft.get_or_init(|| raft).server_metrics();
+        loop {
+            let current = metrics.borrow_watched().clone();
+            let leader_vote = (current.state == ServerState::Leader).then_some(current.vote);
+            let is_leader = leader_vote.is_some();
+            if self.leader_vote.replace(leader_vote.clone()) != leader_vote {
+                tracing::info!(is_leader, "leadership changed");
+                self.reactor
+                    .with(|endpoint, now, _| endpoint.controller.handle_leadership(now, is_leader));
+            }
+            metrics
+                .changed()
+                .await
+                .ok()
+                .context("Raft has stopped; the log has its error")?;
+        }
+    }
+
+    async fn run_job(&self, job: Job) {
+        match (job, self.raft.get()) {
+            (Job::ServeRpc { face, id, request }, raft) => {
+                let response = Rpc::Response(id, raft::serve_rpc(*request, &self.file, raft).await);
+                self.reactor
+                    .with(|_, _, links| links.send_message(face, Channel::Control, &response));
+            }
+            (Job::Propose(command), Some(raft)) => {
+                if let Err(error) = raft.client_write(command).await {
+                    tracing::debug!(%error, "a proposal did not commit");
+                }
+            }
+            (Job::ConfirmQuorum(id), Some(raft)) => {
+                // A read in a later term, which the state machine has not started yet, does not count.
+                if raft
+                    .ensure_linearizable(ReadPolicy::ReadIndex)
+                    .await
+                    .is_ok()
+                    && let Ok(vote) = raft.with_raft_state(|state| state.vote_ref().clone()).await
+                    && *self.leader_vote.borrow() == Some(vote)
+                {
+                    self.reactor.with(|endpoint, now, _| {
+                        endpoint.controller.handle_quorum_confirmed(now, id)
+                    });
+                }
+            }
+            (_, None) => {}
+        }
+    }
+}

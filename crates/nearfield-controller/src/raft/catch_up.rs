@@ -1,0 +1,84 @@
+//! Makes a controller safe to vote although its disk may be old or empty.
+//!
+//! Raft assumes that a voter never forgets. So before Raft starts, a controller reads the whole
+//! state of a majority counted without itself. That majority overlaps every quorum that the
+//! controller was ever part of, so the highest vote and the newest log in it cover every vote that
+//! elected a leader and every entry that committed.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::state_file::RaftState;
+use super::{Network, RpcRequest, RpcResponse, StateFile};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A leader that does not answer may still count an acknowledgement that this controller has
+/// forgotten. Within this time the others either receive that entry or elect another leader.
+const SILENT_PEER_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns once `file` holds the merged state of enough of `peers`. With `trust_disk`, the operator
+/// vouches for this controller's disk, which then counts toward the majority.
+pub async fn catch_up_with_peers(
+    file: &StateFile,
+    network: &Network,
+    peers: &[&str],
+    trust_disk: bool,
+) {
+    let mut majority_since = None;
+    loop {
+        let responses = join_all(
+            peers
+                .iter()
+                .map(|peer| network.call_peer(peer, RpcRequest::ReadState)),
+        )
+        .await;
+        let states: Vec<RaftState> = responses
+            .into_iter()
+            .filter_map(|response| match response {
+                Some(RpcResponse::State(state)) => Some(*state),
+                _ => None,
+            })
+            .collect();
+        let trusted_state = trust_disk.then(|| file.get_state().clone());
+        majority_since = has_majority(states.iter().chain(&trusted_state), peers.len() + 1)
+            .then(|| majority_since.unwrap_or_else(Instant::now));
+        if states.len() == peers.len()
+            || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY)
+        {
+            return file
+                .update_state(|own| states.into_iter().for_each(|state| merge_state(own, state)))
+                .await;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// An empty disk has evidently forgotten whatever it held, so it does not count.
+fn has_majority<'a>(states: impl Iterator<Item = &'a RaftState>, controller_count: usize) -> bool {
+    states
+        .filter(|state| state.get_last_log_id().is_some())
+        .count()
+        > controller_count / 2
+}
+
+fn merge_state(own: &mut RaftState, other: RaftState) {
+    let vote = if other.vote > own.vote {
+        other.vote.clone()
+    } else {
+        own.vote.take()
+    };
+    // An installed snapshot is ahead of the log until the purge that follows it.
+    let get_position = |state: &RaftState| {
+        let snapshot_position = state
+            .snapshot
+            .as_ref()
+            .and_then(|(meta, _)| meta.last_log_id.as_ref());
+        state.get_last_log_id().max(snapshot_position).cloned()
+    };
+    if get_position(&other) > get_position(own) {
+        *own = other;
+    }
+    own.vote = vote;
+}
