@@ -129,7 +129,8 @@ impl Operation {
             Goal::Reset { has_cleared }
                 if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
             {
-                *has_cleared |= has_dead_attempt || highest.is_some();
+                *has_cleared |= has_dead_attempt
+                    || highest_header.is_some_and(|header| header.kind == OutcomeKind::Error);
                 let header = OutcomeHeader {
                     ballot,
                     kind: OutcomeKind::Tombstone,

@@ -1,0 +1,332 @@
+//! The claim protocol in a cluster whose shards keep a quorum.
+
+use std::time::Duration;
+
+use nearfield_claims::{Event, FailureReason, Outcome, ResetResult, Settings, Table};
+use nearfield_wire::Time;
+
+use crate::harness::{Call, Cluster};
+use crate::node::{compute_key, create_identity};
+
+#[track_caller]
+fn expect_reset(cluster: &mut Cluster, request: u32, result: ResetResult) {
+    assert_eq!(
+        cluster.run_call(Call::Reset, 1, request),
+        Event::Reset {
+            key: compute_key(request),
+            result
+        }
+    );
+    if result == ResetResult::Cleared {
+        cluster.history.forget_request(request);
+    }
+}
+
+#[test]
+fn simultaneous_claims_on_every_node_run_once() {
+    for node_count in [2, 3, 7] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.delay_probability = 0.3;
+        let calls = || (0..50).flat_map(|request| (0..node_count).map(move |node| (node, request)));
+        calls().for_each(|(node, request)| cluster.start_call(Call::Claim, node, request));
+        for (node, request) in calls() {
+            let event = cluster.finish_call(node, request);
+            assert!(matches!(event, Event::Saved { .. }), "{event:?}");
+            assert_eq!(cluster.history.count_executions(request), 1);
+        }
+        cluster.wait_until(5, |cluster| {
+            (0..node_count).all(|node| cluster.get_engine(node).get_statistics().claim_records == 0)
+        });
+    }
+}
+
+#[test]
+fn new_request_on_a_replica_takes_eight_messages() {
+    let mut cluster = Cluster::start(3);
+    let count_messages = |cluster: &mut Cluster| {
+        (0..3)
+            .map(|node| cluster.get_engine(node).get_statistics().messages_sent)
+            .sum::<u64>()
+    };
+    let initial_count = count_messages(&mut cluster);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1000);
+    assert_eq!((count_messages(&mut cluster) - initial_count) / 1000, 8);
+}
+
+#[test]
+fn outcome_is_reported_only_after_two_syncs() {
+    let mut cluster = Cluster::start(3);
+    cluster.nodes[1].is_sync_stalled = true;
+    cluster.nodes[2].is_sync_stalled = true;
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.run_for_millis(100);
+    cluster.start_call(Call::Claim, 1, 1);
+    cluster.run_for_millis(8000);
+    assert!(cluster.history.outcomes.is_empty());
+    assert!(cluster.get_engine(0).holds_claims());
+
+    cluster.nodes[2].is_sync_stalled = false;
+    assert!(matches!(cluster.finish_call(0, 1), Event::Saved { .. }));
+    assert_eq!(cluster.history.count_executions(1), 1);
+    assert!(!cluster.get_engine(0).holds_claims());
+}
+
+#[test]
+fn contender_attaches_and_receives_progress() {
+    let mut cluster = Cluster::start(3);
+    let key = compute_key(1);
+    cluster.start_execution(0, 1, 20);
+    cluster.start_call(Call::Claim, 1, 1);
+    cluster.run_for_millis(20);
+    assert_eq!(cluster.events[&(1, 1)][0], Event::Attached { key });
+    assert!(!cluster.get_engine(1).holds_claims());
+
+    assert!(matches!(cluster.finish_call(1, 1), Event::Saved { .. }));
+    let progress = Event::Progress {
+        key,
+        fraction: Some(0.5),
+    };
+    assert!(
+        cluster.events[&(1, 1)]
+            .iter()
+            .filter(|event| **event == progress)
+            .count()
+            >= 79
+    );
+}
+
+#[test]
+fn paused_holder_keeps_its_claim_and_reports_no_progress() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 1, 1);
+    cluster.nodes[0].is_paused = true;
+    cluster.start_call(Call::Claim, 1, 1);
+    cluster.run_for_millis(7000);
+    assert_eq!(
+        cluster.events[&(1, 1)],
+        [Event::Attached {
+            key: compute_key(1)
+        }]
+    );
+
+    cluster.nodes[0].is_paused = false;
+    assert!(matches!(cluster.finish_call(1, 1), Event::Saved { .. }));
+    assert_eq!(cluster.history.count_executions(1), 1);
+}
+
+#[test]
+fn silent_replica_delays_only_the_first_request() {
+    let mut cluster = Cluster::start(3);
+    cluster.nodes[2].is_paused = true;
+    for (request, max_millis) in [(1, 100), (2, 30)] {
+        let start = cluster.now;
+        cluster.expect_outcome(Call::Claim, 0, request);
+        assert!(cluster.now - start <= Duration::from_millis(max_millis));
+    }
+}
+
+#[test]
+fn two_crashed_attempts_exhaust_an_identity_until_it_is_reset() {
+    let mut cluster = Cluster::start(3);
+    for attempt in [1, 2] {
+        cluster.start_execution(0, 1, 60);
+        assert_eq!(
+            cluster.events[&(0, 1)],
+            [Event::Granted {
+                key: compute_key(1),
+                attempt
+            }]
+        );
+        expect_reset(&mut cluster, 1, ResetResult::Running);
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+    }
+    cluster.expect_failure(2, 1, FailureReason::Exhausted);
+
+    expect_reset(&mut cluster, 1, ResetResult::Cleared);
+    cluster.expect_outcome(Call::Claim, 2, 1);
+}
+
+#[test]
+fn synced_grants_count_attempts_across_power_losses() {
+    let mut cluster = Cluster::start_with_settings(
+        3,
+        Settings {
+            sync_grants_first: true,
+        },
+        0,
+    );
+    for execution_count in [1, 2] {
+        cluster.start_call(Call::Claim, 0, 1);
+        cluster.wait_until(1, |cluster| {
+            cluster.history.count_executions(1) == execution_count
+        });
+        (0..3).for_each(|node| cluster.cut_power(node, 0));
+        (0..3).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
+    }
+    cluster.expect_failure(0, 1, FailureReason::Exhausted);
+}
+
+#[test]
+fn reset_clears_an_error_and_never_a_result() {
+    let mut cluster = Cluster::start(3);
+    expect_reset(&mut cluster, 1, ResetResult::NothingToClear);
+    expect_reset(&mut cluster, 1, ResetResult::NothingToClear);
+    cluster.function.result_bytes = None;
+    cluster.expect_outcome(Call::Claim, 0, 1);
+    cluster.function.result_bytes = Some(10);
+    assert!(matches!(
+        cluster.expect_outcome(Call::Claim, 2, 1),
+        Outcome::Error(_)
+    ));
+
+    expect_reset(&mut cluster, 1, ResetResult::Cleared);
+    let result = cluster.expect_outcome(Call::Claim, 2, 1);
+    assert!(matches!(result, Outcome::Result(_)));
+    expect_reset(&mut cluster, 1, ResetResult::HasResult);
+    assert_eq!(cluster.expect_outcome(Call::Lookup, 0, 1), result);
+}
+
+#[test]
+fn cancelled_claim_uses_no_attempt() {
+    let mut cluster = Cluster::start(3);
+    let key = compute_key(1);
+    for _ in 0..3 {
+        cluster.start_execution(0, 1, 60);
+        assert_eq!(
+            cluster.events[&(0, 1)],
+            [Event::Granted { key, attempt: 1 }]
+        );
+        let now = cluster.now;
+        cluster.get_engine(0).cancel_operation(now, key);
+        cluster.history.forget_request(1);
+        cluster.run_for_millis(5);
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+    }
+}
+
+#[test]
+fn no_claim_is_sent_after_the_claim_deadline() {
+    let mut cluster = Cluster::start(3);
+    cluster.get_engine(0).set_claim_deadline(Time::ZERO);
+    cluster.expect_failure(0, 1, FailureReason::ClaimsSuspended);
+    assert_eq!(cluster.get_engine(0).get_statistics().claim_records, 0);
+}
+
+#[test]
+fn colliding_key_never_returns_another_identitys_outcome() {
+    let mut cluster = Cluster::start(3);
+    let key = compute_key(1);
+    cluster.expect_outcome(Call::Claim, 0, 1);
+    let now = cluster.now;
+    cluster
+        .get_engine(1)
+        .start_lookup(now, key, create_identity(2));
+    cluster.nodes[1]
+        .process
+        .as_mut()
+        .unwrap()
+        .requests
+        .insert(key, 1);
+    assert_eq!(
+        cluster.finish_call(1, 1),
+        Event::Failed {
+            key,
+            reason: FailureReason::IdentityMismatch
+        }
+    );
+}
+
+#[test]
+fn largest_outcome_replicates_while_small_requests_complete() {
+    let mut cluster = Cluster::start(6);
+    let executor = cluster.get_replicas(1)[0];
+    cluster.function.result_bytes = Some(nearfield_wire::limits::MAX_BLOB_BYTES);
+    cluster.start_execution(executor, 1, 0);
+    cluster.function.result_bytes = Some(10);
+    cluster.expect_outcome(Call::Claim, executor, 2);
+    assert!(!cluster.history.outcomes.contains_key(&1));
+
+    cluster.network.close_connections(executor);
+    assert!(matches!(
+        cluster.finish_call(executor, 1),
+        Event::Saved { .. }
+    ));
+    assert!(
+        cluster.events[&(executor, 1)]
+            .iter()
+            .any(|event| matches!(event, Event::Progress { .. }))
+    );
+    cluster.expect_outcome(Call::Lookup, cluster.find_non_replica(1), 1);
+    cluster.expect_outcome(Call::Lookup, executor, 1);
+}
+
+#[test]
+fn segments_of_an_interrupted_store_are_deleted() {
+    let mut cluster = Cluster::start(3);
+    cluster.function.result_bytes = Some(8 << 20);
+    cluster.start_execution(0, 1, 0);
+    let count_segments = |cluster: &mut Cluster, node| {
+        cluster
+            .get_engine(node)
+            .get_storage()
+            .get_entry_count(Table::Segments)
+    };
+    cluster.wait_until(1, |cluster| {
+        (0..3).all(|node| count_segments(cluster, node) > 0)
+    });
+    cluster.restart_node(0);
+    cluster.wait_until_replicated();
+    cluster.wait_until(3, |cluster| {
+        (0..3).all(|node| count_segments(cluster, node) == 0)
+    });
+    assert_eq!(
+        cluster.run_call(Call::Lookup, 1, 1),
+        Event::NotFound {
+            key: compute_key(1)
+        }
+    );
+}
+
+#[test]
+fn only_outcomes_with_a_retention_expire() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.function.retention = Some(Duration::from_secs(10));
+    cluster.function.result_bytes = Some(40_000);
+    cluster.expect_outcomes(Call::Claim, 0, 1..300);
+    cluster.run_for_millis(9000);
+    cluster.expect_outcomes(Call::Lookup, 1, 0..300);
+
+    cluster.run_for_millis(3500);
+    for node in 0..3 {
+        let storage = cluster.get_engine(node).get_storage();
+        assert_eq!(
+            [Table::Outcomes, Table::Segments, Table::Expiry]
+                .map(|table| storage.get_entry_count(table)),
+            [1, 0, 0]
+        );
+    }
+    cluster.history.forget_request(1);
+    cluster.expect_outcome(Call::Claim, 2, 1);
+    assert_eq!(cluster.history.count_executions(1), 1);
+}
+
+#[test]
+fn full_disks_refuse_claims_and_serve_saved_outcomes() {
+    let mut cluster = Cluster::start(3);
+    cluster.get_engine(2).get_storage_mut().set_full(true);
+    cluster.expect_outcome(Call::Claim, 0, 1);
+    cluster.start_execution(0, 2, 1);
+    (0..3).for_each(|node| cluster.get_engine(node).get_storage_mut().set_full(true));
+    cluster.expect_failure(0, 3, FailureReason::DiskFull);
+    assert!(matches!(cluster.finish_call(0, 2), Event::Saved { .. }));
+
+    (0..3).for_each(|node| cluster.restart_node(node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcomes(Call::Claim, 2, 1..3);
+    (0..2).for_each(|node| cluster.get_engine(node).get_storage_mut().set_full(false));
+    cluster.expect_outcome(Call::Claim, 0, 3);
+}

@@ -1,0 +1,10 @@
+//! Engines, with the real agents and controller, on a simulated network and simulated disks.
+
+mod catch_up;
+mod claims;
+mod harness;
+mod history;
+mod network;
+mod node;
+mod random_faults;
+mod replica_loss;

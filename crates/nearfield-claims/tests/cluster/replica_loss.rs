@@ -1,0 +1,235 @@
+//! The loss of one, two or all three replicas of a shard.
+
+use nearfield_claims::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_control::Operation;
+
+use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
+
+/// A six-node cluster, and the roles of its nodes for one copyset.
+struct Scenario {
+    cluster: Cluster,
+    survivor: usize,
+    lost_nodes: [usize; 2],
+    non_replica: usize,
+    /// Requests of that copyset.
+    requests: [u32; 3],
+}
+
+impl Scenario {
+    fn start() -> Self {
+        let mut cluster = Cluster::start(6);
+        cluster.run_for_millis(2000);
+        let replicas = cluster.get_replicas(0);
+        let mut requests = (0..).filter(|request| cluster.get_replicas(*request) == replicas);
+        let requests = std::array::from_fn(|_| requests.next().unwrap());
+        Self {
+            survivor: replicas[0],
+            lost_nodes: [replicas[1], replicas[2]],
+            non_replica: cluster.find_non_replica(0),
+            requests,
+            cluster,
+        }
+    }
+
+    fn kill_lost_nodes(&mut self) {
+        self.lost_nodes
+            .iter()
+            .for_each(|node| self.cluster.kill_node(*node));
+    }
+
+    /// Waits until the copyset has opened another configuration.
+    #[track_caller]
+    fn wait_for_recovery(&mut self, timeout_seconds: u64) {
+        let get_number = |cluster: &Cluster| {
+            cluster
+                .get_map()
+                .get_shard_copyset(compute_key(0).get_shard())
+                .current
+                .number
+        };
+        let initial_number = get_number(&self.cluster);
+        self.cluster.wait_until(timeout_seconds, |cluster| {
+            get_number(cluster) > initial_number
+        });
+        self.cluster.run_for_millis(10);
+    }
+
+    /// Saves request 0 on the lost nodes only, after the survivor has granted it, and kills them.
+    fn lose_both_copies(&mut self) {
+        let executor = self.lost_nodes[0];
+        self.cluster.start_execution(executor, 0, 1);
+        self.cluster.run_for_millis(900);
+        self.cluster.set_isolated(self.survivor, true);
+        assert!(matches!(
+            self.cluster.finish_call(executor, 0),
+            Event::Saved { .. }
+        ));
+        self.kill_lost_nodes();
+        self.cluster.set_isolated(self.survivor, false);
+        self.wait_for_recovery(40);
+        self.cluster
+            .expect_failure(self.survivor, 0, FailureReason::InDoubt);
+    }
+}
+
+#[test]
+fn shards_of_a_dead_node_move_to_the_others() {
+    let mut cluster = Cluster::start(4);
+    cluster.expect_outcomes(Call::Claim, 1, 0..500);
+    cluster.kill_node(0);
+    cluster.expect_outcomes(Call::Claim, 1, 0..1000);
+    cluster.wait_until_replicated();
+    for node in 1..4 {
+        assert_eq!(
+            cluster
+                .get_engine(node)
+                .get_storage()
+                .get_entry_count(Table::Outcomes),
+            1000
+        );
+    }
+}
+
+#[test]
+fn shard_continues_from_its_survivor() {
+    let mut scenario = Scenario::start();
+    let (survivor, [_, saved_request, new_request]) = (scenario.survivor, scenario.requests);
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, survivor, saved_request);
+    scenario.kill_lost_nodes();
+    scenario
+        .cluster
+        .expect_failure(survivor, new_request, FailureReason::Unavailable);
+
+    scenario.wait_for_recovery(40);
+    scenario
+        .cluster
+        .expect_outcome(Call::Lookup, survivor, saved_request);
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, survivor, new_request);
+}
+
+#[test]
+fn claim_frees_its_slot_while_two_replicas_are_silent() {
+    let mut cluster = Cluster::start(3);
+    (1..3).for_each(|node| cluster.nodes[node].is_paused = true);
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.wait_until(1, |cluster| !cluster.get_engine(0).holds_claims());
+    cluster.start_call(Call::Claim, 0, 2);
+    assert!(!cluster.get_engine(0).holds_claims());
+}
+
+#[test]
+fn identity_in_doubt_waits_for_a_lost_disk() {
+    let mut scenario = Scenario::start();
+    scenario.lose_both_copies();
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, scenario.survivor, scenario.requests[1]);
+    scenario.cluster.start_node(scenario.lost_nodes[1]);
+    scenario.wait_for_recovery(5);
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, scenario.survivor, 0);
+    assert_eq!(scenario.cluster.history.count_executions(0), 1);
+}
+
+#[test]
+fn identity_in_doubt_runs_again_after_a_forced_removal() {
+    let mut scenario = Scenario::start();
+    scenario.lose_both_copies();
+    for node in scenario.lost_nodes {
+        scenario
+            .cluster
+            .submit_operation(Operation::Remove {
+                node: node.to_string(),
+                force: true,
+            })
+            .unwrap();
+    }
+    scenario.cluster.run_for_millis(2000);
+    scenario.cluster.history.forget_request(0);
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, scenario.survivor, 0);
+}
+
+#[test]
+fn live_executor_reasserts_a_claim_that_the_survivor_missed() {
+    let mut scenario = Scenario::start();
+    let (survivor, executor) = (scenario.survivor, scenario.non_replica);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.cluster.start_execution(executor, 0, 45);
+    scenario.cluster.network.close_connections(survivor);
+    scenario.cluster.set_isolated(survivor, false);
+    for node in scenario.lost_nodes {
+        scenario.cluster.replace_disk(node, MemoryStorage::new());
+    }
+    scenario.wait_for_recovery(5);
+    scenario.cluster.expect_outcome(Call::Claim, survivor, 0);
+    assert_eq!(scenario.cluster.history.count_executions(0), 1);
+}
+
+#[test]
+fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
+    for is_pause in [false, true] {
+        let mut scenario = Scenario::start();
+        let survivor = scenario.survivor;
+        scenario.cluster.nodes[survivor].is_paused = is_pause;
+        scenario.cluster.set_isolated(survivor, !is_pause);
+        scenario.cluster.run_for_millis(3200);
+        scenario
+            .cluster
+            .expect_outcome(Call::Claim, scenario.lost_nodes[0], 0);
+        scenario.kill_lost_nodes();
+        scenario.cluster.nodes[survivor].is_paused = false;
+        scenario.cluster.set_isolated(survivor, false);
+        scenario.cluster.run_for_millis(45_000);
+        scenario
+            .cluster
+            .expect_failure(survivor, 0, FailureReason::Unavailable);
+
+        scenario
+            .lost_nodes
+            .iter()
+            .for_each(|node| scenario.cluster.start_node(*node));
+        scenario.wait_for_recovery(5);
+        scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+    }
+}
+
+#[test]
+fn power_loss_on_every_node_loses_no_reported_outcome() {
+    for node_count in [2, 3, 6] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.delay_probability = 0.5;
+        for request in 0..500 {
+            cluster.start_call(Call::Claim, request as usize % node_count, request);
+            cluster.run_tick();
+        }
+        (0..node_count).for_each(|node| cluster.cut_power(node, 0));
+        assert!((400..500).contains(&cluster.history.outcomes.len()));
+
+        (0..node_count).for_each(|node| cluster.start_node(node));
+        assert_eq!(cluster.wait_until_replicated().as_secs(), 0);
+        cluster.expect_outcomes(Call::Claim, 0, 0..500);
+    }
+}
+
+#[test]
+fn two_of_three_disks_recover_after_the_repair_delay() {
+    let mut cluster = Cluster::start(3);
+    cluster.set_isolated(0, true);
+    cluster.expect_outcomes(Call::Claim, 2, 0..100);
+    (0..3).for_each(|node| cluster.cut_power(node, 0));
+    cluster.set_isolated(0, false);
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for_millis(30_000);
+    cluster.expect_failure(0, 0, FailureReason::Unavailable);
+
+    cluster.wait_until(60, |cluster| cluster.get_engine(0).is_ready());
+    cluster.expect_outcomes(Call::Lookup, 0, 0..100);
+}
