@@ -1,0 +1,193 @@
+//! Turns the events of devices into history records.
+
+use std::collections::HashMap;
+use std::sync::mpsc::{Sender, channel};
+use std::thread::JoinHandle;
+
+use nearfield_checker::{IdentityId, Outcome, RequestRecord};
+use nearfield_client::{CallResult, ErrorCode, Event, Failure, ReplyOrigin};
+use nearfield_wire::Time;
+
+use super::protocol::{Counters, StartTime};
+use crate::schedule::ScheduledRequest;
+use crate::stand_ins::{ContainerSet, PreparedInput, inspect_result};
+
+/// Results above this size are parsed and hashed on another thread.
+const MAX_INLINE_INSPECTION_BYTES: usize = 4096;
+
+pub struct Recorder {
+    start: Option<StartTime>,
+    /// Indexed by call ID.
+    records: Vec<RequestRecord>,
+    has_stand_ins: bool,
+    pending_plans: HashMap<u64, ContainerSet, foldhash::fast::RandomState>,
+    /// Per resent call, how many more replies its Interests allow.
+    allowed_extra_replies: HashMap<u64, u32>,
+    inspector: Option<Inspector>,
+    pub counters: Counters,
+    pub resend_count: u64,
+    pub plan_runtimes: HashMap<IdentityId, u64>,
+}
+
+/// The thread that inspects large results. Its queue has no bound, so that it never delays a send.
+struct Inspector {
+    results: Sender<(u64, CallResult, Option<ContainerSet>)>,
+    thread: JoinHandle<Vec<(u64, Outcome)>>,
+}
+
+impl Inspector {
+    fn spawn(has_stand_ins: bool) -> Self {
+        let (results, receiver) = channel();
+        let inspect = move |(id, result, plan)| (id, inspect_result(&result, plan, has_stand_ins));
+        Self {
+            results,
+            thread: std::thread::spawn(move || receiver.iter().map(inspect).collect()),
+        }
+    }
+}
+
+impl Recorder {
+    pub fn new(request_count: usize, has_stand_ins: bool) -> Self {
+        // Writing every record now keeps page faults out of the timed run.
+        let blank = RequestRecord::new(
+            IdentityId {
+                params_sha256: [1; 32],
+                function: 0,
+            },
+            0,
+            0,
+            0,
+        );
+        let mut records = std::hint::black_box(vec![blank; request_count]);
+        records.clear();
+        Self {
+            start: None,
+            records,
+            has_stand_ins,
+            pending_plans: HashMap::default(),
+            allowed_extra_replies: HashMap::new(),
+            inspector: None,
+            counters: Counters::default(),
+            resend_count: 0,
+            plan_runtimes: HashMap::new(),
+        }
+    }
+
+    pub fn set_start(&mut self, start: StartTime) {
+        self.start = Some(start);
+    }
+
+    pub fn get_start(&self) -> Option<Time> {
+        self.start.map(|start| Time::from_nanos(start.boot_ns))
+    }
+
+    fn to_unix_us(&self, time: Time) -> u64 {
+        let start = self.start.expect("no request is sent before the start");
+        start.unix_us + (time.as_nanos() - start.boot_ns) / 1000
+    }
+
+    /// Returns the call ID.
+    pub fn record_send(
+        &mut self,
+        now: Time,
+        scheduled: &ScheduledRequest,
+        input: &PreparedInput,
+    ) -> u64 {
+        let (id, sent_us) = (self.counters.sent, self.to_unix_us(now));
+        let deadline_us = sent_us + u64::from(scheduled.deadline_ms) * 1000;
+        self.records.push(RequestRecord {
+            scheduled_us: self.start.map_or(0, |start| start.unix_us) + scheduled.at_us,
+            is_repeat: scheduled.is_repeat,
+            ..RequestRecord::new(input.identity, scheduled.device, sent_us, deadline_us)
+        });
+        if let Some(containers) = input.containers {
+            self.plan_runtimes.insert(
+                input.identity,
+                containers.get_plan_runtime().as_millis() as u64,
+            );
+            self.pending_plans.insert(id, containers);
+        }
+        self.counters.sent += 1;
+        id
+    }
+
+    pub fn record_event(&mut self, now: Time, event: Event) {
+        let now_us = self.to_unix_us(now);
+        match event {
+            Event::Progress { id, .. } => self.records[id as usize].record_progress(now_us),
+            Event::Reply { id, reply, origin } => self.record_reply(now_us, id, reply, origin),
+            Event::Resent { id } => {
+                self.resend_count += 1;
+                *self.allowed_extra_replies.entry(id).or_default() += 1;
+            }
+            Event::ExtraReply { id } => match self.allowed_extra_replies.get_mut(&id) {
+                Some(count @ 1..) => *count -= 1,
+                // A token that was never sent is charged to the latest request.
+                _ => {
+                    let index = (id as usize).min(self.records.len().saturating_sub(1));
+                    if let Some(record) = self.records.get_mut(index) {
+                        record.duplicate_reply_count =
+                            record.duplicate_reply_count.saturating_add(1);
+                    }
+                }
+            },
+            Event::RejectedResult { id } => {
+                let count = &mut self.records[id as usize].rejected_result_count;
+                *count = count.saturating_add(1);
+            }
+        }
+    }
+
+    fn record_reply(
+        &mut self,
+        now_us: u64,
+        id: u64,
+        reply: Result<CallResult, Failure>,
+        origin: ReplyOrigin,
+    ) {
+        self.counters.replied += 1;
+        self.counters.failed += u64::from(reply.is_err());
+        let record = &mut self.records[id as usize];
+        let plan = self.pending_plans.remove(&id);
+        match (reply, origin) {
+            // The edge router owed this reply, so the record stays without one.
+            (_, ReplyOrigin::EdgeOverdue) => {}
+            // Without the grace period, the library would have failed the call at its deadline.
+            (Err(failure), ReplyOrigin::EdgeLost) => {
+                record.record_reply(
+                    now_us.min(record.deadline_us),
+                    Outcome::Failure(failure.code),
+                );
+            }
+            (Err(failure), _) => record.record_reply(now_us, Outcome::Failure(failure.code)),
+            (Ok(result), _) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
+                record.record_reply(now_us, inspect_result(&result, plan, self.has_stand_ins));
+            }
+            (Ok(result), _) => {
+                // `take_records` replaces this outcome with the inspector's.
+                record.record_reply(now_us, Outcome::Failure(ErrorCode::Unavailable));
+                let inspector = self
+                    .inspector
+                    .get_or_insert_with(|| Inspector::spawn(self.has_stand_ins));
+                inspector
+                    .results
+                    .send((id, result, plan))
+                    .expect("the inspector is running");
+            }
+        }
+    }
+
+    pub fn take_records(&mut self) -> Vec<RequestRecord> {
+        if let Some(Inspector { results, thread }) = self.inspector.take() {
+            drop(results);
+            for (id, outcome) in thread.join().expect("the inspector does not panic") {
+                self.records[id as usize]
+                    .reply
+                    .as_mut()
+                    .expect("the reply was recorded")
+                    .outcome = outcome;
+            }
+        }
+        std::mem::take(&mut self.records)
+    }
+}
