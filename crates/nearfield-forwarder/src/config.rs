@@ -61,6 +61,9 @@ pub struct Limits {
     pub max_device_requests: usize,
     /// Bytes of parameters and blobs that one device's pending requests hold.
     pub max_device_bytes: usize,
+    /// Bytes of replies that one connection may leave unread, besides one large result. The router
+    /// closes a connection that sends more requests past this limit.
+    pub max_device_queue_bytes: usize,
     /// Bytes of large results in each stage of a transfer: being fetched, awaiting their readers,
     /// and in send queues.
     pub max_transfer_bytes: usize,
@@ -75,6 +78,7 @@ impl Default for Limits {
             max_pending_bytes: 1280 << 20,
             max_device_requests: 16_384,
             max_device_bytes: 256 << 20,
+            max_device_queue_bytes: 32 << 20,
             max_transfer_bytes: 256 << 20,
             content_store_bytes: 16 << 20,
         }

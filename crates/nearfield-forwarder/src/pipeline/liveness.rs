@@ -5,8 +5,8 @@ use nearfield_wire::{Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::table::next_hop::HopIndex;
-use crate::timing::PROBE_INTERVAL;
+use crate::table::next_hop::{HopIndex, NextHop};
+use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT};
 
 impl<O: Observer> Forwarder<O> {
     /// Records that `hop` has answered something sent at or after `sent_at`.
@@ -36,14 +36,30 @@ impl<O: Observer> Forwarder<O> {
             if check_time <= now {
                 self.replier.statistics.suspicions += u64::from(is_awaiting_reply);
                 hop.is_suspected |= is_awaiting_reply;
-                hop.unanswered_probe = Some(now);
-                LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
+                send_probe(now, hop, out);
                 check_time = hop.get_check_time(has_entries);
             }
             self.next_liveness_check = self.next_liveness_check.min(check_time);
         }
         if self.replier.statistics.suspicions > suspicion_count {
+            self.probe_idle_hops(now, out);
             self.reroute_blocked_entries(now, out);
         }
     }
+
+    /// Nodes often fall silent together. Probing them all at once keeps an entry from spending a
+    /// timeout on each in turn.
+    fn probe_idle_hops(&mut self, now: Time, out: &mut impl Outbox) {
+        for (_, hop) in self.fib.iter_hops_mut() {
+            if hop.unanswered_probe.is_none() && hop.silent_since + PROBE_INTERVAL <= now {
+                send_probe(now, hop, out);
+            }
+        }
+        self.next_liveness_check = self.next_liveness_check.min(now + PROBE_TIMEOUT);
+    }
+}
+
+fn send_probe(now: Time, hop: &mut NextHop, out: &mut impl Outbox) {
+    hop.unanswered_probe = Some(now);
+    LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
 }

@@ -214,6 +214,13 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         let Some(face) = self.faces.get(id).map(Rc::clone) else {
             return;
         };
+        // A busy reply would only lengthen the queue of a device that does not read.
+        if face.is_device()
+            && out.get_queued_bytes(id)
+                > self.config.limits.max_device_queue_bytes + face.large_reply_bytes.get()
+        {
+            return out.close(id);
+        }
         match (&Packet::parse(frame), face.hop) {
             (Ok(Packet::Interest(interest)), _) => self.handle_interest(now, &face, interest, out),
             (Ok(Packet::Data(data)), Some(hop)) => self.handle_data(now, hop, data, out),

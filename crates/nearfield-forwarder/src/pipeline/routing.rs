@@ -59,8 +59,13 @@ impl<O: Observer> Forwarder<O> {
                 .any(has_connected_waiter)
     }
 
-    /// Answers every waiter with `unavailable`, before the process exits.
+    /// Answers every device with `unavailable`, before the process exits.
     pub fn shut_down(&mut self, now: Time, out: &mut impl Outbox) {
+        // Routers treat a closed link better than a failure: their entries move or wait for a
+        // route.
+        if self.config.role == Role::ZoneRouter {
+            return;
+        }
         let failure = self
             .replier
             .create_failure(ErrorCode::Unavailable, "the router is shutting down");

@@ -143,6 +143,7 @@ impl<O: Observer> Replier<O> {
                     budget_bytes = budget_bytes.saturating_sub(result.content.len());
                     self.paced.readers.retain(|&(reader, _)| reader != face);
                     self.paced.readers.push((face, now));
+                    waiter.face.large_reply_bytes.set(result.content.len());
                     let content = ResultContent::Large(&result.sha256, &result.content);
                     self.write_reply(now, waiter, result.get_request(), Ok(content), out);
                 } else if waiter.deadline <= now {

@@ -28,6 +28,8 @@ pub struct Face {
     pub is_open: Cell<bool>,
     /// Whether the peer has shown that it understands link messages.
     pub is_native: Cell<bool>,
+    /// The length of the last large result that was queued whole.
+    pub large_reply_bytes: Cell<usize>,
     /// Shared by all faces of one peer name, so that reconnecting does not reset it.
     usage: Rc<Cell<Usage>>,
 }
@@ -129,6 +131,7 @@ impl FaceTable {
             hop,
             is_open: Cell::new(true),
             is_native: Cell::new(false),
+            large_reply_bytes: Cell::new(0),
             usage,
         })
     }

@@ -50,7 +50,7 @@ pub struct NextHop {
     /// When the last probe was sent, if nothing has been answered since.
     pub unanswered_probe: Option<Time>,
     /// The last reply, or the Interest that ended an idle period.
-    silent_since: Time,
+    pub silent_since: Time,
     last_interest: Time,
     loads: [Load; 2],
 }

@@ -1,0 +1,252 @@
+//! Blobs pulled along the reverse path.
+
+use bytes::Bytes;
+use nearfield_transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, send_to, serve_range};
+use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage};
+use nearfield_wire::{ErrorCode, FaceId, compute_sha256};
+
+use crate::network::{Network, NodeId, parse_link_message};
+use crate::peers::*;
+
+pub fn create_content(length: usize) -> Bytes {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+/// A scripted peer's fetch of one content.
+pub struct Download {
+    node: NodeId,
+    fetcher: Fetcher<FaceId, ()>,
+}
+
+impl Download {
+    pub fn start(
+        network: &mut Network,
+        node: NodeId,
+        source: (FaceId, u64),
+        content: &[u8],
+    ) -> Self {
+        let mut fetcher = Fetcher::new(u64::MAX);
+        fetcher.start(
+            network.now,
+            (),
+            compute_sha256(content),
+            u64::MAX,
+            [source],
+            &mut send_to(&mut network.out),
+        );
+        network.deliver_frames();
+        Self { node, fetcher }
+    }
+
+    /// Handles the frames that have arrived, and lets 5 ms pass.
+    pub fn poll_result(&mut self, network: &mut Network) -> Option<Result<Bytes, FetchError>> {
+        for (face, frame) in network.take_frames(self.node, |face, frame| {
+            parse_link_message(frame).map(|_| (face, frame.to_vec()))
+        }) {
+            if let Some(LinkMessage::Transfer(message)) = parse_link_message(&frame) {
+                self.fetcher.handle_message(
+                    network.now,
+                    face,
+                    &message,
+                    &mut send_to(&mut network.out),
+                );
+            }
+        }
+        self.fetcher
+            .handle_timeout(network.now, &mut send_to(&mut network.out));
+        network.deliver_frames();
+        network.advance_ms(5);
+        std::iter::from_fn(|| self.fetcher.poll_event()).find_map(|event| match event {
+            FetchEvent::Finished { result, .. } => Some(result),
+            FetchEvent::Advanced { .. } => None,
+        })
+    }
+
+    pub fn wait_for_result(
+        &mut self,
+        network: &mut Network,
+        mut serve: impl FnMut(&mut Network),
+    ) -> Result<Bytes, FetchError> {
+        loop {
+            serve(network);
+            if let Some(result) = self.poll_result(network) {
+                return result;
+            }
+        }
+    }
+}
+
+impl Network {
+    fn take_range_requests(&mut self, node: NodeId) -> Vec<(FaceId, RangeRequest)> {
+        self.take_frames(node, |face, frame| match parse_link_message(frame)? {
+            LinkMessage::Transfer(TransferMessage::Request(request)) => Some((face, request)),
+            _ => None,
+        })
+    }
+
+    /// Answers the requests that `node` has received, and returns how many bytes they asked for.
+    pub fn serve_content(&mut self, node: NodeId, content: Option<&[u8]>) -> usize {
+        let requests = self.take_range_requests(node);
+        for (face, request) in &requests {
+            serve_range(*face, request, content, &mut send_to(&mut self.out));
+        }
+        self.deliver_frames();
+        requests
+            .iter()
+            .map(|(_, request)| request.length as usize)
+            .sum()
+    }
+}
+
+/// Lets `device_count` devices send one request, and starts the compute node's fetch of `blob`.
+fn start_upload(device_count: usize, blob: &[u8]) -> (Network, Vec<NodeId>, Job, Download) {
+    let (mut network, zone) = create_zone(2, 1);
+    let devices = network.add_devices(&zone, device_count);
+    devices
+        .iter()
+        .for_each(|&device| network.send_call(device, &Call::new(1)));
+    let job = expect_one(network.take_jobs(&zone.computes));
+    let download = Download::start(&mut network, job.node, (job.face, job.token), blob);
+    (network, devices, job, download)
+}
+
+#[test]
+fn fifty_devices_cause_one_transfer() {
+    let blob = create_content(3_000_000);
+    let (mut network, devices, job, mut download) = start_upload(50, &blob);
+    let mut sent_bytes = [0; 50];
+    let result = download.wait_for_result(&mut network, |network| {
+        for (count, &device) in sent_bytes.iter_mut().zip(&devices) {
+            *count += network.serve_content(device, Some(&blob));
+        }
+    });
+    assert!(result == Ok(blob.clone()));
+    assert_eq!(
+        (sent_bytes[0], sent_bytes.iter().sum()),
+        (blob.len(), blob.len())
+    );
+    network.send_result(&job);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn another_device_resumes_when_the_first_leaves_or_stalls() {
+    let blob = create_content(3_000_000);
+    for (is_closed, max_duration_ms) in [(true, 100), (false, 1300)] {
+        let (mut network, devices, _, mut download) = start_upload(4, &blob);
+        let start = network.now;
+        let mut sent_bytes = network.serve_content(devices[0], Some(&blob));
+        assert!(download.poll_result(&mut network).is_none());
+        if is_closed {
+            network.disconnect_node(devices[0]);
+        }
+        let result = download.wait_for_result(&mut network, |network| {
+            sent_bytes += devices[1..]
+                .iter()
+                .map(|&device| network.serve_content(device, Some(&blob)))
+                .sum::<usize>();
+        });
+        assert!(result == Ok(blob.clone()));
+        assert_eq!(sent_bytes, blob.len());
+        assert!((network.now - start).as_millis() < max_duration_ms);
+    }
+}
+
+#[test]
+fn one_valid_copy_among_corrupt_and_missing_ones_suffices() {
+    let blob = create_content(700_000);
+    let mut corrupt = blob.to_vec();
+    corrupt[600_000] ^= 1;
+    for (last_copy, expected) in [
+        (Some(&blob[..]), Ok(blob.clone())),
+        (None, Err(FetchError::Corrupt)),
+    ] {
+        let copies = [
+            Some(&corrupt[..]),
+            None,
+            Some(&blob[..1000]),
+            Some(&[][..]),
+            None,
+            last_copy,
+        ];
+        let (mut network, devices, _, mut download) = start_upload(copies.len(), &blob);
+        let result = download.wait_for_result(&mut network, |network| {
+            for (&device, copy) in devices.iter().zip(copies) {
+                network.serve_content(device, copy);
+            }
+        });
+        assert!(result == expected);
+    }
+}
+
+#[test]
+fn device_that_joins_after_a_failed_search_is_asked_before_it_fails() {
+    let blob = create_content(1000);
+    for edge_index in 0..2 {
+        let (mut network, zone) = create_zone(1, 1);
+        let job = network.start_job(&zone, &Call::new_stock(encode_params(1)));
+        let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+        assert_eq!(
+            download.wait_for_result(&mut network, |_| {}),
+            Err(FetchError::Missing)
+        );
+        network.submit_local(
+            zone.edges[edge_index],
+            &encode_params(1),
+            std::slice::from_ref(&blob),
+        );
+        network.send_failure(&job, ErrorCode::MissingBlob);
+        let retry = expect_one(network.take_jobs(&zone.computes));
+        let mut download =
+            Download::start(&mut network, retry.node, (retry.face, retry.token), &blob);
+        assert_eq!(
+            download.wait_for_result(&mut network, |_| {}),
+            Ok(blob.clone())
+        );
+        network.send_failure(&retry, ErrorCode::MissingBlob);
+        network.assert_failure(zone.devices[0], ErrorCode::MissingBlob);
+        network.assert_tables_empty();
+    }
+}
+
+#[test]
+fn edge_serves_the_large_parameters_of_a_stock_client() {
+    let (mut network, zone) = create_zone(1, 1);
+    let json = format!(r#"{{"manifest": "{}"}}"#, "x".repeat(2_000_000));
+    let canonical = Bytes::from(nearfield_canonical::canonicalize_json(json.as_bytes()).unwrap());
+    let job = network.start_job(&zone, &Call::new_stock(json));
+    assert_eq!(network.get_statistics(zone.routers[0]).pending_bytes, 40);
+    network.send_call(
+        zone.devices[1],
+        &Call {
+            params: job.identity.as_ref().params.into(),
+            ..Call::new(1)
+        },
+    );
+    assert_eq!(network.get_statistics(zone.routers[0]).merged, 1);
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &canonical);
+    assert!(download.wait_for_result(&mut network, |_| {}) == Ok(canonical));
+}
+
+#[test]
+fn unrequested_segments_are_not_relayed() {
+    let blob = create_content(3_000_000);
+    let (mut network, devices, job, _) = start_upload(1, &blob);
+    let (face, request) = expect_one(network.take_range_requests(devices[0]));
+    for _ in 0..4 {
+        serve_range(face, &request, Some(&blob), &mut send_to(&mut network.out));
+    }
+    network.deliver_frames();
+    let relayed_bytes: usize = network
+        .take_frames(job.node, |_, frame| Some(frame.len()))
+        .iter()
+        .sum();
+    assert!(relayed_bytes < WINDOW_BYTES as usize + 1000);
+}
+
+#[test]
+fn ending_an_entry_frees_its_relays() {
+    let (mut network, ..) = start_upload(2, b"never sent");
+    network.advance_ms(3100);
+    network.assert_tables_empty();
+}

@@ -1,0 +1,86 @@
+//! Limits on tables and queues.
+
+use bytes::Bytes;
+use nearfield_wire::{Content, ErrorCode};
+
+use crate::peers::*;
+
+#[test]
+fn device_limit_survives_deadlines_and_reconnection_and_spares_other_devices() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_device_requests = 3);
+    let jobs = [1, 2, 3].map(|id| {
+        network.start_job(
+            &zone,
+            &Call {
+                lifetime_ms: 10,
+                ..Call::new(id)
+            },
+        )
+    });
+    network.disconnect_node(zone.devices[0]);
+    network.advance_ms(20);
+    network.connect_nodes(zone.devices[0], zone.edges[0]);
+    network.send_call(zone.devices[0], &Call::new(4));
+    network.assert_failure(zone.devices[0], ErrorCode::Busy);
+
+    let other_device = network.add_devices(&zone, 1)[0];
+    network.send_call(other_device, &Call::new(5));
+    expect_one(network.take_jobs(&zone.computes));
+    network.send_result(&jobs[0]);
+    network.start_job(&zone, &Call::new(4));
+}
+
+#[test]
+fn full_table_answers_busy_and_still_serves_cached_results() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_pending_requests = 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.send_result(&job);
+    network.start_job(&zone, &Call::new(2));
+    // The second edge has room, so this refusal is the zone router's.
+    network.send_call(zone.devices[1], &Call::new(3));
+    network.assert_failure(zone.devices[1], ErrorCode::Busy);
+    network.send_call(zone.devices[1], &Call::new(1));
+    network.assert_result(zone.devices[1], 1);
+}
+
+#[test]
+fn blobs_count_once_towards_the_byte_limit() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_device_bytes = 1500);
+    let blobs = [Bytes::from(vec![1; 1000])];
+    for _ in 0..3 {
+        assert_eq!(
+            network.submit_local(zone.edges[0], &encode_params(1), &blobs),
+            None
+        );
+    }
+    let failure = network
+        .submit_local(zone.edges[0], &encode_params(2), &blobs)
+        .unwrap()
+        .unwrap_err();
+    assert!(
+        failure.retry_after_ms.is_some() && failure.message.contains("max_device_bytes of 1500")
+    );
+    network.advance_ms(3100);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn device_that_never_reads_is_disconnected_and_delays_nobody() {
+    let (mut network, zone) = create_configured_zone(1, 1, |config| {
+        config.limits.max_device_queue_bytes = 100_000
+    });
+    let content = vec![7; 10_000];
+    let job = network.start_job(&zone, &Call::new(1));
+    let other_device = network.add_devices(&zone, 1)[0];
+    network.set_paused(zone.devices[0], true);
+    network.send_content(&job, Content::Inline(&content));
+    for _ in 0..10 {
+        network.send_call(zone.devices[0], &Call::new(1));
+        network.send_call(other_device, &Call::new(1));
+        assert_eq!(network.take_replies(other_device), [Ok(content.clone())]);
+    }
+    assert_eq!(network.list_faces(zone.devices[0]), []);
+}

@@ -1,0 +1,14 @@
+//! Tests of real forwarders between scripted devices and compute nodes, in virtual time.
+
+mod blobs;
+mod bounds;
+mod failover;
+mod identity;
+mod large_results;
+mod lifetime;
+mod network;
+mod peers;
+mod placement;
+mod random_events;
+mod stock_clients;
+mod versions;

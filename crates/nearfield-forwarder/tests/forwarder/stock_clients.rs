@@ -1,0 +1,149 @@
+//! The behaviour that unmodified NDN clients depend on.
+
+use nearfield_wire::tlv::{self, types};
+use nearfield_wire::{BlobReference, Envelope, ErrorCode, FunctionName, Packet, compute_sha256};
+
+use crate::peers::*;
+
+fn encode_element(tlv_type: u64, value: &[u8]) -> Vec<u8> {
+    let mut element = Vec::new();
+    tlv::write_element(&mut element, tlv_type, value);
+    element
+}
+
+/// Returns the name and the frame of a signed Interest for request 1.
+fn encode_signed_interest(signature: &[u8], token: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let signed_part = [
+        encode_element(types::APPLICATION_PARAMETERS, &encode_params(1)),
+        encode_element(44, &[27, 1, 0]),
+        encode_element(46, signature),
+    ]
+    .concat();
+    let function: FunctionName = OCR.parse().unwrap();
+    let name = [
+        function.as_bytes(),
+        &encode_element(types::PARAMETERS_DIGEST, &compute_sha256(&signed_part)),
+    ]
+    .concat();
+    let fields = [
+        encode_element(types::NAME, &name),
+        encode_element(types::NONCE, &[1; 4]),
+        signed_part,
+    ]
+    .concat();
+    let mut frame = Vec::new();
+    Envelope {
+        token,
+        ..Envelope::default()
+    }
+    .encode_headers(&mut frame, types::INTEREST, fields.len());
+    (name, [frame, fields].concat())
+}
+
+#[test]
+fn signed_interests_merge_and_get_their_own_name_token_and_signature() {
+    let (mut network, zone) = create_zone(1, 1);
+    let face = network.list_faces(zone.devices[0])[0];
+    // The second round is answered from the content store.
+    for expected_job_count in [1, 0] {
+        let requests = [0u8, 1, 6, 8, 9, 32].map(|length| {
+            let token = vec![length; length.into()];
+            let (name, frame) = encode_signed_interest(&[length; 32], &token);
+            network.send_frame(face, |buffer| buffer.extend(frame));
+            (name, token)
+        });
+        let jobs = network.take_jobs(&zone.computes);
+        assert_eq!(jobs.len(), expected_job_count);
+        jobs.iter().for_each(|job| network.send_result(job));
+        let replies = network.take_frames(zone.devices[0], |_, frame| {
+            let Ok(Packet::Data(data)) = Packet::parse(frame) else {
+                panic!("a stock client received a frame other than Data")
+            };
+            let (_, fields) = tlv::read_element(&mut Envelope::parse(frame).unwrap().1).unwrap();
+            let (signed_part, signature) = fields.split_at(fields.len() - 34);
+            assert_eq!(signature[2..], compute_sha256(signed_part));
+            assert_eq!(data.identity.params, encode_params(1));
+            Some((data.name.to_vec(), data.token.to_vec()))
+        });
+        assert_eq!(replies, requests);
+    }
+}
+
+#[test]
+fn stock_client_receives_nothing_before_its_reply() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new_stock(r#"{"id":1}"#));
+    network.send_frame(network.list_faces(zone.devices[0])[0], |buffer| {
+        tlv::write_element(buffer, types::LP_PACKET, &[])
+    });
+    network.run_with_progress(&job, 90_000);
+    network.send_announcement(zone.computes[0], create_announcement("1", 2));
+    network.send_result(&job);
+    assert_eq!(
+        network.take_frames(zone.devices[0], |_, frame| Some(u64::from(frame[0]))),
+        [types::DATA]
+    );
+}
+
+#[test]
+fn deadline_of_a_retransmitted_interest_does_not_fail_the_retransmission() {
+    let (mut network, zone) = create_zone(1, 1);
+    let call = Call {
+        lifetime_ms: 1000,
+        ..Call::new_stock(r#"{"id":1}"#)
+    };
+    let job = network.start_job(&zone, &call);
+    network.advance_ms(800);
+    network.send_call(zone.devices[0], &call);
+    network.advance_ms(800);
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn invalid_requests_get_a_clear_error() {
+    let (mut network, zone) = create_zone(1, 1);
+    let encode_reference = |length| {
+        Call {
+            params: BlobReference {
+                sha256: [1; 32],
+                length,
+            }
+            .encode()
+            .into(),
+            ..Call::new(1)
+        }
+        .encode()
+    };
+    let mut wrong_digest = Call::new(1).encode();
+    *wrong_digest.last_mut().unwrap() ^= 2;
+    let name = encode_element(types::NAME, OCR.parse::<FunctionName>().unwrap().as_bytes());
+    for (frame, code) in [
+        (
+            Call::new_stock(r#"{"id":1,"id":2}"#).encode(),
+            ErrorCode::InvalidParams,
+        ),
+        (
+            Call::new_stock(vec![b' '; (16 << 20) + 1]).encode(),
+            ErrorCode::TooLarge,
+        ),
+        (wrong_digest, ErrorCode::InvalidParams),
+        (
+            encode_element(types::INTEREST, &name),
+            ErrorCode::InvalidParams,
+        ),
+        (
+            encode_element(types::INTEREST, &[&name[..], &[36, 200]].concat()),
+            ErrorCode::InvalidParams,
+        ),
+        (encode_reference(4096), ErrorCode::InvalidParams),
+        (encode_reference(u32::MAX), ErrorCode::TooLarge),
+    ] {
+        network.send_frame(network.list_faces(zone.devices[0])[0], |buffer| {
+            buffer.extend(frame)
+        });
+        network.assert_failure(zone.devices[0], code);
+    }
+    network.assert_tables_empty();
+}

@@ -1,0 +1,109 @@
+//! Announcements and version switches.
+
+use std::time::Duration;
+
+use nearfield_wire::ErrorCode;
+use nearfield_wire::link::VERSION_LEASE;
+
+use crate::network::Network;
+use crate::peers::*;
+
+/// Runs request 1 on a compute node, and returns the version that the routers asked for.
+fn run_uncached_request(network: &mut Network, zone: &Zone) -> Vec<u8> {
+    let job = network.start_job(zone, &Call::new(1));
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    job.identity.as_ref().version.into()
+}
+
+#[test]
+fn highest_epoch_wins_and_old_results_are_neither_served_nor_joined() {
+    let (mut network, zone) = create_zone(2, 2);
+    assert_eq!(run_uncached_request(&mut network, &zone), b"1");
+    let old_job = network.start_job(&zone, &Call::new(2));
+    network.send_announcement(zone.computes[0], create_announcement("2", 5));
+    network.send_announcement(zone.computes[1], create_announcement("1", 4));
+    assert_eq!(run_uncached_request(&mut network, &zone), b"2");
+    assert_eq!(
+        network
+            .start_job(&zone, &Call::new(2))
+            .identity
+            .as_ref()
+            .version,
+        b"2"
+    );
+    network.send_result(&old_job);
+    network.assert_result(zone.devices[0], 2);
+}
+
+#[test]
+fn long_job_from_before_the_switch_keeps_its_version() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.run_with_progress(&job, 20_000);
+    network.send_announcement(zone.computes[0], create_announcement("2", 2));
+    network.run_with_progress(&job, 20_000);
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+}
+
+#[test]
+fn edge_that_missed_the_switch_never_returns_the_old_version() {
+    let (mut network, mut zone) = create_zone(1, 1);
+    run_uncached_request(&mut network, &zone);
+    network.remove_forwarder(zone.routers[0]);
+    zone.computes = zone.routers.clone();
+    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    let old_job = network.start_job(&zone, &Call::new(1));
+    network.send_announcement(zone.routers[0], create_announcement("2", 2));
+    network.send_result(&old_job);
+    assert_eq!(network.take_replies(zone.devices[0]), []);
+    let job = expect_one(network.take_jobs(&zone.routers));
+    assert_eq!(job.identity.as_ref().version, b"2");
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn retention_limits_the_time_in_content_stores() {
+    let (mut network, zone) = create_zone(1, 1);
+    let mut announcement = create_announcement("1", 1);
+    announcement.functions[0].retention = Some(Duration::from_secs(4));
+    network.send_announcement(zone.computes[0], announcement);
+    run_uncached_request(&mut network, &zone);
+    network.advance_ms(300);
+    run_uncached_request(&mut network, &zone);
+}
+
+#[test]
+fn device_cannot_announce() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.send_announcement(zone.devices[0], create_announcement("2", 99));
+    assert_eq!(run_uncached_request(&mut network, &zone), b"1");
+    assert_eq!(network.get_statistics(zone.edges[0]).invalid_frames, 1);
+}
+
+#[test]
+fn unknown_and_unreachable_functions_have_different_codes() {
+    let (mut network, zone) = create_zone(2, 1);
+    let mut announcement = create_announcement("1", 2);
+    announcement.functions.pop();
+    announcement.functions[0].cost = None;
+    network.send_announcement(zone.computes[0], announcement);
+    assert!(!network.get_forwarder(zone.edges[0]).has_routes());
+    for (function, code) in [
+        (OCR, ErrorCode::Unavailable),
+        (PLAN, ErrorCode::UnknownFunction),
+        ("/port/ocr/1", ErrorCode::UnknownFunction),
+    ] {
+        network.send_call(
+            zone.devices[0],
+            &Call {
+                function,
+                ..Call::new(1)
+            },
+        );
+        network.assert_failure(zone.devices[0], code);
+    }
+}
