@@ -15,6 +15,8 @@ enum Command {
     Local(nearfield_local::Command),
     #[command(flatten)]
     Monitor(nearfield_monitor::Command),
+    #[command(flatten)]
+    Bench(nearfield_bench::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -25,6 +27,7 @@ fn main() -> ExitCode {
         Command::Client(command) => command.run(),
         Command::Local(command) => command.run(),
         Command::Monitor(command) => command.run(),
+        Command::Bench(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
