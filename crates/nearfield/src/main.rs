@@ -17,6 +17,8 @@ enum Command {
     Monitor(nearfield_monitor::Command),
     #[command(flatten)]
     Bench(nearfield_bench::Command),
+    #[command(flatten)]
+    Node(nearfield_node::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -28,6 +30,7 @@ fn main() -> ExitCode {
         Command::Local(command) => command.run(),
         Command::Monitor(command) => command.run(),
         Command::Bench(command) => command.run(),
+        Command::Node(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
