@@ -16,6 +16,8 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::authenticator::Authenticator;
 use crate::socket;
@@ -152,10 +154,21 @@ pub fn init_logging() {
         .json()
         .flatten_event(true)
         .log_internal_errors(false);
+    // The Raft library logs routine events as warnings.
+    let raft_level = if level > LevelFilter::INFO {
+        level
+    } else {
+        LevelFilter::ERROR
+    };
+    let targets = Targets::new()
+        .with_default(level)
+        .with_target("openraft", raft_level);
     // A second call keeps the first subscriber.
     let _ = subscriber
         .with_max_level(level)
         .with_writer(io::stderr)
+        .finish()
+        .with(targets)
         .try_init();
 }
 

@@ -19,6 +19,10 @@ enum Command {
     Bench(nearfield_bench::Command),
     #[command(flatten)]
     Node(nearfield_node::Command),
+    #[command(flatten)]
+    Function(nearfield_function::Command),
+    #[command(flatten)]
+    Controller(nearfield_controller::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -31,6 +35,8 @@ fn main() -> ExitCode {
         Command::Monitor(command) => command.run(),
         Command::Bench(command) => command.run(),
         Command::Node(command) => command.run(),
+        Command::Function(command) => command.run(),
+        Command::Controller(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
