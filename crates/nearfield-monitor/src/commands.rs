@@ -1,6 +1,7 @@
 //! The commands that observe a cluster.
 
 mod failures;
+mod inspect;
 mod status;
 
 use std::io::{self, Write};
@@ -18,6 +19,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Search the edge routers' logs of failures and busy refusals
     Failures(failures::Arguments),
+    /// Show the replicas, holder, attempts and outcome of one request, without running it
+    Inspect(inspect::Arguments),
 }
 
 impl Command {
@@ -26,6 +29,7 @@ impl Command {
             match self {
                 Self::Status(arguments) => status::create_report(arguments).await,
                 Self::Failures(arguments) => failures::create_report(arguments).await,
+                Self::Inspect(arguments) => inspect::create_report(arguments).await,
             }
         })?;
         match io::stdout().write_all(output.as_bytes()) {

@@ -112,7 +112,8 @@ impl MetricWriter<'_> {
         self.write_counter("requests", "Requests from devices.", edge.counters.requests)?;
         self.write_counter("results", "Results sent to devices.", edge.counters.results)?;
         self.write_counter("busy", "Busy refusals sent to devices.", edge.counters.busy)?;
-        self.write_gauge("device_connections", "Open device connections.", edge.device_connections)
+        self.write_counter("unlogged_failures", "Records that the failure log lost.", edge.counters.unlogged_failures)?;
+        self.write_gauge("device_connections", "NDN connections and pending HTTP calls.", edge.device_connections)
     }
 
     fn write_compute_metrics(&mut self, compute: &ComputeStatus) -> fmt::Result {

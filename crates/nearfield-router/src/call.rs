@@ -1,0 +1,97 @@
+//! An asynchronous request on a local face of the forwarder.
+
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+
+use nearfield_forwarder::{LocalEvent, LocalFace, LocalReply, LocalRequest};
+use nearfield_server::Reactor;
+use nearfield_wire::Peer;
+use slotmap::{DefaultKey, Key, KeyData, SlotMap};
+
+use crate::endpoint::RouterEndpoint;
+
+/// The pending calls, by request token.
+#[derive(Default)]
+pub(crate) struct CallTable(SlotMap<DefaultKey, CallState>);
+
+#[derive(Default)]
+struct CallState {
+    /// The newest unread event. A slow reader skips progress, and no event follows the reply.
+    event: Option<LocalEvent>,
+    waker: Option<Waker>,
+}
+
+impl CallTable {
+    pub fn deliver_event(&mut self, event: LocalEvent) {
+        let (LocalEvent::Progress { token, .. } | LocalEvent::Reply { token, .. }) = event;
+        let Some(state) = self.0.get_mut(KeyData::from_ffi(token).into()) else {
+            return;
+        };
+        state.event = Some(event);
+        if let Some(waker) = state.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+/// Dropping a call discards its reply. The work continues.
+pub(crate) struct Call {
+    reactor: Reactor<RouterEndpoint>,
+    face: LocalFace,
+    key: DefaultKey,
+}
+
+impl Call {
+    /// Submits `request` under a new token. Also returns the reply if it is known at once.
+    pub fn start(
+        reactor: &Reactor<RouterEndpoint>,
+        peer: &Peer,
+        request: LocalRequest<'_>,
+    ) -> (Self, Option<LocalReply>) {
+        reactor.with(|endpoint, now, links| {
+            let face = endpoint.forwarder.open_local(peer);
+            let key = endpoint.calls.0.insert(CallState::default());
+            let request = LocalRequest {
+                token: key.data().as_ffi(),
+                ..request
+            };
+            let reply = endpoint.forwarder.submit(now, face, request, links);
+            (
+                Self {
+                    reactor: reactor.clone(),
+                    face,
+                    key,
+                },
+                reply,
+            )
+        })
+    }
+
+    pub async fn receive_event(&self) -> LocalEvent {
+        poll_fn(|context| {
+            self.reactor.with(|endpoint, _, _| {
+                let state = &mut endpoint.calls.0[self.key];
+                state.waker = Some(context.waker().clone());
+                state.event.take().map_or(Poll::Pending, Poll::Ready)
+            })
+        })
+        .await
+    }
+
+    pub async fn receive_reply(self) -> LocalReply {
+        loop {
+            if let LocalEvent::Reply { reply, .. } = self.receive_event().await {
+                return reply;
+            }
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.reactor.with(|endpoint, _, _| {
+            endpoint.calls.0.remove(self.key);
+            endpoint.forwarder.close_local(self.face);
+        });
+    }
+}

@@ -1,0 +1,61 @@
+//! Wraps the forwarder to wake the HTTP calls that it has events for.
+
+use nearfield_forwarder::Forwarder;
+use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time};
+
+use crate::call::CallTable;
+use crate::recorder::ReplyRecorder;
+
+pub(crate) struct RouterEndpoint {
+    pub forwarder: Forwarder<ReplyRecorder>,
+    pub calls: CallTable,
+    is_shut_down: bool,
+}
+
+impl RouterEndpoint {
+    pub fn new(forwarder: Forwarder<ReplyRecorder>) -> Self {
+        Self {
+            forwarder,
+            calls: CallTable::default(),
+            is_shut_down: false,
+        }
+    }
+
+    /// Fails the pending requests, and each one that arrives before the process exits.
+    pub fn shut_down(&mut self) {
+        self.is_shut_down = true;
+    }
+}
+
+impl Endpoint for RouterEndpoint {
+    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        self.forwarder.handle_open(now, face, peer, out);
+    }
+
+    #[inline]
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        self.forwarder.handle_frame(now, face, frame, out);
+    }
+
+    fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.forwarder.handle_close(now, face, out);
+    }
+
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        self.forwarder.handle_timeout(now, out);
+    }
+
+    fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.is_shut_down {
+            self.forwarder.shut_down(now, out);
+        }
+        self.forwarder.handle_batch_end(now, out);
+        while let Some(event) = self.forwarder.poll_local_event() {
+            self.calls.deliver_event(event);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.forwarder.poll_timeout()
+    }
+}

@@ -1,0 +1,105 @@
+//! A router's HTTP routes. `nearfield_server::http` has already checked the origin and the credential.
+
+mod body;
+mod budget;
+mod call;
+mod event_stream;
+mod input;
+mod websocket;
+
+use std::rc::Rc;
+
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, StatusCode};
+use nearfield_monitor::failures::{FAILURES_PATH, FailureQuery};
+use nearfield_monitor::serve_node_endpoint;
+use nearfield_server::Caller;
+use nearfield_server::http::{
+    Request, Response, create_failure_response, create_json_response, create_not_found_response,
+};
+use nearfield_wire::{ErrorCode, Failure, Role};
+use serde::de::DeserializeOwned;
+
+pub(crate) use budget::UploadBudget;
+
+use crate::failure_log::search_log;
+use crate::router::Router;
+
+/// The function's name follows, from its leading slash.
+const CALL_PATH: &str = "/v1/call";
+const WEBSOCKET_PATH: &str = "/v1/ndn";
+
+pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
+    let shared = router.clone();
+    nearfield_server::http::serve(&router.context, move |request, caller| {
+        route_request(shared.clone(), request, caller)
+    })
+}
+
+async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>) -> Response {
+    let is_edge = router.context.node.role == Role::Edge;
+    let is_call = request
+        .uri()
+        .path()
+        .strip_prefix(CALL_PATH)
+        .is_some_and(|name| name.starts_with('/'));
+    let outcome = match (request.method(), request.uri().path()) {
+        (&Method::POST, _) if is_edge && is_call => {
+            Ok(call::serve_call(&router, request, &caller.peer).await)
+        }
+        (method, _) if is_edge && is_call => Ok(create_method_refusal(method)),
+        (&Method::GET, WEBSOCKET_PATH) if is_edge => {
+            websocket::accept_upgrade(router, request, caller)
+        }
+        (&Method::GET, FAILURES_PATH) if is_edge => serve_failures(&router, &request).await,
+        _ => Ok(
+            serve_node_endpoint(&request, &router.context, || router.get_status())
+                .unwrap_or_else(|| create_not_found_response(&request)),
+        ),
+    };
+    outcome.unwrap_or_else(|failure| create_failure_response(&failure))
+}
+
+fn create_method_refusal(method: &Method) -> Response {
+    let message = format!("a function is called with POST, not {method}");
+    let mut response = create_failure_response(&Failure::new(ErrorCode::InvalidParams, message));
+    *response.status_mut() = StatusCode::METHOD_NOT_ALLOWED;
+    response
+        .headers_mut()
+        .insert(header::ALLOW, HeaderValue::from_static("POST"));
+    response
+}
+
+async fn serve_failures(router: &Router, request: &Request) -> Result<Response, Failure> {
+    let query: FailureQuery = parse_query(request.uri())?;
+    let directory = router.context.directory.clone();
+    let records = run_blocking(move || search_log(&directory, &query))
+        .await
+        .map_err(|error| {
+            Failure::new(
+                ErrorCode::Unavailable,
+                format!("cannot read the failure log: {error}"),
+            )
+        })?;
+    Ok(create_json_response(StatusCode::OK, &records))
+}
+
+fn parse_query<T: DeserializeOwned>(uri: &hyper::Uri) -> Result<T, Failure> {
+    serde_urlencoded::from_str(uri.query().unwrap_or_default()).map_err(|error| {
+        Failure::new(
+            ErrorCode::InvalidParams,
+            format!("invalid query string: {error}"),
+        )
+    })
+}
+
+/// Runs `work` off the event loop, on one of a few threads.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static THREAD_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(4);
+    let permit = THREAD_PERMITS.acquire().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        work()
+    });
+    task.await.expect("a panic aborts the process")
+}

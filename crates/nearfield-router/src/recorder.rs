@@ -1,0 +1,108 @@
+//! Records the replies to devices: latency for results, and a log record for everything else.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use nearfield_forwarder::{Observer, ReplyRecord};
+use nearfield_monitor::LatencyHistogram;
+use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
+use nearfield_monitor::status::RouterStatus;
+use nearfield_wire::{ErrorCode, Failure, Peer, Sha256Digest};
+
+use crate::failure_log::FailureLog;
+
+const RECENT_FAILURE_COUNT: usize = 10;
+const MAX_LOGGED_TEXT_BYTES: usize = 512;
+
+pub(crate) struct ReplyRecorder {
+    edge_name: String,
+    latency: BTreeMap<String, LatencyHistogram>,
+    failure_counts: BTreeMap<ErrorCode, u64>,
+    /// The HTTP requests that were refused before they reached the forwarder and its counters.
+    early_busy_count: u64,
+    early_failure_count: u64,
+    recent_failures: VecDeque<FailureRecord>,
+    log: FailureLog,
+}
+
+impl ReplyRecorder {
+    pub fn new(edge_name: String, log: FailureLog) -> Self {
+        Self {
+            edge_name,
+            latency: BTreeMap::new(),
+            // Prometheus misses the first increase of a counter that was not exported at zero.
+            failure_counts: ErrorCode::ALL.map(|code| (code, 0)).into(),
+            early_busy_count: 0,
+            early_failure_count: 0,
+            recent_failures: VecDeque::new(),
+            log,
+        }
+    }
+
+    /// Records a request that the forwarder did not see.
+    pub fn record_early_refusal(&mut self, peer: &Peer, function: &str, failure: &Failure) {
+        match failure.code {
+            ErrorCode::Busy => self.early_busy_count += 1,
+            _ => self.early_failure_count += 1,
+        }
+        self.record_failure(peer, function, None, failure);
+    }
+
+    pub fn add_to_status(&self, status: &mut RouterStatus) {
+        status.counters.requests += self.early_busy_count + self.early_failure_count;
+        status.counters.busy += self.early_busy_count;
+        status.counters.failures += self.early_failure_count;
+        status.counters.unlogged_failures = self.log.get_lost_count();
+        let failure_counts = self
+            .failure_counts
+            .iter()
+            .filter(|(code, _)| **code != ErrorCode::Busy);
+        status.failures_by_code = failure_counts
+            .map(|(code, count)| (code.to_string(), *count))
+            .collect();
+        status.latency = self.latency.clone();
+        status.recent_failures = self.recent_failures.clone().into();
+    }
+
+    fn record_failure(
+        &mut self,
+        peer: &Peer,
+        function: &str,
+        params_sha256: Option<Sha256Digest>,
+        failure: &Failure,
+    ) {
+        *self.failure_counts.entry(failure.code).or_default() += 1;
+        let truncate =
+            |text: &str| text[..text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)].to_owned();
+        let record = FailureRecord {
+            unix_ms: read_unix_ms(),
+            device: peer.name.clone(),
+            function: truncate(function),
+            params_sha256: params_sha256.map(hex::encode),
+            code: failure.code.to_string(),
+            message: truncate(&failure.message),
+            node: truncate(failure.node.as_ref().unwrap_or(&self.edge_name)),
+            edge: self.edge_name.clone(),
+            omitted_count: 0,
+        };
+        self.recent_failures.truncate(RECENT_FAILURE_COUNT - 1);
+        self.recent_failures.push_front(record.clone());
+        self.log.append(record);
+    }
+}
+
+impl Observer for ReplyRecorder {
+    #[inline]
+    fn observe_reply(&mut self, record: &ReplyRecord<'_>) {
+        if let Some(failure) = record.failure {
+            self.record_failure(record.peer, record.function, record.params_sha256, failure);
+        } else if let Some(histogram) = self.latency.get_mut(record.function) {
+            histogram.record(record.latency);
+        } else {
+            // Only deployed functions have results, which bounds the number of histograms.
+            self.latency
+                .entry(record.function.into())
+                .or_default()
+                .record(record.latency);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The state that a router's tasks share, and its start, status and drain.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nearfield_config::{ClusterConfig, NodeConfig};
+use nearfield_forwarder::Forwarder;
+use nearfield_monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
+use nearfield_server::{NodeContext, Reactor, read_clock};
+use nearfield_wire::{Outbox, Role};
+use tokio::time::sleep;
+
+use crate::endpoint::RouterEndpoint;
+use crate::failure_log::FailureLog;
+use crate::http::UploadBudget;
+use crate::recorder::ReplyRecorder;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The time for the last replies to reach their sockets.
+const FLUSH_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Router {
+    pub context: Rc<NodeContext>,
+    pub reactor: Reactor<RouterEndpoint>,
+    pub upload_budget: UploadBudget,
+    /// Each HTTP call holds a clone until its response is written.
+    pub drain_guard: Arc<()>,
+    pub drain_start_time: Cell<Option<Instant>>,
+}
+
+impl Router {
+    pub fn start(context: Rc<NodeContext>) -> anyhow::Result<Rc<Self>> {
+        let NodeContext {
+            config,
+            node,
+            directory,
+            ..
+        } = &*context;
+        let recorder = ReplyRecorder::new(node.name.clone(), FailureLog::new(directory));
+        let forwarder = Forwarder::new(
+            config.router.to_forwarder_config(node, rand::random()),
+            recorder,
+        );
+        let reactor = Reactor::listen(&context, RouterEndpoint::new(forwarder))?;
+        for upstream in list_upstreams(config, node) {
+            reactor.with(|_, _, links| links.connect(&upstream.name, &upstream.ndn_address));
+        }
+        Ok(Rc::new(Self {
+            reactor,
+            upload_budget: UploadBudget::new(&config.router.limits),
+            drain_guard: Arc::default(),
+            drain_start_time: Cell::new(None),
+            context,
+        }))
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.reactor.inspect(|RouterEndpoint { forwarder, .. }| {
+            let statistics = forwarder.get_statistics();
+            let mut status = RouterStatus {
+                pit_entries: statistics.pit_entries,
+                content_store_bytes: statistics.content_store_bytes,
+                device_connections: statistics.device_faces,
+                next_hops: statistics.next_hops,
+                functions: forwarder.list_functions(),
+                counters: RouterCounters {
+                    requests: statistics.requests,
+                    results: statistics.results,
+                    busy: statistics.busy,
+                    failures: statistics.failures,
+                    merged: statistics.merged,
+                    cache_hits: statistics.cache_hits,
+                    identity_mismatches: statistics.identity_mismatches,
+                    failovers: statistics.failovers,
+                    ..RouterCounters::default()
+                },
+                ..RouterStatus::default()
+            };
+            forwarder.get_observer().add_to_status(&mut status);
+            let not_ready_reason = match self.drain_start_time.get() {
+                Some(_) => Some("draining".into()),
+                None => (!forwarder.has_routes()).then(|| "no route to any function".into()),
+            };
+            NodeStatus {
+                name: self.context.node.name.clone(),
+                not_ready_reason,
+                detail: RoleStatus::Router(status),
+            }
+        })
+    }
+
+    /// Waits for pending requests. After `drain_timeout` or a second signal, it fails the rest.
+    pub async fn drain(&self) -> std::io::Result<()> {
+        tracing::info!("drain started");
+        self.drain_start_time.set(Some(Instant::now()));
+        self.reactor
+            .with(|endpoint, now, links| endpoint.forwarder.start_drain(now, links));
+        tokio::select! {
+            () = self.wait_until_drained() => tracing::info!("drain completed"),
+            () = sleep(self.context.config.router.drain_timeout) => tracing::warn!("drain timed out"),
+            () = self.context.watch_termination()? => tracing::warn!("drain interrupted by a signal"),
+        }
+        self.reactor.with(|endpoint, _, _| endpoint.shut_down());
+        sleep(FLUSH_DELAY).await;
+        Ok(())
+    }
+
+    async fn wait_until_drained(&self) {
+        while Arc::strong_count(&self.drain_guard) > 1
+            || !self
+                .reactor
+                .inspect(|endpoint| endpoint.forwarder.is_drained(read_clock()))
+        {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// An edge dials its zone's routers. A zone router dials those before it in the cluster file, so one
+/// that is appended joins the mesh without a restart of the others.
+fn list_upstreams<'a>(
+    config: &'a ClusterConfig,
+    node: &NodeConfig,
+) -> impl Iterator<Item = &'a NodeConfig> {
+    config
+        .list_nodes(Role::ZoneRouter)
+        .take_while(|upstream| upstream.name != node.name)
+        .filter(|upstream| node.role == Role::ZoneRouter || upstream.zone == node.zone)
+}
