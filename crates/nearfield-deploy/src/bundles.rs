@@ -1,0 +1,125 @@
+//! Writes the credentials, the Prometheus targets and one directory of files for each host.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
+use nearfield_security::{Access, CredentialsDirectory, write_private_file};
+use nearfield_wire::Role;
+use serde_json::json;
+
+use crate::layout::get_host_address;
+
+const CREDENTIALS_DIRECTORY: &str = "credentials";
+const TARGETS_FILE_NAME: &str = "prometheus-targets.json";
+
+pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
+    let directory = output_directory.join(CREDENTIALS_DIRECTORY);
+    CredentialsDirectory::list_node_files(name)
+        .iter()
+        .all(|file| directory.join(file).exists())
+}
+
+pub(crate) fn write_bundles(
+    output_directory: &Path,
+    config: &ClusterConfig,
+    previous_nodes: &[NodeConfig],
+) -> anyhow::Result<()> {
+    let directory = std::path::absolute(output_directory)?;
+    create_credentials(&directory.join(CREDENTIALS_DIRECTORY), config)?;
+    write_private_file(&directory.join(TARGETS_FILE_NAME), &format_targets(config))?;
+
+    let mut shared_files = vec![Path::new(CLUSTER_FILE_NAME)];
+    if let Some(path) = &config.functions_file {
+        ensure!(
+            path.parent() == Some(&directory),
+            "functions_file must be in {}; pass it as --functions",
+            directory.display()
+        );
+        shared_files.push(path.strip_prefix(&directory)?);
+    }
+    let get_bundle = |node| directory.join("hosts").join(get_host_address(node));
+    for bundle in previous_nodes
+        .iter()
+        .map(get_bundle)
+        .filter(|bundle| bundle.join("install.sh").exists())
+    {
+        std::fs::remove_dir_all(&bundle)
+            .with_context(|| format!("cannot replace {}", bundle.display()))?;
+    }
+    for node in &config.nodes {
+        let bundle = get_bundle(node);
+        write_private_file(
+            &bundle.join("install.sh"),
+            include_str!("../templates/install.sh"),
+        )?;
+        write_private_file(
+            &bundle.join(format!("nearfield-{}.service", node.name)),
+            &format_unit(node, config),
+        )?;
+        // A host gets its own nodes' keys, and never the authority's key or a token.
+        let node_files = CredentialsDirectory::list_node_files(&node.name)
+            .map(|file| Path::new(CREDENTIALS_DIRECTORY).join(file));
+        for file in node_files
+            .iter()
+            .map(Path::new)
+            .chain(shared_files.iter().copied())
+        {
+            let (source, destination) = (directory.join(file), bundle.join("etc").join(file));
+            let content = std::fs::read_to_string(&source)
+                .with_context(|| format!("cannot read {}", source.display()))?;
+            write_private_file(&destination, &content)?;
+        }
+    }
+    Ok(())
+}
+
+fn create_credentials(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
+    ensure!(
+        config.credentials.as_deref() == Some(path),
+        "{CLUSTER_FILE_NAME} must keep credentials = {CREDENTIALS_DIRECTORY:?}"
+    );
+    let credentials = CredentialsDirectory::new(path);
+    credentials.create(&config.nodes, false)?;
+    let token_path = path.join("monitor.token");
+    if !token_path.exists() {
+        write_private_file(
+            &token_path,
+            &credentials
+                .load_token_issuer()?
+                .issue_token("monitor", Access::Monitor)?,
+        )?;
+    }
+    Ok(())
+}
+
+fn format_targets(config: &ClusterConfig) -> String {
+    let targets = config.nodes.iter().map(|node| {
+        let labels = json!({"instance": node.name, "role": node.role, "zone": node.zone});
+        json!({"targets": [node.http_address], "labels": labels})
+    });
+    format!("{:#}\n", serde_json::Value::from_iter(targets))
+}
+
+fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
+    let (command, stop_timeout) = match node.role {
+        Role::Compute => {
+            // A drain waits for the running executions and then moves shards.
+            let max_runtime = config
+                .functions
+                .iter()
+                .map(|function| function.max_runtime)
+                .max();
+            ("compute", max_runtime.unwrap_or_default().as_secs() + 600)
+        }
+        Role::Controller => ("controller", 30),
+        _ => ("router", 180),
+    };
+    format!(
+        include_str!("../templates/node.service"),
+        name = node.name,
+        command = command,
+        stop_timeout = stop_timeout,
+        data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),
+    )
+}
