@@ -41,12 +41,15 @@ pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copy
     let zones = index_zones(nodes);
     let copyset_count = compute_copyset_count(nodes.len(), width);
     let mut membership_counts = vec![0_usize; nodes.len()];
-    let mut shard_counts = vec![0_usize; nodes.len()];
+
     let mut peers = vec![Vec::new(); nodes.len()];
 
     let create_copyset = |copyset_index: usize| {
         let id = CopysetId(copyset_index as u16);
-        let get_boundary = |index: usize| (index * SHARD_COUNT / copyset_count) as u16;
+        // The copysets with an extra shard come first, so that every node gets about as many of them.
+        let get_boundary = |index: usize| {
+            (index * (SHARD_COUNT / copyset_count) + index.min(SHARD_COUNT % copyset_count)) as u16
+        };
         let shards = get_boundary(copyset_index)..get_boundary(copyset_index + 1);
 
         // Using the zones with the most least-loaded nodes first keeps the last copysets of a round
@@ -71,7 +74,6 @@ pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copy
                         membership_counts[index],
                         std::cmp::Reverse(zone_backlogs[zones[index]]),
                         shared_counts[index],
-                        shard_counts[index],
                         hash_pair(id.0, nodes[index].id.0),
                     )
                 });
@@ -83,7 +85,7 @@ pub(crate) fn create_copysets(nodes: &[Arc<Node>], width: usize) -> Vec<Arc<Copy
         }
         for &index in &chosen {
             membership_counts[index] += 1;
-            shard_counts[index] += shards.len();
+
             peers[index].extend(&chosen);
         }
         let members: Members = chosen

@@ -115,11 +115,7 @@ pub(super) fn update_liveness(
     for record in map.iter_records() {
         let incarnation = record.incarnation;
         let intent = observations.get_intent(incarnation);
-        // With `--force` the operator vouches for a node that was lost together with its witnesses.
-        let is_fenced = grantor.is_fenced_by_controllers(now, record)
-            && (map[incarnation.node].state == NodeState::ForceRemoved
-                || grantor.is_fenced_by_witnesses(now, record, map));
-        if is_fenced || intent == Intent::Leave {
+        if grantor.is_fenced(now, record, map) || intent == Intent::Leave {
             draft.declare_dead(incarnation);
         } else if observations.get_silence(now, incarnation) >= LEASE_DURATION {
             draft.advance_liveness(incarnation, Liveness::Evicting);

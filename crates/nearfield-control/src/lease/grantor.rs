@@ -8,7 +8,8 @@ use nearfield_wire::Time;
 use super::FENCING_DELAY;
 use crate::rules::Rule;
 use crate::{
-    ClusterMap, Incarnation, IncarnationRecord, LeaseRequest, Liveness, Members, QUORUM, WitnessSet,
+    ClusterMap, Incarnation, IncarnationRecord, LeaseRequest, Liveness, Members, NodeState, QUORUM,
+    WitnessSet,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -119,15 +120,19 @@ impl Grantor {
         sets
     }
 
-    /// Returns whether `record` is evicting and every lease from a controller has run out.
-    pub fn is_fenced_by_controllers(&self, now: Time, record: &IncarnationRecord) -> bool {
+    /// Returns whether `record` is evicting and all its leases have run out.
+    pub fn is_fenced(&self, now: Time, record: &IncarnationRecord, map: &ClusterMap) -> bool {
         let last_request = self.last_requests.get(&record.incarnation);
         let renewed_at = last_request.map_or(self.elected_at, |request| request.received_at);
-        record.liveness == Liveness::Evicting && now >= renewed_at + FENCING_DELAY
+        // With `--force` the operator vouches for a node that was lost together with its witnesses.
+        let is_forced = map[record.incarnation.node].state == NodeState::ForceRemoved;
+        record.liveness == Liveness::Evicting
+            && now >= renewed_at + FENCING_DELAY
+            && (is_forced || self.is_fenced_by_witnesses(now, record, map))
     }
 
     /// Returns whether no witness set that the holder may be using can still form a quorum.
-    pub fn is_fenced_by_witnesses(
+    fn is_fenced_by_witnesses(
         &self,
         now: Time,
         record: &IncarnationRecord,

@@ -4,6 +4,8 @@
 
 mod grantor;
 mod holder;
+#[cfg(test)]
+mod model;
 mod witness;
 
 use std::time::Duration;

@@ -1,0 +1,7 @@
+//! Tests the controllers' decisions against agents on a virtual clock.
+
+mod cluster;
+mod fencing;
+mod placement;
+mod recovery;
+mod resizing;
