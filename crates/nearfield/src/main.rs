@@ -23,6 +23,10 @@ enum Command {
     Function(nearfield_function::Command),
     #[command(flatten)]
     Controller(nearfield_controller::Command),
+    #[command(flatten)]
+    Router(nearfield_router::Command),
+    #[command(flatten)]
+    Deploy(nearfield_deploy::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -37,6 +41,8 @@ fn main() -> ExitCode {
         Command::Node(command) => command.run(),
         Command::Function(command) => command.run(),
         Command::Controller(command) => command.run(),
+        Command::Router(command) => command.run(),
+        Command::Deploy(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {
