@@ -5,6 +5,8 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use nearfield_client::{Client, ClientConfig, Request};
+use nearfield_server::create_runtime;
 use serde_json::Value;
 
 use crate::harness::{
@@ -110,7 +112,21 @@ fn show_progress(cluster: &LocalCluster) -> Result<()> {
         "a tablet with a 1 s deadline received deadline-exceeded, and retries",
     )?;
 
-    call_function(cluster, 0, PLAN_FUNCTION, &params)?;
+    let client = Client::new(ClientConfig::from_cluster(&cluster.load_config()?, 0))?;
+    let mut printed_quarter = None;
+    let call = client.call_with_progress(Request::new(PLAN_FUNCTION, &params)?, |progress| {
+        let percent = progress.fraction.map(|fraction| (fraction * 100.0) as u32);
+        if let Some(percent) = percent
+            && printed_quarter.replace(percent / 25) != Some(percent / 25)
+        {
+            println!("   progress: {percent}%");
+        }
+    });
+    create_runtime()?.block_on(call)?;
+    report_check(
+        printed_quarter.is_some(),
+        "the retry received progress, then the plan",
+    )?;
     report_check(
         cluster.find_executions(&params)?.len() == 1,
         "the retry joined the first execution",

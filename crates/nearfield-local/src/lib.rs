@@ -2,8 +2,7 @@
 //! commands, and the [`harness`] that tests drive them with.
 //!
 //! `up` is the parent of every node. The other commands ask it to act through a Unix socket in the
-//! data directory. Nodes are started as child processes, so this crate links no node's code, and
-//! the load generator may depend on it.
+//! data directory. The load generator depends on this crate, so this crate may not depend on it.
 
 mod control;
 mod demo;

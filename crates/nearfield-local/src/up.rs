@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nearfield_config::ClusterConfig;
+use nearfield_controller::ControllerClient;
 use nearfield_server::{create_runtime, raise_file_limit};
 use nearfield_wire::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -73,7 +74,7 @@ async fn supervise_cluster(
 
     let mut cluster = RunningCluster::start(arguments, data_directory)?;
     let initial_config = cluster.config.clone();
-    let mut startup = pin!(complete_startup(&initial_config));
+    let mut startup = pin!(complete_startup(&initial_config, data_directory));
     let mut is_ready = false;
     loop {
         tokio::select! {
@@ -103,7 +104,15 @@ async fn supervise_cluster(
     }
 }
 
-async fn complete_startup(config: &ClusterConfig) -> Result<()> {
+async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Result<()> {
+    // A second bootstrap would create a new cluster ID if every controller had lost its disk.
+    let marker_path = data_directory.join("bootstrapped");
+    if !marker_path.exists() {
+        ControllerClient::new(config.clone())?
+            .bootstrap_cluster()
+            .await?;
+        File::create(marker_path)?;
+    }
     // Edge routers come last, since their routes depend on all other nodes.
     wait_for_nodes(config, config.nodes.iter().rev()).await
 }
