@@ -29,4 +29,4 @@ pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, MAX_EDGE_COUNT, select_edges};
 pub use nearfield_server::DeviceCredentials;
 pub use nearfield_wire::{ErrorCode, Failure};
-pub use request::{Blob, CallResult, Progress, Request};
+pub use request::{Blob, CallResult, Progress, Request, canonicalize_params};

@@ -43,6 +43,18 @@ fn check_blob_size(size: usize) -> Result<(), Failure> {
     Ok(())
 }
 
+/// Converts JSON or CBOR to canonical CBOR. Fails with `invalid-params` or `too-large`.
+pub fn canonicalize_params(params: &[u8]) -> Result<Vec<u8>, Failure> {
+    let params = nearfield_canonical::canonicalize(params).map_err(|error| {
+        let code = match error {
+            nearfield_canonical::Error::TooLarge { .. } => ErrorCode::TooLarge,
+            nearfield_canonical::Error::Invalid { .. } => ErrorCode::InvalidParams,
+        };
+        Failure::new(code, error.to_string())
+    })?;
+    Ok(params.into_owned())
+}
+
 /// A function name with canonical parameters, blobs and a deadline. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -62,14 +74,10 @@ impl Request {
                 format!("invalid function name: {error}"),
             )
         })?;
-        let params = nearfield_canonical::canonicalize(params.as_ref()).map_err(|error| {
-            let code = match error {
-                nearfield_canonical::Error::TooLarge { .. } => ErrorCode::TooLarge,
-                nearfield_canonical::Error::Invalid { .. } => ErrorCode::InvalidParams,
-            };
-            Failure::new(code, error.to_string())
-        })?;
-        Ok(Self::from_canonical(function, params.into_owned().into()))
+        Ok(Self::from_canonical(
+            function,
+            canonicalize_params(params.as_ref())?.into(),
+        ))
     }
 
     /// Builds a request without checking `params`. The network refuses them if they are not

@@ -1,0 +1,115 @@
+//! `nearfield._native`: the Rust client for Python. `python/nearfield` wraps it in the public API.
+//!
+//! The client's thread never takes the interpreter lock, so a busy interpreter delays no failover.
+
+#![cfg(feature = "extension-module")]
+
+mod call;
+mod params;
+
+use std::time::Duration;
+
+use nearfield_client::{ClientConfig, DeviceCredentials, Failure, Request};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::call::{Call, Notifier};
+use crate::params::{Blob, Params};
+
+/// Builds the `CallError` or `BusyError` for `failure`.
+fn convert_failure(failure: Failure) -> PyErr {
+    let Failure {
+        code,
+        message,
+        retryable,
+        retry_after_ms,
+        node,
+    } = failure;
+    Python::attach(|python| {
+        let arguments = (code.as_str(), message, retryable, retry_after_ms, node);
+        let module = python.import("nearfield._replies");
+        module
+            .and_then(|module| module.call_method1("build_error", arguments))
+            .map_or_else(|error| error, PyErr::from_value)
+    })
+}
+
+fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds).map_err(|_| {
+        PyValueError::new_err(format!(
+            "{name} must be a finite, non-negative number of seconds, not {seconds}"
+        ))
+    })
+}
+
+#[pyclass(frozen, module = "nearfield._native")]
+struct Client(nearfield_client::Client);
+
+#[pymethods]
+impl Client {
+    /// `credentials` is the CA certificate in PEM and the device token.
+    #[new]
+    fn new(
+        edges: Vec<String>,
+        credentials: Option<(String, String)>,
+        silence_timeout: f64,
+    ) -> PyResult<Self> {
+        let credentials =
+            credentials.map(|(authority, token)| DeviceCredentials::new(&authority, &token));
+        let config = ClientConfig {
+            credentials: credentials
+                .transpose()
+                .map_err(|error| PyValueError::new_err(error.to_string()))?,
+            silence_timeout: convert_seconds("silence_timeout", silence_timeout)?,
+            ..ClientConfig::from_addresses(edges)
+        };
+        nearfield_client::Client::new(config)
+            .map(Self)
+            .map_err(|error| match error.kind() {
+                std::io::ErrorKind::InvalidInput => PyValueError::new_err(error.to_string()),
+                _ => error.into(),
+            })
+    }
+
+    fn start_call(
+        &self,
+        function: &str,
+        params: &Bound<'_, PyAny>,
+        blobs: Vec<Py<Blob>>,
+        deadline: f64,
+    ) -> PyResult<Call> {
+        let deadline = convert_seconds("deadline", deadline)?;
+        let Params {
+            encoded,
+            blobs: embedded_blobs,
+        } = Params::from_object(params)?;
+        let mut blobs = blobs
+            .iter()
+            .map(|blob| blob.get().0.clone())
+            .chain(embedded_blobs);
+        let request = params.py().detach(|| Request::new(function, encoded));
+        let request = request.and_then(|request| blobs.try_fold(request, Request::with_blob));
+        Ok(Call::new(self.0.start_call(
+            request.map_err(convert_failure)?.with_deadline(deadline),
+        )))
+    }
+}
+
+/// Returns the canonical CBOR of `params`. Two calls to a function merge if these bytes are equal.
+#[pyfunction]
+fn canonicalize(params: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+    let encoded = Params::from_object(params)?.encoded;
+    params
+        .py()
+        .detach(|| nearfield_client::canonicalize_params(&encoded))
+        .map_err(convert_failure)
+}
+
+#[pymodule(name = "_native")]
+fn register_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<Blob>()?;
+    module.add_class::<Call>()?;
+    module.add_class::<Client>()?;
+    module.add_class::<Notifier>()?;
+    module.add_function(wrap_pyfunction!(canonicalize, module)?)
+}

@@ -1,0 +1,235 @@
+//! Converts Python values to plain CBOR, which `nearfield-canonical` then canonicalizes.
+//!
+//! Going through `json.dumps` would lose `bytes` values, and would merge the keys `1` and `"1"`.
+
+use bytes::Bytes;
+use nearfield_canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
+use nearfield_client::{ErrorCode, Failure};
+use pyo3::prelude::*;
+use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
+use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyString, PyTuple};
+
+use crate::convert_failure;
+
+const UNSIGNED: u8 = 0x00;
+const NEGATIVE: u8 = 0x20;
+const BYTES: u8 = 0x40;
+const TEXT: u8 = 0x60;
+const ARRAY_START: u8 = 0x9f;
+const MAP_START: u8 = 0xbf;
+const FALSE: u8 = 0xf4;
+const NULL: u8 = 0xf6;
+const FLOAT64: u8 = 0xfb;
+const BREAK: u8 = 0xff;
+
+/// Bytes that travel apart from the parameters, and only if the executor needs them.
+///
+/// A Blob inside `params` stands for its hex SHA-256 and is attached to the call.
+#[pyclass(frozen, module = "nearfield")]
+pub struct Blob(pub nearfield_client::Blob);
+
+#[pymethods]
+impl Blob {
+    #[new]
+    fn new(python: Python<'_>, content: PyBackedBytes) -> PyResult<Self> {
+        let content = Bytes::from_owner(content);
+        python
+            .detach(|| nearfield_client::Blob::new(content))
+            .map(Self)
+            .map_err(convert_failure)
+    }
+
+    /// The SHA-256 of the content, in hex.
+    #[getter]
+    fn get_sha256(&self) -> String {
+        self.0.to_hex_digest()
+    }
+}
+
+/// Parameters in JSON or CBOR, with the blobs that they embedded.
+pub struct Params {
+    pub encoded: Bytes,
+    pub blobs: Vec<nearfield_client::Blob>,
+}
+
+impl Params {
+    /// Accepts a mapping, JSON as `str`, or JSON or CBOR as `bytes`.
+    pub fn from_object(params: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let mut encoder = Encoder::default();
+        let encoded = if let Ok(text) = params.extract::<PyBackedStr>() {
+            Bytes::from_owner(text)
+        } else if let Ok(bytes) = params.extract::<PyBackedBytes>() {
+            Bytes::from_owner(bytes)
+        } else if params.is_instance_of::<PyMapping>() {
+            encoder.write_value(params, 1).map_err(|error| {
+                convert_failure(Failure::new(
+                    error.code,
+                    format!("params{}: {}", error.path, error.reason),
+                ))
+            })?;
+            encoder.buffer.into()
+        } else {
+            let message = format!(
+                "params must be a mapping, or valid JSON or CBOR, not {}",
+                params.get_type()
+            );
+            return Err(convert_failure(Failure::new(
+                ErrorCode::InvalidParams,
+                message,
+            )));
+        };
+        Ok(Self {
+            encoded,
+            blobs: encoder.blobs,
+        })
+    }
+}
+
+#[derive(Default)]
+struct Encoder {
+    buffer: Vec<u8>,
+    blobs: Vec<nearfield_client::Blob>,
+}
+
+struct EncodeError {
+    code: ErrorCode,
+    /// Subscripts that lead to the value, such as `['chunks'][2]`.
+    path: String,
+    reason: String,
+}
+
+impl EncodeError {
+    fn new(reason: impl ToString) -> Self {
+        Self {
+            code: ErrorCode::InvalidParams,
+            path: String::new(),
+            reason: reason.to_string(),
+        }
+    }
+
+    fn prepend_subscript(mut self, subscript: impl std::fmt::Debug) -> Self {
+        self.path.insert_str(0, &format!("[{subscript:?}]"));
+        self
+    }
+}
+
+impl From<PyErr> for EncodeError {
+    fn from(error: PyErr) -> Self {
+        Self::new(error)
+    }
+}
+
+impl Encoder {
+    fn write_value(&mut self, value: &Bound<'_, PyAny>, depth: usize) -> Result<(), EncodeError> {
+        self.check_size(0)?;
+        if let Ok(text) = value.cast::<PyString>() {
+            self.write_string(TEXT, text.to_str()?.as_bytes())?;
+        } else if let Ok(boolean) = value.cast::<PyBool>() {
+            self.buffer.push(FALSE + u8::from(boolean.is_true()));
+        } else if value.is_instance_of::<PyInt>() {
+            self.write_integer(value)?;
+        } else if let Ok(float) = value.cast::<PyFloat>() {
+            self.buffer.push(FLOAT64);
+            self.buffer.extend(float.value().to_be_bytes());
+        } else if value.is_none() {
+            self.buffer.push(NULL);
+        } else if let Ok(dictionary) = value.cast::<PyDict>() {
+            self.write_map(dictionary.iter(), depth)?;
+        } else if value.is_instance_of::<PyList>() || value.is_instance_of::<PyTuple>() {
+            self.begin_container(ARRAY_START, depth)?;
+            for (index, element) in value.try_iter()?.enumerate() {
+                self.write_value(&element?, depth + 1)
+                    .map_err(|error| error.prepend_subscript(index))?;
+            }
+            self.buffer.push(BREAK);
+        } else if let Ok(blob) = value.cast::<Blob>() {
+            self.blobs.push(blob.get().0.clone());
+            self.write_string(TEXT, blob.get().get_sha256().as_bytes())?;
+        } else if let Ok(bytes) = value.extract::<PyBackedBytes>() {
+            self.write_string(BYTES, &bytes)?;
+        } else if let Ok(mapping) = value.cast::<PyMapping>() {
+            self.write_map(mapping.items()?.extract::<Vec<_>>()?.into_iter(), depth)?;
+        } else if let Ok(integer) = value.call_method0("__index__") {
+            // NumPy's integers, as in a crop box from OpenCV.
+            self.write_integer(&integer)?;
+        } else {
+            return Err(EncodeError::new(format!(
+                "{} is not a parameter type",
+                value.get_type()
+            )));
+        }
+        Ok(())
+    }
+
+    fn write_map<'py>(
+        &mut self,
+        entries: impl Iterator<Item = (Bound<'py, PyAny>, Bound<'py, PyAny>)>,
+        depth: usize,
+    ) -> Result<(), EncodeError> {
+        self.begin_container(MAP_START, depth)?;
+        for (key, value) in entries {
+            if !key.is_instance_of::<PyString>() {
+                return Err(EncodeError::new(format!("key {key:?} is not a str")));
+            }
+            self.write_value(&key, depth)?;
+            self.write_value(&value, depth + 1)
+                .map_err(|error| error.prepend_subscript(key))?;
+        }
+        self.buffer.push(BREAK);
+        Ok(())
+    }
+
+    /// The depth limit also ends the recursion into a container that holds itself.
+    fn begin_container(&mut self, start: u8, depth: usize) -> Result<(), EncodeError> {
+        if depth > MAX_DEPTH {
+            return Err(EncodeError::new(nearfield_canonical::Reason::TooDeep));
+        }
+        self.buffer.push(start);
+        Ok(())
+    }
+
+    fn write_integer(&mut self, integer: &Bound<'_, PyAny>) -> Result<(), EncodeError> {
+        let (major, argument) = match integer.extract::<i64>() {
+            Ok(value @ ..0) => (NEGATIVE, !value as u64),
+            Ok(value) => (UNSIGNED, value as u64),
+            Err(_) => {
+                let out_of_range =
+                    |_| EncodeError::new(nearfield_canonical::Reason::IntegerOutOfRange);
+                (UNSIGNED, integer.extract::<u64>().map_err(out_of_range)?)
+            }
+        };
+        self.write_head(major, argument);
+        Ok(())
+    }
+
+    fn write_string(&mut self, major: u8, content: &[u8]) -> Result<(), EncodeError> {
+        self.check_size(content.len())?;
+        self.write_head(major, content.len() as u64);
+        self.buffer.extend_from_slice(content);
+        Ok(())
+    }
+
+    fn write_head(&mut self, major: u8, argument: u64) {
+        let (additional, width) = match argument {
+            0..24 => (argument as u8, 0),
+            24..0x100 => (24, 1),
+            0x100..0x1_0000 => (25, 2),
+            0x1_0000..0x1_0000_0000 => (26, 4),
+            _ => (27, 8),
+        };
+        self.buffer.push(major | additional);
+        self.buffer
+            .extend_from_slice(&argument.to_be_bytes()[8 - width..]);
+    }
+
+    fn check_size(&self, added_bytes: usize) -> Result<(), EncodeError> {
+        if self.buffer.len() + added_bytes > MAX_PARAMS_BYTES {
+            let reason = format!("the parameters exceed the limit of {MAX_PARAMS_BYTES} bytes");
+            return Err(EncodeError {
+                code: ErrorCode::TooLarge,
+                ..EncodeError::new(reason)
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+"""The asyncio client."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
+
+from ._client import DEFAULT_DEADLINE, BaseClient, Params
+from ._native import Blob, Call, Notifier
+from ._replies import Progress, Result
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+
+class _Dispatcher:
+    """Wakes the tasks of one event loop when their calls have updates."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._notifier = Notifier()
+        self._waiters: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self._notifier.fileno(), self._wake_waiters)
+
+    async def wait_for_update(self, call: Call) -> Progress | Result:
+        key = id(call)
+        while (update := call.poll_update(self._notifier, key)) is None:
+            self._waiters[key] = asyncio.get_running_loop().create_future()
+            try:
+                await self._waiters[key]
+            finally:
+                del self._waiters[key]
+        return update
+
+    def _wake_waiters(self) -> None:
+        for key in self._notifier.take_keys():
+            waiter = self._waiters.get(key)
+            if waiter is not None and not waiter.done():
+                waiter.set_result(None)
+
+
+_DISPATCHERS: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
+
+
+class AsyncClient(BaseClient):
+    """An asyncio client. Pending calls share one connection and occupy no thread."""
+
+    async def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        blobs: Iterable[Blob | bytes] = (),
+        on_progress: Callable[[Progress], object] | None = None,
+    ) -> Result:
+        """Like :meth:`Client.call`. Cancelling the task ends the wait but not the execution."""
+        loop = asyncio.get_running_loop()
+        if (dispatcher := _DISPATCHERS.get(loop)) is None:
+            dispatcher = _DISPATCHERS[loop] = _Dispatcher(loop)
+        call = self._start_call(function, params, blobs, deadline)
+        try:
+            while isinstance(update := await dispatcher.wait_for_update(call), Progress):
+                if on_progress is not None:
+                    on_progress(update)
+            return update
+        finally:
+            call.cancel()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,108 @@
+"""The blocking client, and what it shares with the asyncio client."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+from ._native import Blob
+from ._replies import Progress, Result
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+Params = Mapping[str, Any] | str | bytes
+DEFAULT_DEADLINE = 120.0
+_MAX_LOCAL_EDGE_COUNT = 8
+
+
+class BaseClient:
+    """One device's connection to the network."""
+
+    def __init__(
+        self,
+        edges: str | Iterable[str],
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        token: str | None = None,
+        silence_timeout: float = 0.2,
+    ) -> None:
+        """Start connecting in the background.
+
+        :param edges: the ``HOST:PORT`` of each edge router's NDN listener, in order of preference.
+        :param ca_file: the cluster's CA certificate. With it, the client uses TLS.
+        :param token: the device's token, required with ``ca_file``.
+        :param silence_timeout: seconds of silence after which calls move to the next edge router.
+        """
+        credentials = None
+        if ca_file is not None and token is not None:
+            credentials = (Path(ca_file).read_text(encoding="utf-8"), token)
+        elif ca_file is not None or token is not None:
+            raise ValueError("ca_file and token must be given together")
+        addresses = [edges] if isinstance(edges, str) else list(edges)
+        self._arguments = (addresses, credentials, silence_timeout)
+        # Keyed by process ID, because a forked child does not inherit the client's thread.
+        self._clients = {os.getpid(): _native.Client(*self._arguments)}
+
+    @classmethod
+    def from_data_directory(cls, data_directory: str | os.PathLike[str] = "nearfield-data") -> Self:
+        """Connect, without credentials, to the local cluster that ``nearfield up`` started."""
+        inventory = json.loads((Path(data_directory) / "cluster.json").read_bytes())
+        edges = [node["ndn_address"] for node in inventory["nodes"] if node["role"] == "edge"]
+        return cls(edges[:: len(edges) // _MAX_LOCAL_EDGE_COUNT + 1])
+
+    def close(self) -> None:
+        """Refuse new calls, and close the connection once the pending ones have ended."""
+        self._clients.clear()
+
+    def _start_call(
+        self, function: str, params: Params, blobs: Iterable[Blob | bytes], deadline: float
+    ) -> _native.Call:
+        if not self._clients:
+            raise RuntimeError("the client is closed")
+        pid = os.getpid()
+        if (client := self._clients.get(pid)) is None:
+            client = self._clients[pid] = _native.Client(*self._arguments)
+        attached = [blob if isinstance(blob, Blob) else Blob(blob) for blob in blobs]
+        return client.start_call(function, params, attached, deadline)
+
+
+class Client(BaseClient):
+    """A blocking client. Any number of threads may share it."""
+
+    def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        blobs: Iterable[Blob | bytes] = (),
+        on_progress: Callable[[Progress], object] | None = None,
+    ) -> Result:
+        """Return the result of ``function`` for ``params``.
+
+        :param params: a mapping, JSON text, or JSON or CBOR bytes.
+        :param deadline: the seconds within which the call returns or raises.
+        :param blobs: content that ``params`` names by its SHA-256.
+        :param on_progress: called in this thread with each progress report.
+        :raises BusyError: if the network has no capacity for the call.
+        :raises CallError: for any other reply than a result.
+        """
+        call = self._start_call(function, params, blobs, deadline)
+        try:
+            while isinstance(update := call.wait_for_update(), Progress):
+                if on_progress is not None:
+                    on_progress(update)
+            return update
+        finally:
+            call.cancel()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,36 @@
+from collections.abc import Mapping
+from typing import Any, final
+
+from ._replies import Progress, Result
+
+@final
+class Blob:
+    def __new__(cls, content: bytes | bytearray) -> Blob: ...
+    @property
+    def sha256(self) -> str: ...
+
+@final
+class Notifier:
+    def fileno(self) -> int: ...
+    def take_keys(self) -> list[int]: ...
+
+@final
+class Call:
+    def wait_for_update(self) -> Progress | Result: ...
+    def poll_update(self, notifier: Notifier, key: int) -> Progress | Result | None: ...
+    def cancel(self) -> None: ...
+
+@final
+class Client:
+    def __new__(
+        cls, edges: list[str], credentials: tuple[str, str] | None, silence_timeout: float
+    ) -> Client: ...
+    def start_call(
+        self,
+        function: str,
+        params: Mapping[str, Any] | str | bytes,
+        blobs: list[Blob],
+        deadline: float,
+    ) -> Call: ...
+
+def canonicalize(params: Mapping[str, Any] | str | bytes) -> bytes: ...

@@ -1,0 +1,61 @@
+"""What a call returns, reports and raises."""
+
+import json
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """A function's output, with the identity that it was computed from."""
+
+    content: bytes
+    function: str
+    version: str
+    params_sha256: str
+
+    def parse_json(self) -> Any:
+        """Return ``content`` decoded as JSON."""
+        return json.loads(self.content)
+
+
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """A sign that the execution is advancing, with its completed fraction if it reports one."""
+
+    fraction: float | None
+
+
+class CallError(Exception):
+    """A call ended without a result.
+
+    ``code`` is the network's error code, such as ``invalid-params`` or ``deadline-exceeded``.
+    ``retryable`` says whether the same call can succeed later. A retry never repeats work.
+    """
+
+    def __init__(self, code: str, message: str, retryable: bool, node: str | None = None) -> None:
+        super().__init__(code, message, retryable, node)
+        self.code = code
+        self.message = message
+        self.retryable = retryable
+        self.node = node
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class BusyError(CallError):
+    """The network refused the call for lack of capacity. Retry after ``retry_after`` seconds."""
+
+    retry_after: float = 0.0
+
+
+def build_error(
+    code: str, message: str, retryable: bool, retry_after_ms: int | None, node: str | None
+) -> CallError:
+    """Build the exception that the native module raises for a failure."""
+    if code != "busy":
+        return CallError(code, message, retryable, node)
+    error = BusyError(code, message, retryable, node)
+    error.retry_after = (retry_after_ms or 0) / 1000
+    return error

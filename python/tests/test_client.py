@@ -1,0 +1,155 @@
+import asyncio
+import hashlib
+import multiprocessing
+import os
+import pickle
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import (
+    INSPECT_BLOB,
+    OCR,
+    STACK_PLAN,
+    LocalCluster,
+    build_ocr_params,
+    build_plan_params,
+    start_cluster,
+    wait_until,
+)
+from nearfield import AsyncClient, Blob, BusyError, CallError, Client, Progress, canonicalize
+
+
+def compute_params_sha256(params: dict[str, object]) -> str:
+    return hashlib.sha256(canonicalize(params)).hexdigest()
+
+
+def test_identical_calls_from_many_threads_run_once(cluster: LocalCluster) -> None:
+    params = build_ocr_params()
+    with (
+        Client.from_data_directory(cluster.data_directory) as client,
+        ThreadPoolExecutor(50) as pool,
+    ):
+        (result,) = set(pool.map(lambda _: client.call(OCR, params), range(50)))
+    assert result.function == OCR
+    assert result.params_sha256 == compute_params_sha256(params)
+    assert result.parse_json()["params_sha256"] == result.params_sha256
+    assert cluster.count_executions(result.params_sha256) == 1
+    with pytest.raises(RuntimeError, match="closed"):
+        client.call(OCR, params)
+
+
+def test_async_calls_each_get_their_own_result(cluster: LocalCluster) -> None:
+    client = AsyncClient(cluster.list_edges())
+
+    async def call_concurrently() -> None:
+        all_params = [build_ocr_params() for _ in range(10)] * 100
+        results = await asyncio.gather(*(client.call(OCR, params) for params in all_params))
+        digests = [result.parse_json()["params_sha256"] for result in results]
+        assert digests == [compute_params_sha256(params) for params in all_params]
+
+    for _ in range(2):
+        asyncio.run(call_concurrently())
+
+
+def test_retry_after_deadline_or_cancellation_joins_the_execution(cluster: LocalCluster) -> None:
+    params = build_plan_params(1000)
+    reports: list[Progress] = []
+
+    async def call_three_times() -> int:
+        async with AsyncClient(cluster.list_edges()) as client:
+            with pytest.raises(CallError, match=r"^deadline-exceeded"):
+                await client.call(STACK_PLAN, params, deadline=0.5)
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(client.call(STACK_PLAN, params), 0.2)
+            result = await client.call(STACK_PLAN, params, on_progress=reports.append)
+            return len(result.parse_json()["slots"])
+
+    assert asyncio.run(call_three_times()) == 1000
+    assert reports
+    assert cluster.count_executions(compute_params_sha256(params)) == 1
+
+
+def test_blobs_reach_the_function(cluster: LocalCluster) -> None:
+    image = os.urandom(3_000_000)
+    expected = {"length": len(image), "tail": image[-8:].hex()}
+    params = {"image": hashlib.sha256(image).hexdigest()}
+    with Client(cluster.list_edges()) as client:
+        with pytest.raises(CallError, match=r"^missing-blob"):
+            client.call(INSPECT_BLOB, params)
+        assert client.call(INSPECT_BLOB, params, blobs=[image]).parse_json() == expected
+        embedded = client.call(INSPECT_BLOB, {"image": Blob(b"\x01")})
+        assert embedded.parse_json() == {"length": 1, "tail": "01"}
+
+
+def test_signal_interrupts_a_blocking_call(cluster: LocalCluster) -> None:
+    previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.1)
+    with Client(cluster.list_edges()) as client, pytest.raises(KeyboardInterrupt):
+        client.call(OCR, build_ocr_params(400))
+    signal.signal(signal.SIGALRM, previous_handler)
+
+
+def test_client_works_after_fork(cluster: LocalCluster) -> None:
+    with Client(cluster.list_edges()) as client:
+        client.call(OCR, build_ocr_params())
+        context = multiprocessing.get_context("fork")
+        child = context.Process(target=client.call, args=(OCR, build_ocr_params()), daemon=True)
+        child.start()
+        child.join(30)
+        assert child.exitcode == 0
+
+
+@pytest.mark.parametrize(("fault", "recovery"), [("pause", "resume"), ("kill", "restart")])
+def test_plan_survives_the_loss_of_its_edge(
+    cluster: LocalCluster, fault: str, recovery: str
+) -> None:
+    params = build_plan_params(1000)
+    params_sha256 = compute_params_sha256(params)
+    with Client(cluster.list_edges()) as client, ThreadPoolExecutor() as pool:
+        reply = pool.submit(client.call, STACK_PLAN, params)
+        wait_until(lambda: cluster.count_executions(params_sha256))
+        cluster.apply_fault(fault, "edge-0")
+        assert reply.result().params_sha256 == params_sha256
+        cluster.apply_fault(recovery, "edge-0")
+    assert cluster.count_executions(params_sha256) == 1
+
+
+def test_secure_cluster_needs_a_valid_token_and_overload_raises_busy() -> None:
+    with start_cluster("--secure", "--slots", "1") as secure:
+        credentials = secure.data_directory / "credentials"
+        edges, ca_file = secure.list_edges(), credentials / "authority.pem"
+        with pytest.raises(CallError, match=r"^unauthenticated"):
+            Client(edges, ca_file=ca_file, token="invalid").call(OCR, build_ocr_params())
+
+        client = AsyncClient(
+            edges, ca_file=ca_file, token=(credentials / "admin.token").read_text()
+        )
+        assert asyncio.run(client.call(OCR, build_ocr_params())).parse_json()["container_id"]
+
+        async def overload_cluster() -> None:
+            await asyncio.gather(*(client.call(OCR, build_ocr_params(50)) for _ in range(200)))
+
+        with pytest.raises(BusyError) as raised:
+            asyncio.run(overload_cluster())
+        assert pickle.loads(pickle.dumps(raised.value)).retry_after > 0
+
+
+def test_refused_connection_names_the_address() -> None:
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        with Client(address) as client, pytest.raises(CallError, match=address) as raised:
+            client.call(OCR, {})
+    assert (raised.value.code, raised.value.retryable) == ("unavailable", True)
+
+
+def test_invalid_arguments_are_refused() -> None:
+    with pytest.raises(ValueError, match="1 to 64 edge routers"):
+        Client([])
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        Client("no-port")
+    with pytest.raises(ValueError, match="together"):
+        Client([], token="t")

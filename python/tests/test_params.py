@@ -1,0 +1,62 @@
+from types import MappingProxyType
+from typing import Any
+
+import pytest
+
+from nearfield import Blob, CallError, canonicalize
+
+
+@pytest.mark.parametrize(
+    ("value", "json_text"),
+    [
+        (1.0, "1"),
+        (-0.0, "-0"),
+        (0.1, "0.1"),
+        ([True, False, None], "[true, false, null]"),
+        ((23, 24, 256, 65536, 2**32, -1), "[23, 24, 256, 65536, 4294967296, -1]"),
+        (2**64 - 1, "18446744073709551615"),
+        (-(2**63), "-9223372036854775808"),
+        ("\U0001f6a2", '"\\ud83d\\udea2"'),
+        (MappingProxyType({"b": 1, "a": {}}), '{"a": {}, "b": 1}'),
+        (Blob(b""), '"e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"'),
+    ],
+)
+def test_value_has_the_identity_of_its_json(value: object, json_text: str) -> None:
+    assert canonicalize({"v": value}) == canonicalize(f'{{"v": {json_text}}}')
+
+
+def test_different_types_have_different_identities() -> None:
+    values = [1, True, "1", b"1", [1], None]
+    assert len({canonicalize({"v": value}) for value in values}) == len(values)
+
+
+def build_cycle() -> list[Any]:
+    cycle: list[Any] = []
+    cycle.append(cycle)
+    return cycle
+
+
+@pytest.mark.parametrize(
+    ("params", "expected"),
+    [
+        ([1], "must be a mapping"),
+        ({1: 2}, "key 1 is not a str"),
+        ({"crop": [0, {1}]}, r"params\['crop'\]\[1\]: <class 'set'>"),
+        ({"v": 2**64}, "outside the range"),
+        ({"v": -(2**63) - 1}, "outside the range"),
+        ({"v": float("nan")}, "NaN"),
+        ({"v": "\ud800"}, "surrogate"),
+        ({"v": build_cycle()}, "nesting"),
+        ('{"v": 1, "v": 2}', "duplicate key"),
+    ],
+)
+def test_invalid_params_are_refused(params: Any, expected: str) -> None:
+    with pytest.raises(CallError, match=f"^invalid-params: .*{expected}"):
+        canonicalize(params)
+
+
+def test_oversized_input_is_refused_before_it_is_expanded() -> None:
+    with pytest.raises(CallError, match=r"^too-large"):
+        canonicalize({"v": [["x" * 1000] * 100_000] * 100_000})
+    with pytest.raises(CallError, match=r"^too-large"):
+        Blob(bytes(64 * 2**20 + 1))
