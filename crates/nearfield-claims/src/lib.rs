@@ -13,6 +13,8 @@ mod engine;
 mod event;
 mod limits;
 mod message;
+#[cfg(test)]
+mod model;
 mod operation;
 mod outcome;
 mod replica;
@@ -25,5 +27,6 @@ pub use database::{OpenError, read_disk_label};
 pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Settings, Statistics};
 pub use event::{Event, FailureReason, ResetResult};
 pub use limits::MAX_ATTEMPTS;
+pub use message::describe_message;
 pub use outcome::{Outcome, OutcomeKind};
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_control::{Configuration, Members, NodeId, Step};
-use nearfield_wire::{Key, Shard};
+use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -215,4 +215,9 @@ impl Listing {
             .filter(|_| !self.is_complete)
             .map(|(key, _)| *key)
     }
+}
+
+/// Formats the payload of a message on the Replica channel, for traces.
+pub fn describe_message(payload: &[u8]) -> String {
+    format!("{:?}", decode_message::<(u32, Message)>(payload))
 }

@@ -14,8 +14,10 @@ pub(crate) enum Rule {
     QueryHolder,
     /// Another live holder's grant refuses a prepare.
     GrantRefusesPrepare,
-    /// Attempts are numbered, instead of counting the dead holders.
+    /// A replica grants only attempts above those of its dead holders.
     NumberedAttempts,
+    /// An attempt counts as used only if no quorum can still grant it.
+    QuorumCountsAttempts,
     /// All votes of a quorum come from one configuration.
     SingleConfiguration,
     /// A sealed replica votes only together with members of the next configuration.
@@ -24,6 +26,8 @@ pub(crate) enum Rule {
     MergeGrants,
     /// A receiver merges the sources' promises.
     MergePromises,
+    /// Of two outcomes, a replica keeps the one with the higher ballot.
+    KeepHighestOutcome,
     /// A reader ignores a copy whose replica has promised a higher ballot.
     ReadChecksPromise,
     /// Only a withdrawal, and no other release, takes back the promise of a grant.

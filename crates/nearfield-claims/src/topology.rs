@@ -136,3 +136,21 @@ impl Topology {
                 .is_some_and(|next| !next.missing_disks.is_empty())
     }
 }
+
+/// Returns whether the incarnations that satisfy `is_merged` hold all state that `next` needs.
+pub(crate) fn has_enough_sources(
+    next: &Reconfiguration,
+    is_merged: impl Fn(Incarnation) -> bool,
+) -> bool {
+    let required_count = if next.recovery == Recovery::Quorum {
+        QUORUM
+    } else {
+        next.sources.len()
+    };
+    next.sources
+        .iter()
+        .filter(|source| is_merged(**source))
+        .count()
+        >= required_count
+        && next.returned_disks.iter().all(|disk| is_merged(*disk))
+}

@@ -15,6 +15,7 @@ use super::Engine;
 use super::survivor::ContactQuery;
 use crate::database::{LogPosition, StorageResult, get_first_key};
 use crate::message::{HeldClaim, Message, StepMessage};
+use crate::topology::has_enough_sources;
 use crate::{Event, Storage, SyncId};
 
 enum Work {
@@ -76,21 +77,6 @@ fn find_reconfiguration(map: &ClusterMap, step: Step) -> Option<(&Copyset, &Reco
     };
     let next = copyset.next.as_ref()?;
     (next.configuration.number == step.number && next.phase == phase).then_some((copyset, next))
-}
-
-/// Returns whether the incarnations that satisfy `is_merged` hold all state that `next` needs.
-fn has_enough_sources(next: &Reconfiguration, is_merged: impl Fn(Incarnation) -> bool) -> bool {
-    let required_count = if next.recovery == Recovery::Quorum {
-        QUORUM
-    } else {
-        next.sources.len()
-    };
-    next.sources
-        .iter()
-        .filter(|source| is_merged(**source))
-        .count()
-        >= required_count
-        && next.returned_disks.iter().all(|disk| is_merged(*disk))
 }
 
 impl<S: Storage> Engine<S> {

@@ -115,7 +115,7 @@ impl Round {
             Request::Lookup(_) | Request::Claim { .. } => {
                 find_saved_outcome(&votes).map(Decision::Saved)
             }
-            Request::Prepare(_) => decide_prepare(&votes),
+            Request::Prepare(_) => decide_prepare(&votes, is_complete),
             Request::Store { record, .. } if accepted_count >= QUORUM => {
                 let (source, _) = *votes.iter().find(|(_, vote)| **vote == Vote::Accepted)?;
                 let saved = Decision::Saved(LocatedOutcome {
@@ -154,12 +154,20 @@ impl Round {
             }
         }
         dead_attempts.sort_unstable();
+        if !Rule::QuorumCountsAttempts.is_enforced()
+            && let Some(&highest) = dead_attempts.last()
+        {
+            dead_attempts.fill(highest);
+        }
         holders.sort_unstable();
         holders.dedup();
         if outcome_count > 0 && outcome_count + dead_attempts.len() + full_count >= QUORUM {
             Some(Decision::Unconfirmed)
-        } else if let Some(&dead_attempt) = dead_attempts.get(QUORUM - 1) {
-            // The lowest attempt that some quorum grants: a dead holder with one grant never ran.
+        } else if let [lowest, dead_attempt, ..] = dead_attempts[..]
+            && (holders.is_empty() || lowest == dead_attempt)
+        {
+            // A dead holder with one grant never ran, so the second lowest attempt is the last one
+            // used. If the third replica has named a holder instead, its attempt may still be lower.
             Some(Decision::Refused { dead_attempt })
         } else if !holders.is_empty() {
             Some(Decision::Held(holders))
@@ -209,14 +217,16 @@ fn find_saved_outcome(votes: &Votes) -> Option<LocatedOutcome> {
     })
 }
 
-fn decide_prepare(votes: &Votes) -> Option<Decision> {
+fn decide_prepare(votes: &Votes, is_complete: bool) -> Option<Decision> {
     let promise_count = count_votes(votes, |vote| {
         matches!(vote, Vote::Empty { .. } | Vote::Outcome { .. })
     });
-    (promise_count >= QUORUM).then(|| Decision::Prepared {
-        highest: iter_outcomes(votes)
-            .map(|(outcome, _)| outcome)
-            .max_by_key(|outcome| outcome.record.header.ballot),
+    let highest = iter_outcomes(votes)
+        .map(|(outcome, _)| outcome)
+        .max_by_key(|outcome| outcome.record.header.ballot);
+    // The outcome that has caused the prepare may be on the slowest replica only.
+    (promise_count >= QUORUM && (highest.is_some() || is_complete)).then(|| Decision::Prepared {
+        highest,
         has_dead_attempt: count_votes(votes, |vote| {
             matches!(vote, Vote::Empty { dead_attempt: 1.. })
         }) > 0,

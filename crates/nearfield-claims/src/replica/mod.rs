@@ -16,6 +16,7 @@ pub(crate) use record::ClaimRecord;
 use crate::database::{Database, StorageResult, get_first_key};
 use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
 use crate::outcome::OutcomeRecord;
+use crate::rule::Rule;
 use crate::{Ballot, Storage, Table};
 
 /// An identity with unfinished claims. All of them are in memory.
@@ -38,7 +39,9 @@ impl Entry {
     /// Keeps the outcome with the higher ballot. That is safe even below the promise, because such
     /// a copy is never acknowledged and no reader counts it.
     fn merge_outcome(&mut self, outcome: &Arc<OutcomeRecord>) {
-        if outcome.header.ballot > self.get_outcome_ballot() {
+        if outcome.header.ballot > self.get_outcome_ballot()
+            || !Rule::KeepHighestOutcome.is_enforced()
+        {
             self.outcome = Some(Arc::clone(outcome));
         }
     }

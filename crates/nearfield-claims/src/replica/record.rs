@@ -81,15 +81,11 @@ impl ClaimRecord {
 
     /// Returns the highest attempt that was granted to a dead holder, or 0.
     pub fn get_dead_attempt(&self, map: &ClusterMap) -> u8 {
-        let attempts = self
-            .iter_grants()
+        self.iter_grants()
             .filter(|grant| map.is_dead(grant.ballot.owner))
-            .map(|grant| grant.attempt);
-        if Rule::NumberedAttempts.is_enforced() {
-            attempts.max().unwrap_or(0)
-        } else {
-            attempts.count() as u8
-        }
+            .map(|grant| grant.attempt)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Returns whether a round from before a survivor recovery may have saved an outcome.

@@ -100,7 +100,7 @@ impl Entry {
             Request::Claim { .. } if conditions.is_full => Vote::DiskFull,
             Request::Claim { attempt, .. }
                 if is_below_promise
-                    || *attempt <= dead_attempt
+                    || (*attempt <= dead_attempt && Rule::NumberedAttempts.is_enforced())
                     || self.record.has_ended(ballot) =>
             {
                 refusal

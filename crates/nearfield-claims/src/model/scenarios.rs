@@ -1,0 +1,89 @@
+//! The starting point and the bounds of one search.
+
+use std::ops::Range;
+
+use super::maps::{Decision, FIRST_COORDINATOR};
+use super::search::explore_scenario;
+use super::system::{Budget, Step};
+use crate::operation::Goal;
+use crate::rule::{REMOVED_RULE, Rule};
+
+#[derive(Clone, Copy)]
+pub enum Prefix {
+    Step(Step),
+    /// Delivers the messages in flight to these nodes, and loses the others.
+    DeliverOnlyTo(&'static [usize]),
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    /// The goal of each coordinator, and how many lookups, claims and prepares it may start.
+    pub goals: Vec<(Goal, u8)>,
+    pub prefix: Vec<Prefix>,
+    pub decisions: Vec<Decision>,
+    pub budget: Budget,
+    /// If false, executions outlast the search, and end only in the liveness check.
+    pub finishes_executions: bool,
+}
+
+impl Scenario {
+    pub fn new(goals: &[(Goal, u8)]) -> Self {
+        Self {
+            goals: goals.into(),
+            prefix: Vec::new(),
+            decisions: Vec::new(),
+            budget: Budget::default(),
+            finishes_executions: true,
+        }
+    }
+
+    pub fn get_coordinators(&self) -> Range<usize> {
+        FIRST_COORDINATOR..FIRST_COORDINATOR + self.goals.len()
+    }
+
+    /// Starts the operation of `coordinator`, whose first request reaches only `replicas`.
+    pub fn start_round(mut self, coordinator: usize, replicas: &'static [usize]) -> Self {
+        self.prefix.extend([
+            Prefix::Step(Step::Start(coordinator)),
+            Prefix::DeliverOnlyTo(replicas),
+        ]);
+        self
+    }
+
+    /// Lets `coordinator` crash when its store has reached only `replicas`.
+    pub fn crash_during_store(mut self, coordinator: usize, replicas: &'static [usize]) -> Self {
+        self.prefix.extend([
+            Prefix::Step(Step::FinishExecution(coordinator)),
+            Prefix::DeliverOnlyTo(replicas),
+            Prefix::Step(Step::Crash(coordinator)),
+        ]);
+        self
+    }
+
+    pub fn take_steps(mut self, steps: &[Step]) -> Self {
+        self.prefix.extend(steps.iter().copied().map(Prefix::Step));
+        self
+    }
+
+    /// Expects no violation, and then one with each rule removed in turn.
+    #[track_caller]
+    pub fn check(self, rules: &[Rule]) {
+        let name = std::thread::current().name().unwrap_or_default().to_owned();
+        match explore_scenario(self.clone()) {
+            Ok(state_count) => println!("{name}: {state_count} states"),
+            Err(counterexample) => panic!("{counterexample:#?}"),
+        }
+        for &rule in rules {
+            REMOVED_RULE.set(Some(rule));
+            let Err(counterexample) = explore_scenario(self.clone()) else {
+                panic!("the check passes without {rule:?}");
+            };
+            REMOVED_RULE.set(None);
+            println!(
+                "{name}: without {rule:?}, {:?} after {} steps",
+                counterexample.violation,
+                counterexample.steps.len()
+            );
+        }
+    }
+}

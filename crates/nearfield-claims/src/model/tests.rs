@@ -1,0 +1,197 @@
+//! The scenarios that are searched, and the rules whose removal each of them detects.
+
+use nearfield_control::Recovery;
+
+use super::maps::{Decision, FIRST_COORDINATOR};
+use super::scenarios::Scenario;
+use super::system::{Budget, Step};
+use crate::operation::Goal;
+use crate::rule::Rule;
+
+const FIRST: usize = FIRST_COORDINATOR;
+const SECOND: usize = FIRST + 1;
+const CLAIM: Goal = Goal::Claim {
+    attempt: 1,
+    sync_first: false,
+};
+const SECOND_CLAIM: Goal = Goal::Claim {
+    attempt: 2,
+    sync_first: false,
+};
+const RESET: Goal = Goal::Reset { has_cleared: false };
+const REPLACE_REPLICA: [Decision; 2] =
+    [Decision::Seal(Recovery::Quorum, [0, 3, 2]), Decision::Open];
+
+const LOSE_TWO_REPLICAS: [Decision; 3] = [
+    Decision::DeclareDead(&[1, 2]),
+    Decision::Seal(Recovery::Survivor, [0, 3, 4]),
+    Decision::Open,
+];
+
+/// The first coordinator has run and crashed, and only replica 0 has its outcome.
+fn start_with_unsaved_outcome(second: (Goal, u8), third: (Goal, u8)) -> Scenario {
+    Scenario::new(&[(CLAIM, 1), second, third])
+        .start_round(FIRST, &[0, 1])
+        .crash_during_store(FIRST, &[0])
+}
+
+#[test]
+fn two_contenders() {
+    Scenario::new(&[(CLAIM, 2), (CLAIM, 1)]).check(&[]);
+}
+
+#[test]
+fn withdrawal_overtaken_by_the_next_claim() {
+    Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (SECOND_CLAIM, 1)])
+        .start_round(FIRST, &[1])
+        .start_round(SECOND, &[0, 1])
+        .take_steps(&[Step::Timeout(SECOND), Step::Crash(FIRST)])
+        .check(&[Rule::SequencedReleases, Rule::FreshBallots]);
+}
+
+#[test]
+fn lost_withdrawals() {
+    Scenario::new(&[(CLAIM, 1), (CLAIM, 2)])
+        .start_round(FIRST, &[0, 1])
+        .take_steps(&[Step::Cancel(FIRST)])
+        .check(&[Rule::QueryHolder]);
+}
+
+#[test]
+fn crashes_before_a_quorum() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (CLAIM, 1)])
+        .start_round(FIRST, &[0])
+        .take_steps(&[Step::Crash(FIRST)]);
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
+}
+
+#[test]
+fn second_attempt_that_never_ran() {
+    Scenario::new(&[(CLAIM, 1), (SECOND_CLAIM, 1), (CLAIM, 3)])
+        .start_round(FIRST, &[0, 1])
+        .crash_during_store(FIRST, &[])
+        .start_round(SECOND, &[0])
+        .take_steps(&[Step::Crash(SECOND)])
+        .check(&[Rule::QuorumCountsAttempts]);
+}
+
+#[test]
+fn third_attempt() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (SECOND_CLAIM, 1), (CLAIM, 1)])
+        .start_round(FIRST, &[0, 1])
+        .crash_during_store(FIRST, &[]);
+    scenario.budget.crashes = 1;
+    scenario.check(&[Rule::NumberedAttempts]);
+}
+
+#[test]
+fn second_attempt_and_reader() {
+    let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (Goal::Lookup, 2));
+    scenario.budget.timeouts = 1;
+    scenario.check(&[
+        Rule::GrantRefusesPrepare,
+        Rule::RefuseBelowPromise,
+        Rule::ReleaseKeepsPromise,
+    ]);
+}
+
+#[test]
+fn two_unsaved_outcomes() {
+    let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 1), (CLAIM, 3))
+        .start_round(SECOND, &[1, 2])
+        .crash_during_store(SECOND, &[2]);
+    scenario.budget = Budget {
+        timeouts: 2,
+        lost_replies: 1,
+        copies: 2,
+        crashes: 0,
+    };
+    scenario.check(&[Rule::ReadChecksPromise, Rule::KeepHighestOutcome]);
+}
+
+#[test]
+fn store_during_replacement() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2)]).start_round(FIRST, &[0, 1, 2]);
+    scenario.decisions = REPLACE_REPLICA.into();
+    scenario.check(&[Rule::SingleConfiguration, Rule::SealRestrictsQuorum]);
+}
+
+#[test]
+fn contender_during_replacement() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 2)]).start_round(FIRST, &[0, 1]);
+    scenario.decisions = REPLACE_REPLICA.into();
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::MergeGrants]);
+}
+
+#[test]
+fn unfinished_reset_during_replacement() {
+    let mut scenario = start_with_unsaved_outcome((RESET, 1), (Goal::Lookup, 2))
+        .start_round(SECOND, &[1, 2])
+        .take_steps(&[Step::Timeout(SECOND)])
+        .crash_during_store(SECOND, &[2]);
+    scenario.decisions = REPLACE_REPLICA.into();
+    scenario.budget.copies = 1;
+    scenario.check(&[Rule::MergePromises]);
+}
+
+#[test]
+fn loss_of_both_grantors() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.check(&[Rule::AwaitThirdReplica, Rule::ReassertClaims]);
+}
+
+#[test]
+fn loss_of_both_copies() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[0, 1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.check(&[Rule::DoubtUnfinishedClaims]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn two_contenders_with_retries_and_a_crash() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 2)]);
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn claim_and_reset_with_a_crash() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (RESET, 2)]);
+    scenario.budget.crashes = 1;
+    scenario.budget.copies = 1;
+    scenario.check(&[]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn claim_during_abandoned_replacement() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2)]);
+    scenario.decisions = vec![
+        Decision::Seal(Recovery::Quorum, [0, 1, 3]),
+        Decision::Abandon,
+    ];
+    scenario.decisions.extend(REPLACE_REPLICA);
+    scenario.check(&[]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn store_and_contender_during_replacement() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[0, 1]);
+    scenario.decisions = REPLACE_REPLICA.into();
+    scenario.check(&[]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn two_contenders_and_loss_of_two_replicas() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
+}
