@@ -1,11 +1,13 @@
-//! The `controller`, `bootstrap`, `node` and `function` commands.
+//! The `controller`, `bootstrap`, `node`, `function` and `reset` commands.
 
 mod activate;
 mod client;
 mod node;
+mod reset;
 
 use std::process::ExitCode;
 
+use nearfield_client::RequestArguments;
 use nearfield_config::{ClusterArguments, NodeArguments};
 use nearfield_server::{create_runtime, run_node};
 use nearfield_wire::{FunctionName, Role};
@@ -32,6 +34,16 @@ pub enum Command {
     /// Switch a function's version
     #[command(subcommand)]
     Function(FunctionCommand),
+    /// Clear a request's saved failure or exhausted attempts, so that it may run again
+    Reset {
+        #[command(flatten)]
+        request: RequestArguments,
+        /// Version of the function [default: the active one]
+        #[arg(long, value_name = "VERSION")]
+        function_version: Option<String>,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -119,6 +131,21 @@ impl Command {
             }) => run_with_client(&cluster, async |client| {
                 client.remove_node(&node, force).await?;
                 Ok(format!("{node} is removed; its disk is no longer needed"))
+            }),
+            Self::Reset {
+                request,
+                function_version,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                let was_cleared = client
+                    .reset_request(&request.to_request()?, function_version)
+                    .await?;
+                Ok(if was_cleared {
+                    "cleared; the next request runs the function"
+                } else {
+                    "nothing to clear"
+                }
+                .to_owned())
             }),
             Self::Function(FunctionCommand::Activate {
                 name,
