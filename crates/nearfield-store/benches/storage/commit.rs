@@ -1,0 +1,126 @@
+//! Open-loop load on several stores, each driven by one thread as a node's event loop would.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nearfield_claims::{Storage, SyncId};
+
+use crate::measurement::{ResourceSample, format_latencies, run_threads};
+use crate::workload::{Completions, Request, open_store, sample_interval};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 150)]
+    stores: usize,
+    /// Requests per second and store. Each is a lookup, a logged grant and a synced outcome
+    #[arg(long, default_value_t = 600.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 40)]
+    seconds: u64,
+    /// Uses fjall and its own journal instead of `DiskStorage`
+    #[arg(long)]
+    fjall: bool,
+    /// Adaptive batching: after each sync, waits for this multiple of its duration
+    #[arg(long)]
+    batching_ratio: Option<f64>,
+}
+
+#[derive(Default)]
+struct Latencies {
+    /// From an outcome's scheduled arrival until the event loop learns that it is synced.
+    commits: Vec<Duration>,
+    /// The time that the event loop spends in the store for one event.
+    calls: Vec<Duration>,
+}
+
+impl Arguments {
+    pub fn run(&self, directory: &Path) -> Result<()> {
+        let paths = (0..self.stores).map(|index| directory.join(index.to_string()));
+        if self.fjall {
+            return self.measure_stores(run_threads(paths.collect(), |path| {
+                crate::fjall_storage::open_store(&path)
+            })?);
+        }
+        self.measure_stores(run_threads(paths.collect(), |path| open_store(&path))?)
+    }
+
+    fn measure_stores(&self, mut stores: Vec<(impl Storage + Send, Completions)>) -> Result<()> {
+        let start_sample = ResourceSample::read_counters()?;
+        let latencies = run_threads(stores.iter_mut().collect(), |(storage, completions)| {
+            self.run_event_loop(storage, completions)
+        })?;
+        let cost = start_sample.format_cost(self.stores * self.get_request_count())?;
+        run_threads(stores, |(storage, _)| {
+            (0..self.get_request_count() as u64)
+                .try_for_each(|index| Request::new(index).verify_outcome(&storage))
+        })?;
+        let (commits, calls): (Vec<_>, Vec<_>) = latencies
+            .into_iter()
+            .map(|store| (store.commits, store.calls))
+            .unzip();
+        println!("requests: {cost}");
+        println!("event loop in store: {}", format_latencies(calls.concat()));
+        println!("commit: {}", format_latencies(commits.concat()));
+        Ok(())
+    }
+
+    fn get_request_count(&self) -> usize {
+        (self.rate * self.seconds as f64) as usize
+    }
+
+    fn run_event_loop(
+        &self,
+        storage: &mut impl Storage,
+        completions: &Completions,
+    ) -> Result<Latencies> {
+        let request_count = self.get_request_count();
+        let mut latencies = Latencies::default();
+        let mut outcome_times: Vec<Instant> = Vec::new();
+        let mut event_time = Instant::now();
+        let (mut sync_start, mut next_sync_time) = (None::<Instant>, Instant::now());
+        while latencies.commits.len() < request_count {
+            let mut wake_time = event_time;
+            if self.batching_ratio.is_some()
+                && sync_start.is_none()
+                && latencies.commits.len() < outcome_times.len()
+            {
+                if next_sync_time <= Instant::now() {
+                    sync_start = Some(Instant::now());
+                    storage.request_sync(SyncId(outcome_times.len() as u64));
+                } else {
+                    wake_time = wake_time.min(next_sync_time);
+                }
+            }
+            if let Ok(sync) = completions.recv_timeout(wake_time - Instant::now()) {
+                if let Some((start, ratio)) = sync_start.take().zip(self.batching_ratio) {
+                    next_sync_time = Instant::now() + start.elapsed().mul_f64(ratio);
+                }
+                let synced_times = &outcome_times[latencies.commits.len()..sync?.0 as usize];
+                latencies
+                    .commits
+                    .extend(synced_times.iter().map(Instant::elapsed));
+                continue;
+            }
+            // Events alternate between a request's grant and its outcome.
+            if outcome_times.len() < request_count {
+                let request = Request::new(outcome_times.len() as u64);
+                let call_start = Instant::now();
+                if latencies.calls.len().is_multiple_of(2) {
+                    request.write_grant(storage)?;
+                    storage.write_log()?;
+                } else {
+                    request.write_outcome(storage)?;
+                    storage.write_log()?;
+                    outcome_times.push(event_time);
+                    if self.batching_ratio.is_none() {
+                        storage.request_sync(SyncId(outcome_times.len() as u64));
+                    }
+                }
+                latencies.calls.push(call_start.elapsed());
+            }
+            event_time += sample_interval(2.0 * self.rate);
+        }
+        Ok(latencies)
+    }
+}

@@ -1,0 +1,81 @@
+//! The writes of a replica, and a store that can wait for its syncs.
+
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use nearfield_claims::{Storage, StorageError, SyncId, Table};
+use nearfield_config::StoreSettings;
+use nearfield_store::DiskStorage;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const OUTCOME_BYTES: usize = 600;
+const GRANT_BYTES: usize = 48;
+/// The shards of one node among 150, with 4,096 shards of three replicas.
+const SHARD_COUNT: u8 = 82;
+
+pub type Completions = Receiver<Result<SyncId, StorageError>>;
+
+pub fn open_store(directory: &Path) -> Result<(DiskStorage, Completions)> {
+    let (sender, completions) = channel();
+    let on_synced = move |result| drop(sender.send(result));
+    Ok((
+        DiskStorage::open(directory, StoreSettings::default(), on_synced)?,
+        completions,
+    ))
+}
+
+/// Returns the time to the next event of a Poisson process with `rate` events per second.
+pub fn sample_interval(rate: f64) -> Duration {
+    Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate)
+}
+
+/// A request whose key and incompressible outcome follow from its index.
+pub struct Request {
+    index: u64,
+    pub key: [u8; 32],
+    pub outcome: [u8; OUTCOME_BYTES],
+}
+
+impl Request {
+    pub fn new(index: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(index);
+        let (mut key, mut outcome) = ([0; 32], [0; OUTCOME_BYTES]);
+        random.fill(&mut key);
+        random.fill(&mut outcome);
+        key[..2].fill(random.random_range(0..SHARD_COUNT));
+        Self {
+            index,
+            key,
+            outcome,
+        }
+    }
+
+    pub fn write_grant(&self, storage: &mut impl Storage) -> Result<()> {
+        ensure!(
+            storage.get(Table::Outcomes, &self.key)?.is_none(),
+            "request {} already has an outcome",
+            self.index
+        );
+        Ok(storage.put(Table::Claims, &self.key, &self.outcome[..GRANT_BYTES])?)
+    }
+
+    pub fn write_outcome(&self, storage: &mut impl Storage) -> Result<()> {
+        let change_key = [&self.key[..2], &self.index.to_be_bytes()].concat();
+        storage.put(Table::Changes, &change_key, &self.key)?;
+        storage.put(Table::Outcomes, &self.key, &self.outcome)?;
+        Ok(storage.delete(Table::Claims, &self.key)?)
+    }
+
+    pub fn verify_outcome(&self, storage: &impl Storage) -> Result<()> {
+        let outcome = storage.get(Table::Outcomes, &self.key)?;
+        ensure!(
+            outcome.as_deref() == Some(&self.outcome),
+            "request {} has the wrong outcome",
+            self.index
+        );
+        Ok(())
+    }
+}
