@@ -298,3 +298,6 @@ pub(crate) fn load_cluster_functions(
     functions.extend(declared_functions);
     Ok(functions)
 }
+
+#[cfg(test)]
+mod tests;

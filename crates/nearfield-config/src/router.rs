@@ -54,7 +54,11 @@ impl RouterSettings {
                 1..=1 << 30,
             ),
             ("max_device_bytes", limits.max_device_bytes, 1..=1 << 40),
-("max_device_queue_bytes", limits.max_device_queue_bytes, 1 << 20..=1 << 40),
+            (
+                "max_device_queue_bytes",
+                limits.max_device_queue_bytes,
+                1 << 20..=1 << 40,
+            ),
             ("max_transfer_bytes", limits.max_transfer_bytes, 1..=1 << 40),
             (
                 "content_store_bytes",

@@ -64,7 +64,7 @@ enum Function {
     Program(Program),
 }
 
-/// Runs executions as tasks of the current `LocalSet`. Its processes end with that set.
+/// Runs executions as tasks of the current local runtime. Its processes end with that runtime.
 pub struct Runner {
     functions: Vec<Rc<Function>>,
     on_event: EventCallback,

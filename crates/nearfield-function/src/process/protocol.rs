@@ -65,7 +65,7 @@ impl Connection {
     ) -> Result<(), ProtocolError> {
         let blob_list: serde_json::Value = (blobs.iter())
             .map(
-                |(digest, content)| json!({"sha256": hex::encode(digest), "length": content.len()}),
+                |(digest, content)| json!({"length": content.len(), "sha256": hex::encode(digest)}),
             )
             .collect();
         let parts = [

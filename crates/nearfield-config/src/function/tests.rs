@@ -1,0 +1,51 @@
+use super::*;
+
+const DECLARATION: &str = r#"[[function]]
+name = "/port/stack-plan"
+version = "2"
+kind = "worker"
+command = ["./plan"]
+"#;
+
+fn load_text(directory: &Path, text: &str) -> Result<Vec<FunctionConfig>, ConfigError> {
+    let path = directory.join("functions.toml");
+    std::fs::write(&path, text).unwrap();
+    load_cluster_functions(&ClusterConfig {
+        functions_file: Some(path),
+        stand_ins: Some(StandInSettings::default()),
+        ..ClusterConfig::default()
+    })
+}
+
+#[test]
+fn a_declaration_gets_defaults_and_replaces_its_stand_in() {
+    let directory = tempfile::tempdir().unwrap();
+    let functions = load_text(directory.path(), DECLARATION).unwrap();
+    let [stand_in, declared] = &functions[..] else {
+        panic!("expected two functions, got {functions:?}");
+    };
+    assert_eq!(stand_in.name.to_string(), OCR_STAND_IN_NAME);
+    assert_eq!(declared.directory, directory.path());
+    assert_eq!((declared.concurrency, declared.retention), (Some(1), None));
+    assert!(declared.runs_on_node("compute-9"));
+}
+
+#[test]
+fn errors_name_the_line_and_the_key() {
+    let append = |text| format!("{DECLARATION}{text}");
+    let directory = tempfile::tempdir().unwrap();
+    for (text, expected_text) in [
+        (append("concurrency = 0"), ":6: function[0].concurrency"),
+        (append("max_runtime = 30"), ":6: function[0].max_runtime"),
+        (append("retention = '0s'"), ":6: function[0].retention"),
+        (append("nodes = ['compute-9']"), ":6: function[0].nodes[0]"),
+        (append("blobs = ['a', 'b[*]']"), ":6: function[0].blobs[1]"),
+        (append("timeout = '1s'"), "unknown field `timeout`"),
+        (append(DECLARATION), ":8: function[1].version"),
+        (DECLARATION.replace("./plan", ""), ":5: function[0].command"),
+        (DECLARATION.replace('2', "2 b"), ":3: function[0].version"),
+    ] {
+        let message = load_text(directory.path(), &text).unwrap_err().to_string();
+        assert!(message.contains(expected_text), "{message}");
+    }
+}

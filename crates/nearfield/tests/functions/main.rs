@@ -1,0 +1,5 @@
+//! Workers and programs as real processes, written as shell scripts.
+
+mod fixture;
+mod programs;
+mod workers;

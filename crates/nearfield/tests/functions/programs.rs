@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use nearfield_config::{FunctionKind::Program, ProgressMode};
+
+use crate::fixture::{START_DAEMON, TestRunner, assert_error_contains, is_process_alive};
+
+fn run_script(script: &str, params: &str) -> Result<String, String> {
+    TestRunner::new(Program, script, |_| {}).run_execution(params)
+}
+
+#[test]
+fn a_program_reads_canonical_parameters() {
+    let result = run_script("cat", r#"{"b": 1.0, "a": "$(id)\n"}"#);
+    assert_eq!(result.unwrap(), "{\"a\":\"$(id)\\n\",\"b\":1}\n");
+}
+
+#[test]
+fn input_larger_than_a_pipe_may_be_streamed_or_ignored() {
+    let params = format!("{{\"text\":\"{}\"}}\n", "x".repeat(3 << 20));
+    assert!(run_script("cat", &params).unwrap() == params);
+    assert_eq!(run_script("true", &params).unwrap(), "");
+}
+
+#[test]
+fn a_failure_quotes_stderr_and_discards_partial_output() {
+    let result = run_script("echo partial; echo 'no such bay' >&2; exit 3", "{}");
+    assert_eq!(
+        result.unwrap_err(),
+        "the program exited with code 3: no such bay"
+    );
+    assert_error_contains(
+        run_script("echo partial; kill -TERM $$", "{}"),
+        "killed by SIGTERM",
+    );
+}
+
+#[test]
+fn output_is_bounded() {
+    assert_error_contains(run_script("cat /dev/zero", "{}"), "exceeds the limit");
+    let message = run_script("seq 100000 >&2; false", "{}").unwrap_err();
+    assert!(
+        message.len() < 2100 && message.ends_with("\n100000"),
+        "{message}"
+    );
+}
+
+#[test]
+fn blobs_are_files_named_by_digest() {
+    let script = r#"cd "$NEARFIELD_BLOB_DIRECTORY" && ls && cat *"#;
+    let mut runner = TestRunner::new(Program, script, |_| {});
+    let id = runner.start_execution("{}", vec![([0xab; 32], "content".into())]);
+    assert_eq!(
+        runner.wait_for_result(id).unwrap(),
+        "ab".repeat(32) + "\ncontent"
+    );
+}
+
+#[test]
+fn no_descendant_outlives_a_program() {
+    let mut runner = TestRunner::new(Program, START_DAEMON, |_| {});
+    runner.run_execution("{}").unwrap();
+    assert!(!is_process_alive(&runner.get_path("daemon.pid")));
+}
+
+#[test]
+fn a_program_progresses_until_max_runtime_kills_it() {
+    let script = format!("trap '' TERM; {START_DAEMON} sleep 120");
+    let mut runner = TestRunner::new(Program, &script, |function| {
+        function.max_runtime = Duration::from_secs(2)
+    });
+    assert_error_contains(runner.run_execution("{}"), "max_runtime of 2s");
+    assert!(runner.fractions.len() >= 9, "{:?}", runner.fractions);
+    assert!(!is_process_alive(&runner.get_path("daemon.pid")));
+}
+
+#[test]
+fn in_reported_mode_only_the_program_reports_progress() {
+    let script =
+        "for fraction in 0.5 NaN 7; do echo nearfield-progress $fraction >&2; done; sleep 1";
+    let mut runner = TestRunner::new(Program, script, |function| {
+        function.progress = ProgressMode::Reported
+    });
+    runner.run_execution("{}").unwrap();
+    let fractions: Vec<_> = runner.fractions.iter().flatten().collect();
+    assert_eq!(fractions, [&0.5, &0.5, &1.0]);
+}
+
+#[test]
+fn a_program_is_unavailable_until_it_is_installed() {
+    let mut runner = TestRunner::new(Program, "echo installed", |function| {
+        function.command[0] = "./sh".into()
+    });
+    runner.wait_until(|runner| runner.availability_error.is_some());
+    assert_error_contains(runner.run_execution("{}"), r#"cannot start "./sh""#);
+    std::os::unix::fs::symlink("/bin/sh", runner.get_path("sh")).unwrap();
+    runner.wait_until(|runner| runner.availability_error.is_none());
+    assert_eq!(runner.run_execution("{}").unwrap(), "installed\n");
+}
