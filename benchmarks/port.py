@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Starts a cluster of the port's size on this host, runs `nearfield bench` and prints a summary."""
+
+import argparse
+import json
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+OCR_FUNCTION = "/port/ocr-container-id"
+READY_TIMEOUT_S = 120
+CONNECT_ALLOWANCE_S = 10
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/nearfield")
+    parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
+    parser.add_argument("--edge-routers", default="400")
+    parser.add_argument("--compute-nodes", default="150")
+    parser.add_argument("--devices", default="30000")
+    parser.add_argument("--rate", default="60000")
+    parser.add_argument("--duration", type=int, default=120, help="seconds of load")
+    parser.add_argument("--up", default="", help="more options, as in --up='--secure'")
+    parser.add_argument("--bench", default="", help="more options, as in --bench='--seed 1'")
+    parser.add_argument("--fault", help="applied half-way, as in 'pause compute-7'")
+    parser.add_argument("--report", type=Path, help="file for the full JSON report")
+    return parser.parse_args()
+
+
+@contextmanager
+def start_cluster(arguments: argparse.Namespace) -> Iterator[str]:
+    """Yields the data directory of a running cluster."""
+    with tempfile.TemporaryDirectory(prefix="nearfield-", dir=arguments.data_parent) as directory:
+        command = [arguments.binary, "up", "--data-dir", directory, *shlex.split(arguments.up)]
+        command += ["--edge-routers", arguments.edge_routers]
+        command += ["--compute-nodes", arguments.compute_nodes]
+        start = time.monotonic()
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as cluster:
+            try:
+                while not Path(directory, "cluster.json").exists():
+                    if cluster.poll() is not None or time.monotonic() - start > READY_TIMEOUT_S:
+                        sys.exit("the cluster did not become ready")
+                    time.sleep(0.05)
+                print(f"ready_s={time.monotonic() - start:.1f}", end=" ", flush=True)
+                yield directory
+            finally:
+                cluster.terminate()
+
+
+def run_load(arguments: argparse.Namespace, directory: str) -> tuple[int, bytes]:
+    """Returns the exit code and the JSON report of `nearfield bench`."""
+    command = [arguments.binary, "bench", "--json", "--data-dir", directory]
+    command += ["--devices", arguments.devices, "--rate", arguments.rate]
+    command += ["--duration", f"{arguments.duration}s", *shlex.split(arguments.bench)]
+    start_time = int(time.time()) + CONNECT_ALLOWANCE_S
+    if arguments.fault:
+        command += ["--start-at", str(start_time)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
+        if arguments.fault:
+            time.sleep(start_time + arguments.duration / 2 - time.time())
+            fault = [arguments.binary, "fault", "--data-dir", directory, *arguments.fault.split()]
+            subprocess.run(fault, check=True, stdout=subprocess.DEVNULL)
+        output, _ = bench.communicate()
+    return bench.returncode, output
+
+
+def format_summary(report: dict[str, Any]) -> str:
+    series = report["first_seen_series"]
+    fields = {
+        **report["first_seen_latency_ms"][OCR_FUNCTION],
+        "worst_second_p99": max(point["p99"] or float("inf") for point in series),
+        "over_50_ms": sum(point["over_50_ms"] for point in series),
+        "send_lag_p99": report["send_lag_ms"]["p99"],
+        **{key: report[key] for key in ("requests", "busy", "failures_by_code", "same_zone_share")},
+        "violations": sum(report["violations"].values()),
+        "hosts": report["hosts"],
+    }
+    if plans := report["stack_plans"]:
+        fields["plans_within_target"] = f"{plans['within_target']}/{len(plans['plans'])}"
+        fields["plan_overhead_max"] = plans["overhead_ms"]["max"]
+    rounded = json.loads(json.dumps(fields), parse_float=lambda text: round(float(text), 3))
+    return " ".join(f"{key}={value}" for key, value in rounded.items())
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    with start_cluster(arguments) as directory:
+        exit_code, output = run_load(arguments, directory)
+    if output:
+        print(format_summary(json.loads(output)))
+        if arguments.report:
+            arguments.report.write_bytes(output)
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())
