@@ -34,11 +34,10 @@ pub fn record_run(arguments: &BenchArguments) -> Result<Recording> {
         .then(|| cluster.get_executions_directory())
         .filter(|directory| directory.is_dir());
     let logs = arguments.executions.clone().or(local_logs);
-    let mut logs = logs
-        .map(|directory| ExecutionLogs::open(&directory, &plan.assignment.topology))
-        .transpose()?;
+    let mut logs = logs.map(ExecutionLogs::open).transpose()?;
     if arguments.seed.is_none() && arguments.trace.is_none() {
-        logs.iter_mut().for_each(ExecutionLogs::skip_existing_lines);
+        logs.iter_mut()
+            .try_for_each(ExecutionLogs::skip_existing_lines)?;
     }
 
     let mut processes = LoadProcesses::spawn(

@@ -1,19 +1,21 @@
 //! Reads the stand-in functions' execution logs, `NODE.jsonl` for each compute node.
 
+use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nearfield_checker::{ExecutionRecord, IdentityId, ProcessId, hash_bytes};
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use crate::topology::Topology;
+use crate::recording::Run;
 
 pub struct ExecutionLogs {
-    /// The path and the offset to read from, in the order of [`Topology::compute_nodes`].
-    files: Vec<(PathBuf, u64)>,
+    directory: PathBuf,
+    /// Where to start reading each file, if not at its beginning.
+    offsets: HashMap<PathBuf, u64>,
 }
 
 #[derive(Deserialize)]
@@ -27,36 +29,56 @@ struct LogLine<'a> {
 }
 
 impl ExecutionLogs {
-    pub fn open(directory: &Path, topology: &Topology) -> Result<Self> {
-        ensure!(
-            directory.is_dir(),
-            "execution log directory {} does not exist",
-            directory.display()
-        );
-        let nodes = topology.compute_nodes.iter();
-        let files = nodes.map(|node| (directory.join(format!("{}.jsonl", node.name)), 0));
-        Ok(Self {
-            files: files.collect(),
-        })
+    pub fn open(directory: PathBuf) -> Result<Self> {
+        let logs = Self {
+            directory,
+            offsets: HashMap::new(),
+        };
+        logs.list_files()?;
+        Ok(logs)
     }
 
     /// Skips the lines written so far. A run with a fresh seed shares no identity with them.
-    pub fn skip_existing_lines(&mut self) {
-        for (path, offset) in &mut self.files {
-            *offset = path.metadata().map_or(0, |metadata| metadata.len());
+    pub fn skip_existing_lines(&mut self) -> Result<()> {
+        for path in self.list_files()? {
+            let length = path.metadata()?.len();
+            self.offsets.insert(path, length);
         }
+        Ok(())
     }
 
-    pub fn read_executions(&self, functions: &[String]) -> Result<Vec<ExecutionRecord>> {
+    /// Numbers the nodes as the run's topology does. Any other node, such as one that joined during
+    /// the run, gets a higher number.
+    pub fn read_executions(&self, run: &Run) -> Result<Vec<ExecutionRecord>> {
+        let nodes = &run.topology.compute_nodes;
         let per_node = self
-            .files
-            .par_iter()
+            .list_files()?
+            .into_par_iter()
             .enumerate()
-            .map(|(node, (path, offset))| {
-                read_log(path, *offset, node as u32, functions)
+            .map(|(index, path)| {
+                let node = nodes
+                    .iter()
+                    .position(|node| path.file_stem() == Some(node.name.as_ref()));
+                let node = node.unwrap_or(nodes.len() + index) as u32;
+                let offset = self.offsets.get(&path).copied().unwrap_or(0);
+                read_log(&path, offset, node, &run.functions)
                     .with_context(|| format!("cannot read {}", path.display()))
             });
         Ok(per_node.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    fn list_files(&self) -> Result<Vec<PathBuf>> {
+        let entries = self.directory.read_dir().with_context(|| {
+            format!(
+                "cannot list the execution logs in {}",
+                self.directory.display()
+            )
+        })?;
+        let mut paths = entries
+            .map(|entry| Ok(entry?.path()))
+            .collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension() == Some("jsonl".as_ref()));
+        Ok(paths)
     }
 }
 
@@ -66,10 +88,7 @@ fn read_log(
     node: u32,
     functions: &[String],
 ) -> Result<Vec<ExecutionRecord>> {
-    let mut reader = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        file => BufReader::with_capacity(1 << 18, file?),
-    };
+    let mut reader = BufReader::with_capacity(1 << 18, File::open(path)?);
     reader.seek(SeekFrom::Start(offset))?;
     let mut executions = Vec::new();
     for text in reader.split(b'\n') {

@@ -85,7 +85,7 @@ fn run_bench(arguments: &BenchArguments) -> Result<ExitCode> {
 fn read_recording(arguments: &BenchArguments) -> Result<Recording> {
     let mut recording = Recording::read_files(&arguments.check)?;
     if let Some(directory) = &arguments.executions {
-        let logs = ExecutionLogs::open(directory, &recording.run.topology)?;
+        let logs = ExecutionLogs::open(directory.clone())?;
         recording.add_executions(&logs, &HostMonitor::new(None))?;
     }
     Ok(recording)

@@ -66,7 +66,7 @@ impl Recording {
 
     /// Adds the logged executions, and what `monitor` knows about the exits of their processes.
     pub fn add_executions(&mut self, logs: &ExecutionLogs, monitor: &HostMonitor) -> Result<()> {
-        let executions = logs.read_executions(&self.run.functions)?;
+        let executions = logs.read_executions(&self.run)?;
         // Each log holds long runs of one process, so this inserts only a few times.
         let runs = executions.chunk_by(|left, right| left.process == right.process);
         let processes: BTreeSet<_> = runs.map(|run| run[0].process).collect();

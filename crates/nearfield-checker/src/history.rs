@@ -40,7 +40,7 @@ pub struct RequestRecord {
     pub deadline_us: u64,
     /// The workload requested this identity earlier, possibly from another load machine.
     pub is_repeat: bool,
-    /// The time of the latest progress report, or `sent_us` if there was none.
+    /// When the execution last advanced, as far as the device knows; at least `sent_us`.
     pub last_progress_us: u64,
     /// The longest interval between the send, consecutive progress reports and the reply.
     pub longest_silence_us: u32,
@@ -176,9 +176,10 @@ impl RequestRecord {
         }
     }
 
-    pub fn record_progress(&mut self, now_us: u64) {
-        self.record_silence(now_us);
-        self.last_progress_us = now_us;
+    /// Records a progress report. `advanced_us` is the time of its receipt minus its age.
+    pub fn record_progress(&mut self, advanced_us: u64) {
+        self.record_silence(advanced_us);
+        self.last_progress_us = self.last_progress_us.max(advanced_us);
     }
 
     /// Records a reply. Every reply after the first counts as a duplicate.

@@ -17,8 +17,8 @@ pub struct Tolerances {
     pub late_reply_us: u64,
     /// How long after 3 s of silence a failure notice may be observed.
     pub late_notice_us: u64,
-    /// How long before 3 s of observed silence a failure notice may arrive. The timeout runs from
-    /// the progress itself, of which a device hears later because reports are batched per link.
+    /// How long before 3 s of observed silence a failure notice may arrive. A report that was
+    /// delayed in transit makes the last progress look more recent to the device than it was.
     pub early_notice_us: u64,
 }
 
@@ -156,9 +156,10 @@ pub(crate) fn check_run_once(
     };
     for (index, execution) in executions.iter().enumerate() {
         // Two executions that each gave the first result of a version have different identities.
-        let mut predecessors = executions[..index]
-            .iter()
-            .filter(|earlier| !(is_first_of_version(earlier) && is_first_of_version(execution)));
+        let mut predecessors = executions[..index].iter().filter(|earlier| {
+            earlier.execution_id == execution.execution_id
+                || !(is_first_of_version(earlier) && is_first_of_version(execution))
+        });
         let is_alive = |earlier: &ExecutionRecord| {
             earlier.process == execution.process
                 || exits

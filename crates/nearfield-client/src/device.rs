@@ -95,6 +95,7 @@ struct Call {
     request: Request,
     deadline: Time,
     last_progress: Time,
+    fraction: Option<f32>,
     /// One bit per edge that owes a reply.
     asked_edges: u64,
     was_sent: bool,
@@ -194,6 +195,7 @@ impl Device {
             deadline: now + request.get_deadline(),
             request,
             last_progress: now,
+            fraction: None,
             asked_edges: 0,
             was_sent: false,
             is_displaced: !self.is_routed,

@@ -191,4 +191,6 @@ pub struct CallResult {
 pub struct Progress {
     /// The completed fraction, from 0 to 1, if the function reports one.
     pub fraction: Option<f32>,
+    /// How long ago the execution advanced. The 3 s progress timeout counts from then.
+    pub age: Duration,
 }

@@ -301,6 +301,22 @@ fn failover_does_not_reset_the_progress_timeout() {
 }
 
 #[test]
+fn a_repeated_report_of_a_stalled_execution_is_not_progress() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request());
+    for (now_ms, age_ms, expected_count) in [(500, 100, 1), (750, 345, 0), (1_000, 0, 1)] {
+        harness.advance_responsively_to(face, now_ms);
+        let report = ProgressReport {
+            token: 1,
+            age_ms,
+            fraction: None,
+        };
+        harness.send_message(face, LinkMessage::Progress(vec![report]));
+        assert_eq!(harness.take_events().len(), expected_count);
+    }
+}
+
+#[test]
 fn fails_after_3_s_without_any_edge() {
     let (mut harness, first) = Harness::start();
     harness.close_face(first);

@@ -114,7 +114,9 @@ impl Recorder {
     pub fn record_event(&mut self, now: Time, event: Event) {
         let now_us = self.to_unix_us(now);
         match event {
-            Event::Progress { id, .. } => self.records[id as usize].record_progress(now_us),
+            Event::Progress { id, progress } => {
+                self.records[id as usize].record_progress(now_us - progress.age.as_micros() as u64)
+            }
             Event::Reply { id, reply, origin } => self.record_reply(now_us, id, reply, origin),
             Event::Resent { id } => {
                 self.resend_count += 1;

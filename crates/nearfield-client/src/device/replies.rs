@@ -1,5 +1,7 @@
 //! What a device does with the packets that an edge router sends.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nearfield_transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
@@ -8,6 +10,9 @@ use nearfield_wire::{Channel, Content, Data, ErrorCode, FaceId, Failure, Outbox,
 
 use super::{Device, Download, Event, ReplyOrigin};
 use crate::{CallResult, Progress};
+
+/// Two reports of one advance place it at most about this far apart, as their transit times differ.
+const REPORT_JITTER: Duration = Duration::from_millis(20);
 
 /// The connection on which a packet arrived.
 #[derive(Clone, Copy)]
@@ -157,11 +162,17 @@ impl Device {
         let Some(call) = self.calls.get_mut(&report.token) else {
             return;
         };
-        let advanced = now - std::time::Duration::from_millis(report.age_ms.into());
-        call.last_progress = call.last_progress.max(advanced);
         let progress = Progress {
             fraction: report.fraction,
+            age: Duration::from_millis(report.age_ms.into()),
         };
+        let advanced = now - progress.age;
+        // A stalled execution repeats its last report with a growing age, which is not progress.
+        if advanced <= call.last_progress + REPORT_JITTER && progress.fraction == call.fraction {
+            return;
+        }
+        call.last_progress = call.last_progress.max(advanced);
+        call.fraction = progress.fraction;
         self.events.push_back(Event::Progress {
             id: report.token,
             progress,
@@ -172,14 +183,15 @@ impl Device {
         while let Some(event) = self.fetcher.poll_event() {
             match event {
                 FetchEvent::Advanced { key: token } => {
-                    let call = self.calls.get(&token);
-                    if call.is_some_and(|call| call.last_progress + PROGRESS_INTERVAL <= now) {
+                    if let Some(call) = self.calls.get(&token)
+                        && call.last_progress + PROGRESS_INTERVAL <= now
+                    {
                         self.handle_progress(
                             now,
                             &ProgressReport {
                                 token,
                                 age_ms: 0,
-                                fraction: None,
+                                fraction: call.fraction,
                             },
                         );
                     }
