@@ -14,6 +14,8 @@ pub(crate) struct Waiter {
     /// The last component of the Interest's name, which the reply repeats.
     pub name_digest: Sha256Digest,
     pub received_at: Time,
+    /// The job's `advanced_at` in the last report to this waiter.
+    pub reported_advance: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

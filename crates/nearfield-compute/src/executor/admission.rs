@@ -42,6 +42,7 @@ impl<S: Storage> Executor<S> {
             token,
             name_digest,
             received_at: now,
+            reported_advance: None,
         };
         let queue_policy = match interest.flags.contains(InterestFlags::MAY_QUEUE) {
             true => QueuePolicy::IfSpace,

@@ -56,11 +56,13 @@ impl<S: Storage> Executor<S> {
             else {
                 continue;
             };
-            for waiter in job
-                .waiters
-                .iter()
-                .filter(|waiter| now - waiter.received_at >= MIN_REPORTED_AGE)
-            {
+            for waiter in &mut job.waiters {
+                if waiter.reported_advance == job.advanced_at
+                    || now - waiter.received_at < MIN_REPORTED_AGE
+                {
+                    continue;
+                }
+                waiter.reported_advance = job.advanced_at;
                 reports
                     .entry(waiter.face)
                     .or_default()
@@ -131,7 +133,9 @@ impl<S: Storage> Executor<S> {
     }
 }
 
+/// Only routers send `progress-timeout`: one that still has the entry is getting progress from
+/// another node, and `unavailable` lets it keep waiting for that node.
 fn create_timeout_reply() -> Reply {
     let message = format!("the work has made no progress for {PROGRESS_TIMEOUT:?}");
-    Reply::Failure(Failure::new(ErrorCode::ProgressTimeout, message))
+    Reply::Failure(Failure::new(ErrorCode::Unavailable, message))
 }
