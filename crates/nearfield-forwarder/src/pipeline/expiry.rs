@@ -52,7 +52,17 @@ impl<O: Observer> Forwarder<O> {
     }
 
     fn fail_stalled_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
-        let Some(hop) = self.pit.get_hop(id) else {
+        // If the work never began, an earlier `unavailable` explains the wait better than a timeout
+        // does.
+        let extension = self.pit.get(id).extension.as_ref();
+        let last_refusal = extension.and_then(|extension| extension.last_refusal.as_ref());
+        let is_unavailable =
+            last_refusal.is_some_and(|failure| failure.code == ErrorCode::Unavailable);
+        let Some(hop) = self
+            .pit
+            .get_hop(id)
+            .filter(|_| !is_unavailable || self.pit.get(id).has_progress)
+        else {
             return self.fail_unroutable_entry(now, id, out);
         };
         // After a failover the current next hop is usually waiting for the one that fell silent.

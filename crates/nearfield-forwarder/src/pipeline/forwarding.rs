@@ -10,6 +10,10 @@ use crate::table::entry::{Attempt, AttemptState};
 use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
 
+/// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which
+/// would affect all its entries.
+const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
+
 impl<O: Observer> Forwarder<O> {
     /// Gives an entry without a next hop another one, or else answers its waiters.
     #[inline]
@@ -183,6 +187,18 @@ impl<O: Observer> Forwarder<O> {
             return true;
         }
         match select_next_hop(now, &self.config, &self.fib, self.pit.get(id), worst_health) {
+            Some(choice)
+                if out.get_queued_bytes(self.fib.get_hop(choice.hop).face)
+                    > MAX_LINK_QUEUE_BYTES =>
+            {
+                let message = format!(
+                    "the send queue to {} is full",
+                    self.get_hop_name(choice.hop)
+                );
+                self.pit.get_mut(id).ensure_extension().last_refusal =
+                    Some(self.replier.create_failure(ErrorCode::Busy, message));
+                self.resume_attempt(now, id, worst_health)
+            }
             Some(choice) => {
                 self.end_attempt(id, AttemptState::Outstanding);
                 self.send_interest(now, id, choice, out);

@@ -114,6 +114,7 @@ impl<O: Observer> Forwarder<O> {
             is_final_attempt: false,
             creator: waiter.face.clone(),
             last_progress: now,
+            has_progress: false,
             first_waiter: Some(waiter),
             extension: None,
         };

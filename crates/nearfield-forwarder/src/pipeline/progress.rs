@@ -39,6 +39,7 @@ impl<O: Observer> Forwarder<O> {
         // report.
         let entry = self.pit.get_mut(id);
         entry.last_progress = entry.last_progress.max(advanced_at);
+        entry.has_progress = true;
         let age_ms = (now - advanced_at).as_millis() as u32;
         for waiter in entry
             .iter_waiters()

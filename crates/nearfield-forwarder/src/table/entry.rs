@@ -35,7 +35,9 @@ pub struct Entry {
     /// Charged for the entry until it ends, even if its own waiter leaves earlier.
     pub creator: Rc<Face>,
     pub first_waiter: Option<Waiter>,
+    /// The entry's creation, until the first report.
     pub last_progress: Time,
+    pub has_progress: bool,
     pub extension: Option<Box<Extension>>,
 }
 

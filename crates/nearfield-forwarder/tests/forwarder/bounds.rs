@@ -84,3 +84,14 @@ fn device_that_never_reads_is_disconnected_and_delays_nobody() {
     }
     assert_eq!(network.list_faces(zone.devices[0]), []);
 }
+
+#[test]
+fn full_send_queue_to_the_next_hop_answers_busy() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.set_paused(zone.routers[0], true);
+    let upstream_face = network.list_faces(zone.edges[0])[0];
+    network.out.frames.push((upstream_face, vec![0; 65 << 20]));
+    network.send_call(zone.devices[0], &Call::new(1));
+    network.assert_failure(zone.devices[0], ErrorCode::Busy);
+    network.assert_tables_empty();
+}

@@ -206,3 +206,19 @@ fn draining_edge_tells_native_devices_and_answers_everyone_at_shutdown() {
         network.assert_failure(device, ErrorCode::Unavailable);
     }
 }
+
+#[test]
+fn timeout_after_unavailable_reports_it_only_if_the_work_never_began() {
+    for (running_ms, code) in [
+        (0, ErrorCode::Unavailable),
+        (500, ErrorCode::ProgressTimeout),
+    ] {
+        let (mut network, zone) = create_zone(1, 2);
+        let job = network.start_job(&zone, &Call::new(1));
+        network.run_with_progress(&job, running_ms);
+        network.advance_ms(2000);
+        network.send_failure(&job, ErrorCode::Unavailable);
+        network.advance_ms(1100);
+        network.assert_failure(zone.devices[0], code);
+    }
+}
