@@ -192,7 +192,7 @@ impl ProgressDisplay {
         }
     }
 
-    fn show_progress(&mut self, Progress { fraction }: Progress) {
+    fn show_progress(&mut self, Progress { fraction, .. }: Progress) {
         if !self.bar.is_hidden() {
             let template = match fraction {
                 Some(_) => "{spinner} running {elapsed} {wide_bar} {percent}%",
