@@ -8,6 +8,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use nearfield_config::is_valid_label;
 use nearfield_wire::Role;
 
+use crate::rows::split_rows;
+
 pub(crate) const NODE_ROLES: [Role; 4] = [
     Role::Controller,
     Role::ZoneRouter,
@@ -15,7 +17,6 @@ pub(crate) const NODE_ROLES: [Role; 4] = [
     Role::Edge,
 ];
 const MAX_NODES_PER_ROLE: usize = 500;
-const FIRST_HEADINGS: [&str; 5] = ["host", "hosts", "hostname", "address", "ip"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Host {
@@ -34,20 +35,9 @@ pub(crate) fn read_hosts(path: &Path) -> anyhow::Result<Vec<Host>> {
 /// Each error starts with its line number.
 pub(crate) fn parse_hosts(text: &str) -> anyhow::Result<Vec<Host>> {
     let mut hosts = Vec::new();
-    let text = text.to_lowercase();
-    for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
-        // No valid field contains a separator or a quote, so CSV needs no dialect.
-        let is_separator =
-            |character: char| character.is_whitespace() || ",;|\"'".contains(character);
-        let content = line.split('#').next().unwrap_or_default();
-        let fields = Vec::from_iter(
-            content
-                .split(is_separator)
-                .filter(|field| !field.is_empty()),
-        );
-        let host =
-            parse_line(&fields, &hosts).map_err(|error| anyhow!("{}: {error}", index + 1))?;
-        hosts.extend(host);
+    for (line_number, fields) in split_rows(text)? {
+        let fields = Vec::from_iter(fields.iter().map(String::as_str));
+        hosts.push(parse_host(&fields, &hosts).map_err(|error| anyhow!("{line_number}: {error}"))?);
     }
     ensure!(
         !hosts.is_empty(),
@@ -56,23 +46,14 @@ pub(crate) fn parse_hosts(text: &str) -> anyhow::Result<Vec<Host>> {
     Ok(hosts)
 }
 
-/// Returns `None` for an empty line or the header.
-fn parse_line(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Option<Host>> {
-    let (address, zone, roles) = match *fields {
-        [] => return Ok(None),
-        [first, "zone", ..] if FIRST_HEADINGS.contains(&first) => {
-            ensure!(
-                earlier_hosts.is_empty(),
-                "the header must come first; start title lines with #"
-            );
-            return Ok(None);
-        }
-        _ if fields.contains(&"host") || fields.contains(&"zone") => {
-            bail!("the columns must be host, zone and roles, in that order")
-        }
-        [field] => bail!("expected `HOST ZONE [ROLE]...`, but found only {field:?}"),
-        [address, zone, ref roles @ ..] => (parse_address(address)?, zone, roles),
+fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
+    let [address, zone, ref roles @ ..] = *fields else {
+        bail!(
+            "expected `HOST ZONE [ROLE]...`, but found only {:?}",
+            fields.concat()
+        );
     };
+    let address = parse_address(address)?;
     ensure!(
         earlier_hosts.iter().all(|host| host.address != address),
         "host: {address} is listed twice; put all its roles on one line"
@@ -97,11 +78,11 @@ fn parse_line(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Option<
             "roles: {role} is listed twice; write {role}*2 for two nodes"
         );
     }
-    Ok(Some(Host {
+    Ok(Host {
         address,
         zone: zone.into(),
         node_counts,
-    }))
+    })
 }
 
 fn parse_address(field: &str) -> anyhow::Result<String> {
@@ -153,6 +134,8 @@ mod tests {
             },
         ];
         for text in [
+            "rack,Roles,Zone,Host\nrack #2,\"edge*4\ncontroller\",quay,a.example\n3,,yard,fd00::1",
+            "host zone roles\na.example quay edge*4,controller\nfd00::1 yard",
             "# The port\na.example  quay edge*4 controller # rack 2\n\nfd00::1\tyard",
             "Host;Zone;Roles\r\nA.example.;Quay;\"edge*4, controller\"\r\n;;\r\n[FD00:0::1];Yard;\r\n",
         ] {
@@ -172,7 +155,12 @@ mod tests {
             ("../a quay", "1: host: \"../a\""),
             ("a quay router", "1: roles: \"router\""),
             ("a quay edge*0", "1: roles: \"edge*0\""),
-            ("zone,host\nquay,a", "1: the columns must be"),
+            (
+                "host,zone,services\na,quay,edge",
+                "1: the header has no roles column",
+            ),
+            ("a,quay,\"edge\nb yard\"", "1: a quoted field"),
+            ("# The port\nhost,zone\n\n\na,quay\n\nb,", "7: zone: \"\""),
             (
                 "Port machines\nhost,zone\na,quay",
                 "2: the header must come first",

@@ -6,6 +6,7 @@ mod bundles;
 mod cluster_file;
 mod hosts;
 mod layout;
+mod rows;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
