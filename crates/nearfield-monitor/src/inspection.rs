@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 pub const INSPECT_PATH: &str = "/v1/admin/inspect";
+/// Clears the saved failure of the identity in an [`InspectRequest`].
+pub const RESET_PATH: &str = "/v1/admin/reset";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InspectRequest {
@@ -11,6 +13,16 @@ pub struct InspectRequest {
     pub version: Option<String>,
     /// The identity's parameter bytes (canonical CBOR, or the reference to them), in hex.
     pub params_hex: String,
+}
+
+impl InspectRequest {
+    pub fn new(request: &nearfield_client::Request, version: Option<String>) -> Self {
+        Self {
+            function: request.get_function().to_string(),
+            version,
+            params_hex: request.with_wire_params(|params| hex::encode(params)),
+        }
+    }
 }
 
 /// One node's local view of an identity. Producing it changes nothing and contacts no other node.

@@ -25,6 +25,7 @@ pub(crate) struct Overview {
     pub under_replicated_shards: Option<u64>,
     pub unavailable_shards: Option<u64>,
     pub leader: Option<String>,
+    /// From the cluster map, or from routers for a function that was never activated explicitly.
     pub function_versions: BTreeMap<String, String>,
     pub totals: Totals,
     pub nodes: Vec<NodeSummary>,
@@ -174,6 +175,11 @@ impl Overview {
                 RoleStatus::Router(router) => {
                     summary.pending_entries = router.pit_entries;
                     self.pending_entries += router.pit_entries;
+                    let versions = router
+                        .functions
+                        .iter()
+                        .map(|route| (route.function.to_string(), route.version.clone()));
+                    self.function_versions.extend(versions);
                     self.device_connections += router.device_connections;
                     self.recent_failures
                         .extend_from_slice(&router.recent_failures);
@@ -198,7 +204,8 @@ impl Overview {
         self.under_replicated_shards = Some(controller.under_replicated_shards);
         self.unavailable_shards = Some(controller.unavailable_shards);
         self.leader = controller.leader.clone();
-        self.function_versions = controller.function_versions.clone();
+        self.function_versions
+            .extend(controller.function_versions.clone());
         for node in &mut self.nodes {
             let Some(map_state) = controller.inactive_nodes.get(&node.name) else {
                 continue;

@@ -36,7 +36,8 @@ struct Report {
     shard: u16,
     /// The live node that has a grant on two replicas.
     holder: Option<String>,
-    attempts: u32,
+    /// `None` once the replicas have saved an outcome and discarded its claims.
+    attempts: Option<u32>,
     /// The outcome that two replicas stored under one ballot.
     outcome: Option<OutcomeSummary>,
     replicas: Vec<Replica>,
@@ -54,11 +55,7 @@ struct Replica {
 pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
     let (config, client) = arguments.common.load_cluster()?;
     let identity = arguments.request.to_request()?;
-    let mut request = InspectRequest {
-        function: identity.get_function().to_string(),
-        version: arguments.function_version,
-        params_hex: identity.with_wire_params(|params| hex::encode(params)),
-    };
+    let mut request = InspectRequest::new(&identity, arguments.function_version);
     let location = locate_identity(&config, &client, &request).await?;
     request.version = Some(location.version.clone());
     let replicas = join_all(location.replicas.into_iter().map(async |node| {
@@ -81,7 +78,10 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
         params_sha256: hex::encode(identity.get_params_sha256()),
         shard: location.shard,
         holder: find_repeated(live_grants.map(|grant| &grant.holder)).cloned(),
-        attempts: records().map(|record| record.attempts).max().unwrap_or(0),
+        attempts: records()
+            .map(|record| record.attempts)
+            .max()
+            .filter(|&attempts| attempts > 0 || records().all(|record| record.outcome.is_none())),
         outcome: find_repeated(records().filter_map(|record| record.outcome.as_ref())).cloned(),
         replicas,
     };
@@ -142,6 +142,9 @@ fn format_identity(report: &Report) -> String {
         replicas,
         ..
     } = report;
+    let attempts = attempts.map_or("not kept after an outcome is saved".into(), |count| {
+        count.to_string()
+    });
     let is_partial = replicas
         .iter()
         .any(|replica| replica.error.is_some() || replica.record.outcome.is_some());
@@ -158,15 +161,9 @@ fn format_identity(report: &Report) -> String {
          }| {
             let grants = Vec::from_iter(record.grants.iter().map(format_grant)).join(", ");
             match error {
-                Some(error) => [
-                    node.clone(),
-                    "?".into(),
-                    "?".into(),
-                    format!("unknown: {error}"),
-                ],
+                Some(error) => [node.clone(), "?".into(), format!("unknown: {error}")],
                 None => [
                     node.clone(),
-                    record.attempts.to_string(),
                     if grants.is_empty() {
                         "none".into()
                     } else {
@@ -188,7 +185,7 @@ fn format_identity(report: &Report) -> String {
          Attempts: {attempts}\n\
          Outcome: {outcome}\n\n{}",
         report.holder.as_deref().unwrap_or("none"),
-        format_table(["REPLICA", "ATTEMPTS", "GRANTS", "OUTCOME"], rows),
+        format_table(["REPLICA", "GRANTS", "OUTCOME"], rows),
     )
 }
 

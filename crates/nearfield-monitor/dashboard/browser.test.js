@@ -1,0 +1,136 @@
+// Drives the dashboard of a real, secured cluster in headless Chromium.
+// It needs NEARFIELD_BINARY, and either `chromium` on PATH or its path in CHROMIUM.
+
+import assert from "node:assert/strict";
+import { execFile, execSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const BINARY = process.env.NEARFIELD_BINARY ?? "nearfield";
+const MARKUP = "<img src=x id=injected>";
+const directory = mkdtempSync(join(tmpdir(), "nearfield-dashboard-"));
+const inventoryPath = join(directory, "cluster.json");
+const cluster = spawn(BINARY, ["up", "--secure", "--compute-nodes=3", "--data-dir", directory], {
+  stdio: ["ignore", "ignore", "inherit"],
+});
+const clusterExit = once(cluster, "exit");
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+/** @type {string[]} */
+const pageErrors = [];
+
+/** @param {string[]} commandArguments */
+async function runCommand(...commandArguments) {
+  return (await promisify(execFile)(BINARY, [...commandArguments, "--data-dir", directory])).stdout;
+}
+
+/**
+ * @param {string} name
+ * @param {object} params
+ */
+function callFunction(name, params, deadline = "30s") {
+  return runCommand("call", name, "--params", JSON.stringify(params), "--deadline", deadline);
+}
+
+/**
+ * @param {string} selector
+ * @param {string | RegExp} text
+ */
+function waitForText(selector, text) {
+  return page.locator(selector, { hasText: text }).first().waitFor();
+}
+
+/** @param {string} name */
+function getNodeUrl(name) {
+  /** @type {{ name: string, http_address: string }[]} */
+  const nodes = JSON.parse(readFileSync(inventoryPath, "utf8")).nodes;
+  return `https://${nodes.find((node) => node.name === name)?.http_address}`;
+}
+
+before(async () => {
+  while (!existsSync(inventoryPath) && cluster.exitCode === null) await sleep(50);
+  const [username = "", password = ""] = (await runCommand("credentials", "issue", "--monitor", "viewer"))
+    .trim()
+    .split(",");
+  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+  browser = await chromium.launch({ executablePath });
+  page = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username, password } });
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("console", (message) => message.type() === "error" && pageErrors.push(message.text()));
+  await page.goto(getNodeUrl("controller-0"));
+});
+
+after(async () => {
+  cluster.kill("SIGTERM");
+  await Promise.all([browser?.close(), clusterExit]);
+  rmSync(directory, { recursive: true });
+});
+
+test("shows every node in its zone, only to a viewer with a token", async () => {
+  await waitForText("#health", "All 15 nodes ready");
+  assert.equal(await page.locator("#zones > section").count(), 3);
+  assert.equal(await page.locator(".cell.ready").count(), 15);
+  await page.getByLabel("Find a node").fill("compute-1");
+  assert.equal(await page.locator(".cell:not(.filtered)").count(), 1);
+  await waitForText("#node-detail", /compute-1: ready.* slots/);
+
+  const anonymous = await browser.newContext({ ignoreHTTPSErrors: true });
+  assert.equal((await anonymous.request.get(`${getNodeUrl("controller-0")}/v1/overview`)).status(), 401);
+});
+
+test("shows the request rate, the latency and the work saved", async () => {
+  const params = { chunks: ["ab".repeat(32)], crop: { x: 0, y: 0, width: 8, height: 8 }, model_version: "1" };
+  await Promise.all([
+    waitForText("#tiles .card", /Requests per second(0\.)?[1-9]/),
+    waitForText("#tiles .card", /p99 latency[\d.]+ [mµ]?s\/port\/ocr-container-id/),
+    ...Array.from({ length: 10 }, () => callFunction("/port/ocr-container-id", params)),
+  ]);
+  await waitForText("#tiles .card", "Work saved90%9 executions avoided");
+  assert.match((await page.locator("#latency-chart path").first().getAttribute("d")) ?? "", /^M[\d.]+,[\d.]+/);
+});
+
+test("shows the progress of a running plan", async () => {
+  const containers = Array.from({ length: 2500 }, (_, index) => ({ id: `${index}`, weight_kg: 1, departure: 1 }));
+  await assert.rejects(callFunction("/port/stack-plan", { manifest: { containers } }, "1s"), /deadline-exceeded/);
+  await waitForText("#executions tr", "/port/stack-plan");
+  const fraction = Number(await page.locator("#executions progress").getAttribute("value"));
+  const laterFraction = Number(
+    await page.locator(`#executions progress:not([value="${fraction}"])`).getAttribute("value"),
+  );
+  assert.ok(fraction > 0 && fraction < laterFraction && laterFraction <= 1, `${fraction}, then ${laterFraction}`);
+});
+
+test("shows a device's text in a failure as text", async () => {
+  const token = readFileSync(join(directory, "credentials/admin.token"), "utf8").trim();
+  const response = await page.request.post(`${getNodeUrl("edge-0")}/v1/call/port/ocr-container-id`, {
+    headers: { Authorization: `Bearer ${token}` },
+    data: `{"${MARKUP}": 1, "${MARKUP}": 2}`,
+  });
+  assert.equal(response.status(), 400);
+  await waitForText("#failures tr", MARKUP);
+  assert.equal(await page.locator("#injected").count(), 0);
+});
+
+test("fits a phone's screen and reports no script or policy error", async () => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= 390);
+  assert.deepEqual(pageErrors, []);
+});
+
+test("names a failed node, marks old data, and recovers with its controller", async () => {
+  await runCommand("fault", "kill", "edge-2");
+  await waitForText("#problems li", "edge-2 in zone-2 is unreachable");
+  assert.equal(await page.locator(".cell.unreachable").count(), 1);
+  await runCommand("fault", "kill", "controller-0");
+  await page.locator("main.stale").waitFor();
+  await runCommand("fault", "restart", "controller-0");
+  await waitForText("#health", "14 of 15 nodes ready");
+});

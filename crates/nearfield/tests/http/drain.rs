@@ -1,0 +1,53 @@
+use std::net::TcpStream;
+
+use anyhow::Result;
+use nearfield_local::harness::{LocalCluster, send_get, wait_until};
+
+use crate::support::*;
+
+fn start_execution(cluster: &LocalCluster, params: &str) -> Result<TcpStream> {
+    let stream = send_call(cluster, FAULT_FUNCTION, &[], params)?;
+    wait_until("the execution starts", TIMEOUT, || {
+        Ok(cluster.find_executions(params)?.len() == 1)
+    })?;
+    Ok(stream)
+}
+
+#[test]
+fn sigterm_lets_pending_calls_finish() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let address = cluster.get_node(EDGE)?.http_address;
+    let pending = start_execution(&cluster, r#"{"run_ms":1500,"result_bytes":20000000}"#)?;
+
+    cluster.terminate_node(EDGE)?;
+    cluster.terminate_node("zone-router-0")?;
+    wait_until("readiness fails", TIMEOUT, || {
+        Ok(send_get(&address, "/readyz")?.get_text() == "draining\n")
+    })?;
+    // The result exceeds the socket buffers, so the router must stay until it has been read.
+    pending.peek(&mut [0])?;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(send_get(&address, "/healthz")?.status, 200);
+
+    let result = read_reply(pending)?.into_result()?;
+    assert_eq!(result["padding"].as_str().map(str::len), Some(20_000_000));
+    wait_until("the router exits", TIMEOUT, || {
+        Ok(!cluster.get_node(EDGE)?.running)
+    })?;
+    assert!(cluster.read_log(EDGE).contains("drain completed"));
+    Ok(())
+}
+
+#[test]
+fn a_call_that_outlasts_the_drain_gets_a_retryable_failure() -> Result<()> {
+    let cluster = start_cluster(&["--set", r#"router.drain_timeout="200ms""#])?;
+    let pending = start_execution(&cluster, r#"{"run_ms":50000}"#)?;
+    cluster.terminate_node(EDGE)?;
+    assert_failure(
+        &read_reply(pending)?,
+        503,
+        "unavailable",
+        r#""retryable":true"#,
+    );
+    Ok(())
+}

@@ -1,0 +1,124 @@
+use std::io::{Read, Write};
+
+use anyhow::Result;
+use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
+use nearfield_wire::compute_sha256;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+use rand::{RngCore, SeedableRng};
+use serde_json::json;
+
+use crate::support::*;
+
+const ECHO_FUNCTION: &str = "/test/echo-blobs";
+const CONTENT_TYPE: &str = "Content-Type: multipart/form-data; boundary=test-boundary";
+
+fn encode_parts(parts: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut body = Vec::new();
+    for (name, content) in parts {
+        body.extend(
+            format!("--test-boundary\r\nContent-Disposition: form-data; name=\"{name}\"\r\n\r\n")
+                .bytes(),
+        );
+        body.extend_from_slice(content);
+        body.extend(b"\r\n");
+    }
+    body.extend(b"--test-boundary--\r\n");
+    body
+}
+
+fn post_parts(cluster: &LocalCluster, parts: &[(&str, &[u8])]) -> Result<HttpReply> {
+    read_reply(send_call(
+        cluster,
+        ECHO_FUNCTION,
+        &[CONTENT_TYPE],
+        encode_parts(parts),
+    )?)
+}
+
+/// Returns parameters that name one blob, and the blob.
+fn create_input(byte_count: usize) -> (Vec<u8>, Vec<u8>) {
+    let mut blob = vec![0; byte_count];
+    rand::rngs::SmallRng::seed_from_u64(1).fill_bytes(&mut blob);
+    (
+        json!({"blobs": [hex::encode(compute_sha256(&blob))]})
+            .to_string()
+            .into(),
+        blob,
+    )
+}
+
+#[test]
+fn blobs_up_to_the_limit_reach_the_function_intact() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for byte_count in [0, 300, 200_000, MAX_BLOB_BYTES] {
+        let (params, blob) = create_input(byte_count);
+        let corrupt = post_parts(&cluster, &[("params", &params), ("blob", b"other bytes")])?;
+        assert_failure(&corrupt, 424, "missing-blob", r#""retryable":true"#);
+
+        let reply = post_parts(&cluster, &[("image", &blob), ("params", &params)])?;
+        assert_eq!(reply.status, 200, "{}", reply.get_text());
+        assert!(reply.body == blob, "the echo of {byte_count} bytes differs");
+        let without_upload = post_parts(&cluster, &[("params", &params)])?;
+        assert!(
+            without_upload.body == blob,
+            "the saved result of {byte_count} bytes differs"
+        );
+    }
+
+    let half = vec![0; MAX_BLOB_BYTES / 2 + 1];
+    assert_failure(
+        &post_parts(&cluster, &[("a", &half), ("b", &half)])?,
+        413,
+        "too-large",
+        "blobs",
+    );
+    assert_failure(
+        &post_parts(&cluster, &[("blob", &b""[..]); 5000])?,
+        413,
+        "too-large",
+        "4096 blobs",
+    );
+    assert_failure(
+        &post_parts(&cluster, &[("blob", b"")])?,
+        400,
+        "invalid-params",
+        "exactly one part",
+    );
+    assert_failure(
+        &post_parts(&cluster, &[("params", &b"{}"[..]); 2])?,
+        400,
+        "invalid-params",
+        "exactly one part",
+    );
+    let truncated = send_call(
+        &cluster,
+        ECHO_FUNCTION,
+        &[CONTENT_TYPE],
+        &encode_parts(&[("params", &[b' '; 100])])[..100],
+    )?;
+    assert_failure(&read_reply(truncated)?, 400, "invalid-params", "multipart");
+    Ok(())
+}
+
+#[test]
+fn uploads_past_the_memory_limit_are_busy_until_space_returns() -> Result<()> {
+    let cluster = start_cluster(&["--set", "router.limits.max_pending_bytes=1000000"])?;
+    let (params, blob) = create_input(600_000);
+    let upload = || post_parts(&cluster, &[("params", &params), ("blob", &blob)]);
+
+    let mut stalled = connect_to_edge(&cluster)?;
+    stalled.write_all(b"POST /v1/call/test/fault HTTP/1.1\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")?;
+    let mut interim_status = [0; 12];
+    stalled.read_exact(&mut interim_status)?;
+    assert_eq!(&interim_status, b"HTTP/1.1 100");
+
+    let refused = upload()?;
+    assert_failure(&refused, 429, "busy", "max_pending_bytes");
+    assert_eq!(refused.get_header("Retry-After"), Some("1"));
+    cluster.call(EDGE, FAULT_FUNCTION, "{}")?.into_result()?;
+
+    drop(stalled);
+    wait_until("the upload is accepted", TIMEOUT, || {
+        Ok(upload()?.body == blob)
+    })
+}

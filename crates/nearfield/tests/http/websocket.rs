@@ -1,0 +1,102 @@
+use std::net::TcpStream;
+
+use anyhow::{Result, bail};
+use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_wire::limits::MAX_FRAME_BYTES;
+use nearfield_wire::{
+    Content, FunctionName, IdentityRef, InterestFlags, OutgoingInterest, Packet,
+    compute_parameters_digest, tlv,
+};
+use serde_json::json;
+use tungstenite::protocol::frame::Frame;
+use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tungstenite::{Message, WebSocket};
+
+use crate::support::*;
+
+fn open_websocket(cluster: &LocalCluster) -> Result<WebSocket<TcpStream>> {
+    let stream = connect_to_edge(cluster)?;
+    Ok(tungstenite::client(format!("ws://{}/v1/ndn", stream.peer_addr()?), stream)?.0)
+}
+
+fn encode_interest(token: u8, params: &str) -> Result<Vec<u8>> {
+    let function: FunctionName = FAULT_FUNCTION.parse()?;
+    let interest = OutgoingInterest {
+        token: &[token],
+        flags: InterestFlags::empty(),
+        identity: IdentityRef {
+            function: function.as_bytes(),
+            version: &[],
+            params: params.as_bytes(),
+        },
+        digest: &compute_parameters_digest(params.as_bytes()),
+        lifetime_ms: Some(30_000),
+    };
+    let mut packet = Vec::new();
+    interest.encode(&mut packet);
+    Ok(packet)
+}
+
+#[test]
+fn each_reply_is_one_message_with_the_same_result_as_http() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let sizes = [0, 1, 2, 200_000, 3_000_000];
+    let all_params =
+        sizes.map(|size| json!({"result_bytes": size, "input": "x".repeat(size)}).to_string());
+    let mut websocket = open_websocket(&cluster)?;
+    // The second round hits the cache, whose replies leave the forwarder in one write.
+    for _ in 0..2 {
+        for (token, params) in (0..).zip(&all_params) {
+            websocket.write(encode_interest(token, params)?.into())?;
+        }
+        websocket.flush()?;
+        let mut tokens = Vec::new();
+        for _ in sizes {
+            let packet = websocket.read()?.into_data();
+            assert_eq!(tlv::get_frame_length(&packet), Some(packet.len()));
+            let Packet::Data(data) = Packet::parse(&packet)? else {
+                bail!("expected Data, got {packet:?}")
+            };
+            let expected = cluster.call(
+                EDGE,
+                FAULT_FUNCTION,
+                &all_params[usize::from(data.token[0])],
+            )?;
+            assert!(data.content == Content::Inline(&expected.body));
+            tokens.push(data.token[0]);
+        }
+        tokens.sort();
+        assert_eq!(tokens, [0, 1, 2, 3, 4]);
+    }
+    assert_eq!(cluster.read_executions()?.len(), sizes.len());
+
+    websocket.send(Message::Ping("probe".into()))?;
+    assert_eq!(websocket.read()?, Message::Pong("probe".into()));
+    websocket.close(None)?;
+    assert!(websocket.read()?.is_close());
+    Ok(())
+}
+
+#[test]
+fn an_unacceptable_message_closes_the_connection_with_its_reason() -> Result<()> {
+    let cluster = start_cluster(&["--set", "router.limits.max_device_bytes=100000"])?;
+    let interest = encode_interest(0, "{}")?;
+    let unfinished = Frame::message(vec![0; 200_000], OpCode::Data(Data::Binary), false);
+    for (message, expected_code) in [
+        (Message::text("{}"), CloseCode::Unsupported),
+        (interest.repeat(2).into(), CloseCode::Unsupported),
+        (interest[..10].to_vec().into(), CloseCode::Unsupported),
+        (vec![0; MAX_FRAME_BYTES + 1].into(), CloseCode::Size),
+        (Message::Frame(unfinished), CloseCode::Again),
+    ] {
+        let mut websocket = open_websocket(&cluster)?;
+        websocket.send(message)?;
+        let Message::Close(Some(frame)) = websocket.read()? else {
+            bail!("expected close code {expected_code}")
+        };
+        assert_eq!(frame.code, expected_code);
+    }
+    wait_until("every face is closed", TIMEOUT, || {
+        Ok(cluster.get_metric(EDGE, "nearfield_device_connections")? == 0.0)
+    })
+}

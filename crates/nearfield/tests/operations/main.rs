@@ -1,0 +1,9 @@
+//! The operator's commands, against real processes.
+
+mod deployment;
+mod monitoring;
+
+use std::time::Duration;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_nearfield");
+const TIMEOUT: Duration = Duration::from_secs(60);
