@@ -1,0 +1,177 @@
+//! The driver of a compute node: its functions, its disk syncs and its kill timer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_checker::ExecutionRecord;
+use nearfield_claims::{StorageError, SyncId};
+use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, ExitReason};
+use nearfield_wire::{Outbox, Time};
+
+use crate::disk::Disk;
+use crate::function::{RunningFunction, Step};
+use crate::host::{HostId, Input, Process};
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+pub struct ComputeProcess {
+    pub node: ComputeNode<Disk>,
+    /// Keyed by [`Execution::id`].
+    pub functions: BTreeMap<u64, RunningFunction>,
+    /// The executions that reported progress in this batch, each with the delay to its next step.
+    next_steps: Vec<(u64, Duration)>,
+    has_crashed: bool,
+    kill_time: Option<Time>,
+}
+
+impl ComputeProcess {
+    pub fn new(now: Time, config: ComputeConfig, disk: Disk) -> Self {
+        let node = ComputeNode::new(now, config, disk).expect("a node accepts its own disk");
+        Self {
+            node,
+            functions: BTreeMap::new(),
+            next_steps: Vec::new(),
+            has_crashed: false,
+            kill_time: None,
+        }
+    }
+
+    pub fn complete_sync(&mut self, now: Time, id: SyncId) {
+        if let Some(executor) = self.node.get_executor_mut() {
+            executor.handle_sync_completed(now, id);
+        }
+    }
+
+    pub fn advance_execution(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
+        let Some(executor) = self.node.get_executor_mut() else {
+            return;
+        };
+        match self
+            .functions
+            .get_mut(&id)
+            .expect("the execution is running")
+            .advance()
+        {
+            Step::Progress(delay) => {
+                executor.handle_execution_progress(now, id, None);
+                self.next_steps.push((id, delay));
+            }
+            Step::Finish(outcome) => {
+                self.functions.remove(&id);
+                executor.handle_execution_finished(now, id, outcome, out);
+            }
+            Step::CrashNode => self.has_crashed = true,
+        }
+    }
+}
+
+impl Simulation {
+    fn get_compute_process_mut(&mut self, host: HostId) -> &mut ComputeProcess {
+        match &mut self.hosts[host].process {
+            Some(Process::Compute(process)) => process,
+            _ => unreachable!("host {host} runs no compute process"),
+        }
+    }
+
+    pub fn process_compute_actions(&mut self, host: HostId) {
+        if self.get_compute_process_mut(host).has_crashed {
+            return self.exit_process(host, "crashed by a request");
+        }
+        while let Some(action) = self.get_compute_process_mut(host).node.poll_action() {
+            match action {
+                Action::StartExecution(execution) => self.start_execution(host, &execution),
+                Action::SetKillTimer(time) => self.set_kill_timer(host, time),
+                Action::Exit(ExitReason::Drained | ExitReason::Refused(_))
+                    if self.is_removed(host) =>
+                {
+                    self.hosts[host].outage_count += 1;
+                    return self.exit_process(host, "removed");
+                }
+                Action::Exit(ExitReason::Drained) => return self.exit_process(host, "drained"),
+                Action::Exit(ExitReason::Evicted) => return self.exit_process(host, "evicted"),
+                Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {
+                    return self.exit_process(host, "write error");
+                }
+                action => panic!("unexpected action of {}: {action:?}", self.peers[host].name),
+            }
+        }
+        while let Some((id, delay)) = self.get_compute_process_mut(host).next_steps.pop() {
+            self.schedule_for_process(host, delay, move |simulation| {
+                simulation.push_input(host, Input::AdvanceExecution(id))
+            });
+        }
+        if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
+            let delay = extra_delay
+                + self
+                    .timeline
+                    .draw_duration(0.000_1..=self.scenario.max_sync_seconds);
+            self.schedule_for_process(host, delay, move |simulation| {
+                simulation.hosts[host].disk.complete_sync(id);
+                simulation.push_input(host, Input::SyncCompleted(id));
+            });
+        }
+    }
+
+    fn start_execution(&mut self, host: HostId, execution: &Execution) {
+        let (process, started_us) = (self.get_process_id(host), self.timeline.get_microseconds());
+        let records = self.recorder.history.executions.get_or_insert_default();
+        let execution_id = records.len() as u64 + 1;
+        let function = RunningFunction::new(execution, execution_id);
+        records.push(ExecutionRecord {
+            identity: function.identity,
+            execution_id,
+            process,
+            started_us,
+        });
+        self.recorder.coverage.increment(
+            "execution",
+            if execution.attempt == 1 {
+                "first"
+            } else {
+                "rerun"
+            },
+        );
+        trace!(
+            self,
+            "execution {execution_id} of {:?} starts on {}, attempt {}",
+            execution.identity.compute_key(),
+            self.peers[host].name,
+            execution.attempt
+        );
+
+        self.get_compute_process_mut(host)
+            .functions
+            .insert(execution.id, function);
+        self.push_input(host, Input::AdvanceExecution(execution.id));
+        self.check_fencing(host);
+    }
+
+    /// The kernel delivers the signal even to a stopped process.
+    fn set_kill_timer(&mut self, host: HostId, kill_time: Option<Time>) {
+        self.get_compute_process_mut(host).kill_time = kill_time;
+        let Some(local_time) = kill_time else { return };
+        let delay = self.hosts[host].clock.to_simulated_time(local_time) - self.timeline.now;
+        let lateness = self.timeline.draw_duration(0.0..=0.05);
+        self.schedule_for_process(host, delay + lateness, move |simulation| {
+            if simulation.get_compute_process_mut(host).kill_time == kill_time {
+                simulation.exit_process(host, "kill timer");
+            }
+        });
+    }
+
+    /// The map must not declare an incarnation dead while it runs a function. That violates P4 only
+    /// if another device retries in time, so the history alone would rarely show it.
+    pub fn check_fencing(&self, host: HostId) {
+        let busy_process = self.hosts[host]
+            .get_compute_process()
+            .filter(|process| !process.functions.is_empty());
+        if let Some(incarnation) =
+            busy_process.and_then(|process| process.node.get_agent().get_incarnation())
+        {
+            assert!(
+                !self.consensus.get_map().is_dead(incarnation),
+                "P4: {incarnation} is dead in the map and runs a function"
+            );
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! A model of what Raft guarantees to the controllers, and of nothing more.
+//!
+//! Only the leader of the latest term commits or confirms, and only while it reaches a majority. A
+//! deposed leader believes that it leads until it hears from its successor, its last proposals may
+//! or may not commit, and a new leader may learn of its term before it has applied the log.
+
+use std::sync::Arc;
+
+use nearfield_control::{ClusterId, ClusterMap, Command, ControllerAction, Recovery};
+use nearfield_wire::Role;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::host::{ConsensusInput, HostId, Input, Process};
+use crate::lifecycle::to_descriptor;
+use crate::simulation::Simulation;
+use crate::trace::{describe_delta, trace};
+
+#[derive(Default)]
+pub struct Consensus {
+    pub leader: Option<HostId>,
+    /// The start count of the process that won `term`.
+    leader_start_count: u32,
+    term: u64,
+    log: Vec<Command>,
+    map: Option<Arc<ClusterMap>>,
+    /// The leader's requests that await a majority.
+    pending_requests: Vec<ControllerAction>,
+}
+
+impl Consensus {
+    /// Returns the latest committed map.
+    pub fn get_map(&self) -> &ClusterMap {
+        self.map.as_ref().expect("the cluster is bootstrapped")
+    }
+}
+
+impl Simulation {
+    pub fn bootstrap_map(&mut self, members: &[HostId]) {
+        let descriptors = members
+            .iter()
+            .map(|&host| to_descriptor(&self.peers[host]))
+            .collect();
+        let map = ClusterMap::new(
+            ClusterId(self.timeline.rng.random()),
+            descriptors,
+            self.scenario.control.copyset_width,
+        );
+        self.commit_command(Command::Bootstrap(
+            map.expect("the topology is valid").into(),
+        ));
+        self.run_election_timer();
+    }
+
+    pub fn process_consensus_requests(&mut self, host: HostId) {
+        let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
+            return;
+        };
+        let requests = std::mem::take(&mut process.requests);
+        if !requests.is_empty() && process.term == Some(self.consensus.term) {
+            self.consensus.pending_requests.extend(requests);
+            let round_trip =
+                2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
+            let delay = self.timeline.draw_duration(0.000_1..=round_trip);
+            self.timeline.schedule_callback(delay, Self::replicate_log);
+        }
+    }
+
+    /// Lists the controllers that `host` exchanges messages with, itself included.
+    fn list_reachable_controllers(&self, host: HostId) -> impl Iterator<Item = HostId> {
+        self.list_hosts(Role::Controller).filter(move |&other| {
+            self.hosts[host].is_responsive()
+                && self.hosts[other].is_responsive()
+                && self.network.are_connected(host, other)
+        })
+    }
+
+    fn has_majority(&self, host: HostId) -> bool {
+        2 * self.list_reachable_controllers(host).count() > self.scenario.topology.controller_count
+    }
+
+    fn find_effective_leader(&self) -> Option<HostId> {
+        let leader = self.consensus.leader?;
+        (self.hosts[leader].start_count == self.consensus.leader_start_count
+            && self.has_majority(leader))
+        .then_some(leader)
+    }
+
+    fn run_election_timer(&mut self) {
+        if self.find_effective_leader().is_none() {
+            self.elect_leader();
+        }
+        self.replicate_log();
+        let delay = self.timeline.draw_duration(0.3..=1.5);
+        self.timeline
+            .schedule_callback(delay, Self::run_election_timer);
+    }
+
+    pub fn elect_leader(&mut self) {
+        let candidates = Vec::from_iter(
+            self.list_hosts(Role::Controller)
+                .filter(|&host| self.has_majority(host)),
+        );
+        let Some(leader) = candidates.into_iter().choose(&mut self.timeline.rng) else {
+            return;
+        };
+        for request in std::mem::take(&mut self.consensus.pending_requests) {
+            match request {
+                ControllerAction::Propose(command) if self.timeline.rng.random() => {
+                    self.commit_command(command)
+                }
+                ControllerAction::Propose(_) => break,
+                _ => {}
+            }
+        }
+        self.consensus.term += 1;
+        self.consensus.leader = Some(leader);
+        self.consensus.leader_start_count = self.hosts[leader].start_count;
+        trace!(
+            self,
+            "process {} leads term {}", self.peers[leader].name, self.consensus.term
+        );
+        self.push_input(
+            leader,
+            Input::Consensus(ConsensusInput::Leadership(Some(self.consensus.term))),
+        );
+    }
+
+    fn replicate_log(&mut self) {
+        let Some(leader) = self.find_effective_leader() else {
+            return;
+        };
+        let mut confirmations = Vec::new();
+        for request in std::mem::take(&mut self.consensus.pending_requests) {
+            match request {
+                ControllerAction::Propose(command) => self.commit_command(command),
+                ControllerAction::ConfirmQuorum(id) => {
+                    confirmations.push(ConsensusInput::QuorumConfirmed(id))
+                }
+                ControllerAction::Send { .. } => unreachable!("the process sends its own messages"),
+            }
+        }
+        for host in Vec::from_iter(self.list_reachable_controllers(leader)) {
+            let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
+                continue;
+            };
+            let start = std::mem::replace(&mut process.replicated_count, self.consensus.log.len());
+            let is_deposed = host != leader && process.term.is_some();
+            let mut inputs = Vec::from_iter(is_deposed.then_some(ConsensusInput::Leadership(None)));
+            inputs.extend(
+                self.consensus.log[start..]
+                    .iter()
+                    .cloned()
+                    .map(ConsensusInput::Commit),
+            );
+            if host == leader {
+                inputs.append(&mut confirmations);
+            }
+            inputs
+                .into_iter()
+                .for_each(|input| self.push_input(host, Input::Consensus(input)));
+        }
+    }
+
+    fn commit_command(&mut self, command: Command) {
+        if command.apply_to(&mut self.consensus.map)
+            && let Command::Update(delta) = &command
+        {
+            trace!(self, "{}", describe_delta(self.consensus.get_map(), delta));
+            for node in &delta.nodes {
+                self.check_fencing(self.network.resolve_address(&node.address));
+            }
+            for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
+                self.recorder.coverage.increment(
+                    "reconfiguration",
+                    match copyset.next.as_ref().map(|next| next.recovery) {
+                        _ if copyset
+                            .current
+                            .members
+                            .iter()
+                            .all(|member| member.is_placeholder()) =>
+                        {
+                            "initial"
+                        }
+                        Some(Recovery::Survivor) => "from a survivor",
+                        Some(Recovery::Disks) => "from disks",
+                        _ => "from a quorum",
+                    },
+                );
+            }
+        }
+        self.consensus.log.push(command);
+    }
+}

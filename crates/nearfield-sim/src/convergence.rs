@@ -1,0 +1,267 @@
+//! The phases of a run, and the state that the cluster must reach after its faults have healed.
+
+use std::time::Duration;
+
+use nearfield_checker::{Tolerances, check_history};
+use nearfield_control::NodeState;
+use nearfield_wire::{Key, Role};
+
+use crate::function::FUNCTION_NAMES;
+use crate::host::{HostId, Process};
+use crate::simulation::Simulation;
+use crate::trace::trace;
+use crate::workload::{Call, LONG_DEADLINE};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Exceeds the longest fault, the lease and the repair delay together.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(240);
+/// Covers a retransmission, a redial and a probe.
+const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+
+/// `Err` describes the first thing that is not yet as required.
+type Condition = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+impl Simulation {
+    pub fn run_scenario(&mut self) {
+        self.start_cluster();
+        self.wait_until("the cluster starts", Self::check_membership);
+        self.run_for(POLL_INTERVAL);
+        self.schedule_workload();
+        self.schedule_faults();
+        self.run_for(self.scenario.duration);
+        self.wait_for_recovery();
+        self.verify_final_state();
+    }
+
+    pub fn wait_for_recovery(&mut self) {
+        while self.faults.unfinished_count > 0 {
+            self.run_for(POLL_INTERVAL);
+        }
+        self.wait_until("half-open connections time out", |simulation| {
+            require!(!simulation.network.has_half_open_link(), "one remains");
+            Ok(())
+        });
+        self.run_for(RECONNECTION_TIME);
+        self.wait_until("the cluster recovers", |simulation| {
+            simulation
+                .check_idle()
+                .and_then(|()| simulation.check_membership())
+        });
+    }
+
+    /// Requests every identity once more, and checks the tables and the whole history.
+    pub fn verify_final_state(&mut self) {
+        self.faults.exit_count_at_recovery = Some(self.recorder.history.exits.len());
+        for subject_index in 0..self.workload.subjects.len() {
+            let remaining_retries =
+                if self.may_be_in_doubt(self.workload.subjects[subject_index].key) {
+                    3
+                } else {
+                    u32::MAX
+                };
+            let delay = self.timeline.draw_duration(0.0..=0.2);
+            self.schedule_call(
+                Call {
+                    subject_index,
+                    deadline: LONG_DEADLINE,
+                    remaining_retries,
+                    is_final: true,
+                },
+                delay,
+            );
+        }
+        self.wait_until("every identity is answered", Self::check_final_replies);
+        self.wait_until("every table is empty", |simulation| {
+            simulation
+                .check_idle()
+                .and_then(|()| simulation.check_membership())
+        });
+        self.wait_until("every outcome is replicated", Self::check_replication);
+
+        let history = &mut self.recorder.history;
+        history.functions = FUNCTION_NAMES.map(String::from).into();
+        history.executions.get_or_insert_default();
+        let verdict = check_history(history, &Tolerances::default());
+        assert!(verdict.is_clean(), "{verdict}");
+    }
+
+    pub fn wait_until(&mut self, description: &str, check_condition: impl Fn(&Self) -> Condition) {
+        let deadline = self.timeline.now + PHASE_TIMEOUT;
+        while let Err(obstacle) = check_condition(self) {
+            assert!(
+                self.timeline.now < deadline,
+                "timed out waiting until {description}: {obstacle}"
+            );
+            self.run_for(POLL_INTERVAL);
+        }
+        trace!(self, "phase ends: {description}");
+    }
+
+    pub fn list_replicas(&self, key: Key) -> Vec<HostId> {
+        let map = self.consensus.get_map();
+        let members = &map.get_shard_copyset(key.get_shard()).current.members;
+        members
+            .iter()
+            .map(|member| self.network.resolve_address(&map[member.node].address))
+            .collect()
+    }
+
+    pub fn is_removed(&self, host: HostId) -> bool {
+        let node = self.consensus.get_map().find_node(&self.peers[host].name);
+        node.is_some_and(|node| node.state != NodeState::Member)
+    }
+
+    /// Whether the only copies of the outcome of `key` may be on disks that have not returned.
+    pub fn may_be_in_doubt(&self, key: Key) -> bool {
+        !self
+            .consensus
+            .get_map()
+            .get_shard_copyset(key.get_shard())
+            .missing_disks
+            .is_empty()
+    }
+
+    /// Requires that every member is ready and that every shard has all its replicas.
+    pub fn check_membership(&self) -> Condition {
+        let map = self.consensus.get_map();
+        for node in map.get_nodes() {
+            let host = &self.hosts[self.network.resolve_address(&node.address)];
+            if node.state != NodeState::Member {
+                require!(
+                    node.records.is_empty(),
+                    "{} is removed but not dead",
+                    node.name
+                );
+                continue;
+            }
+            let process = host
+                .get_compute_process()
+                .ok_or_else(|| format!("{} is down", node.name))?;
+            if let Some(reason) = process
+                .node
+                .find_not_ready_reason(host.clock.to_local_time(self.timeline.now))
+            {
+                return Err(format!("{} is not ready: {reason}", node.name));
+            }
+            let is_current =
+                process.node.get_agent().get_incarnation() == node.get_live_incarnation();
+            require!(
+                is_current && node.is_active() && node.records.len() == 1,
+                "the map has {node:?}"
+            );
+        }
+        for copyset in map.get_copysets() {
+            let is_complete = map.count_live_members(copyset) == copyset.current.members.len();
+            require!(
+                is_complete && copyset.next.is_none(),
+                "the map has {copyset:?}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_idle(&self) -> Condition {
+        require!(
+            self.workload.unfinished_count == 0,
+            "{} calls have no reply",
+            self.workload.unfinished_count
+        );
+        for (host, peer) in self.hosts.iter().zip(&self.peers) {
+            require!(
+                host.process.is_some() || peer.role == Role::Compute,
+                "{} is down",
+                peer.name
+            );
+            for (table, size) in host.process.iter().flat_map(list_table_sizes) {
+                require!(size == 0, "{} has {table}: {size}", peer.name);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_final_replies(&self) -> Condition {
+        for subject in &self.workload.subjects {
+            match &subject.final_reply {
+                None => return Err(format!("{:?} is pending", subject.key)),
+                Some(Err(failure)) => require!(
+                    self.may_be_in_doubt(subject.key),
+                    "{:?} fails with {failure}",
+                    subject.key
+                ),
+                Some(Ok(())) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_replication(&self) -> Condition {
+        for subject in self
+            .workload
+            .subjects
+            .iter()
+            .filter(|subject| subject.is_saved && subject.final_reply == Some(Ok(())))
+        {
+            for host in self.list_replicas(subject.key) {
+                require!(
+                    self.hosts[host].disk.has_outcome(&subject.key),
+                    "{} lacks {:?}",
+                    self.peers[host].name,
+                    subject.key
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lists the size of everything in `process` that must be empty in an idle, healthy cluster.
+fn list_table_sizes(process: &Process) -> Vec<(&'static str, u64)> {
+    match process {
+        Process::Device(device) => vec![("pending calls", device.get_pending_count() as u64)],
+        Process::Router(router) => {
+            let statistics = router.get_statistics();
+            vec![
+                ("PIT entries", statistics.pit_entries),
+                ("waiters", statistics.waiters),
+                ("pending bytes", statistics.pending_bytes),
+                ("transfer bytes", statistics.transfer_bytes),
+                ("blob relays", statistics.blob_relays),
+                ("suspected next hops", statistics.suspected_next_hops),
+                ("identity mismatches", statistics.identity_mismatches),
+                ("invalid frames", statistics.invalid_frames),
+            ]
+        }
+        Process::Compute(process) => process.node.get_executor().map_or(Vec::new(), |executor| {
+            let (node, claims) = (
+                executor.get_statistics(),
+                executor.get_engine().get_statistics(),
+            );
+            vec![
+                ("jobs", node.job_count as u64),
+                (
+                    "used slots",
+                    (node.short_slots.used + node.long_slots.used).into(),
+                ),
+                (
+                    "queued jobs",
+                    (node.short_slots.queued + node.long_slots.queued).into(),
+                ),
+                ("transfer bytes", node.transfer_bytes),
+                ("identity mismatches", node.counters.identity_mismatches),
+                ("claim operations", claims.operations as u64),
+                ("downloads", claims.downloads as u64),
+                ("live grants", claims.live_grants as u64),
+                ("malformed messages", claims.malformed_messages),
+            ]
+        }),
+        Process::Controller(_) => Vec::new(),
+    }
+}

@@ -1,0 +1,182 @@
+//! A host's disk, which outlives its processes and records which outcomes it has synced.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_claims::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
+use nearfield_wire::Key;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+/// A shared handle: the host keeps one and lends a clone to each process.
+#[derive(Clone, Default)]
+pub struct Disk(Rc<RefCell<DiskState>>);
+
+#[derive(Default)]
+struct DiskState {
+    content: MemoryStorage,
+    /// Each unsynced write of an outcome, with the first requested sync that covers it.
+    unsynced_outcomes: Vec<(Key, Option<SyncId>)>,
+    /// Kept when the content is replaced, since those outcomes were synced at the time.
+    ever_synced_outcomes: BTreeSet<Key>,
+    is_syncing: bool,
+    extra_sync_delay: Duration,
+    /// The number of writes that succeed before one fails.
+    writes_until_error: Option<u32>,
+}
+
+impl Disk {
+    /// Starts the newest requested sync unless one is running. Returns it with its extra delay.
+    pub fn start_sync(&self) -> Option<(SyncId, Duration)> {
+        let mut state = self.0.borrow_mut();
+        let id = state
+            .content
+            .get_pending_sync()
+            .filter(|_| !state.is_syncing)?;
+        state.is_syncing = true;
+        Some((id, state.extra_sync_delay))
+    }
+
+    pub fn complete_sync(&self, id: SyncId) {
+        let state = &mut *self.0.borrow_mut();
+        state.is_syncing = false;
+        state.content.complete_sync(id);
+        let synced = state
+            .unsynced_outcomes
+            .extract_if(.., |(_, sync)| sync.is_some_and(|sync| sync <= id));
+        state
+            .ever_synced_outcomes
+            .extend(synced.map(|(key, _)| key));
+    }
+
+    pub fn crash_process(&self) {
+        let mut state = self.0.borrow_mut();
+        state.is_syncing = false;
+        state.writes_until_error = None;
+        state.content.crash_process();
+        let DiskState {
+            content,
+            unsynced_outcomes,
+            ..
+        } = &mut *state;
+        unsynced_outcomes.retain_mut(|(key, sync)| {
+            *sync = None;
+            contains_outcome(content, key)
+        });
+    }
+
+    /// Keeps a random prefix of the unsynced writes.
+    pub fn lose_power(&self, rng: &mut SmallRng) {
+        let state = &mut *self.0.borrow_mut();
+        let surviving_count = if rng.random() {
+            0
+        } else {
+            rng.random_range(0..=state.content.get_unsynced_count())
+        };
+        state.content.lose_power(surviving_count);
+        let keys = state.unsynced_outcomes.drain(..).map(|(key, _)| key);
+        state
+            .ever_synced_outcomes
+            .extend(keys.filter(|key| contains_outcome(&state.content, key)));
+    }
+
+    /// Returns the synced content, as a block-level backup would.
+    pub fn take_snapshot(&self) -> MemoryStorage {
+        let mut content = self.0.borrow().content.clone();
+        content.lose_power(0);
+        content
+    }
+
+    /// The host must be powered off.
+    pub fn replace_content(&self, content: MemoryStorage) {
+        self.0.borrow_mut().content = content;
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.0.borrow_mut().content.set_full(is_full);
+    }
+
+    pub fn set_extra_sync_delay(&self, delay: Duration) {
+        self.0.borrow_mut().extra_sync_delay = delay;
+    }
+
+    pub fn set_writes_until_error(&self, write_count: Option<u32>) {
+        self.0.borrow_mut().writes_until_error = write_count;
+    }
+
+    pub fn has_outcome(&self, key: &Key) -> bool {
+        contains_outcome(&self.0.borrow().content, key)
+    }
+
+    pub fn has_ever_synced(&self, key: &Key) -> bool {
+        self.0.borrow().ever_synced_outcomes.contains(key)
+    }
+}
+
+fn contains_outcome(content: &MemoryStorage, key: &Key) -> bool {
+    matches!(content.get(Table::Outcomes, &key.0), Ok(Some(_)))
+}
+
+impl DiskState {
+    fn begin_write(&mut self) -> Result<&mut MemoryStorage, StorageError> {
+        if let Some(count) = &mut self.writes_until_error {
+            *count = count
+                .checked_sub(1)
+                .ok_or_else(|| StorageError::Io("simulated write error".into()))?;
+            // An engine may hand writes to the kernel early, so the crash can split a batch.
+            self.content.write_log()?;
+        }
+        Ok(&mut self.content)
+    }
+}
+
+impl Storage for Disk {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.0.borrow().content.get(table, key)
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
+        let mut state = self.0.borrow_mut();
+        state.begin_write()?.put(table, key, value)?;
+        if table == Table::Outcomes {
+            state.unsynced_outcomes.push((
+                Key(key.try_into().expect("an outcome's key has 32 bytes")),
+                None,
+            ));
+        }
+        Ok(())
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError> {
+        self.0.borrow_mut().begin_write()?.delete(table, key)
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<(), StorageError> {
+        self.0.borrow().content.scan(table, start, end, visit)
+    }
+
+    fn write_log(&mut self) -> Result<(), StorageError> {
+        self.0.borrow_mut().begin_write()?.write_log()
+    }
+
+    fn request_sync(&mut self, id: SyncId) {
+        let mut state = self.0.borrow_mut();
+        state.content.request_sync(id);
+        for (_, sync) in &mut state.unsynced_outcomes {
+            sync.get_or_insert(id);
+        }
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.0.borrow().content.get_free_bytes()
+    }
+}

@@ -1,0 +1,192 @@
+//! The simulated functions. Their parameters prescribe their behaviour.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_canonical::Value;
+use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
+use nearfield_client::{Blob, Request};
+use nearfield_compute::Execution;
+use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
+use nearfield_wire::compute_sha256;
+use rand::Rng;
+use serde_json::json;
+
+use crate::clock::MAX_WALL_CLOCK_STEP;
+use crate::scenario::choose_value;
+use crate::timeline::Timeline;
+
+pub const FUNCTION_NAMES: [&str; 2] = ["/simulated/short", "/simulated/long"];
+pub const FUNCTION_VERSION: &str = "1";
+const PROGRESS_PERIOD: Duration = Duration::from_millis(400);
+/// A result starts with the parameters' digest, the function's index and the execution ID.
+const RESULT_HEADER_BYTES: usize = 32 + 2 + 8;
+const ERROR_PREFIX: &str = "error of execution ";
+
+pub fn list_functions() -> Vec<FunctionConfig> {
+    let declare_function = |name: &str, class| FunctionConfig {
+        class,
+        progress: ProgressMode::Reported,
+        blobs: vec!["image".into()],
+        // No step of a wall clock may expire an outcome.
+        retention: (class == FunctionClass::Long).then_some(2 * MAX_WALL_CLOCK_STEP),
+        ..FunctionConfig::new(
+            name.parse().expect("the name is valid"),
+            FUNCTION_VERSION,
+            FunctionKind::Worker,
+        )
+    };
+    vec![
+        declare_function(FUNCTION_NAMES[0], FunctionClass::Short),
+        declare_function(FUNCTION_NAMES[1], FunctionClass::Long),
+    ]
+}
+
+/// Draws the request with the unique `serial_number`. Returns it with its function's index.
+pub fn draw_request(
+    timeline: &mut Timeline,
+    serial_number: usize,
+    crashes_node: bool,
+) -> (Request, u16) {
+    let is_long = timeline.rng.random_ratio(1, 4);
+    let runtime = timeline.draw_duration(if is_long { 0.1..=25.0 } else { 0.001..=0.3 });
+    let rng = &mut timeline.rng;
+    let blob = rng.random_ratio(1, 8).then(|| {
+        // Few distinct blobs, so that different identities share transfers.
+        let (byte, length) = choose_value(rng, &[(0, 1), (1, 300), (2, 300), (3, 70_000)]);
+        Blob::new(vec![byte; length]).expect("the blob is small")
+    });
+    let params = json!({
+        "serial_number": serial_number,
+        "runtime_us": runtime.as_micros() as u64,
+        "stall_us": if rng.random_ratio(1, 25) { 4_000_000 } else { 0 },
+        "result_bytes": if rng.random_ratio(1, 12) { choose_value(rng, &[9_000, 33_000, 70_000]) } else { 64 },
+        "ending": if crashes_node { "crash" } else if rng.random_ratio(1, 12) { "error" } else { "result" },
+        "padding": "x".repeat(if rng.random_ratio(1, 8) { 4_200 } else { 0 }),
+        "image": Vec::from_iter(blob.iter().map(Blob::to_hex_digest)),
+    });
+    let request = Request::new(FUNCTION_NAMES[usize::from(is_long)], params.to_string())
+        .and_then(|request| blob.into_iter().try_fold(request, Request::with_blob));
+    (request.expect("the request is valid"), is_long.into())
+}
+
+fn get_field<'a>(params: &'a [u8], name: &str) -> Value<'a> {
+    let params = Value::parse(params).expect("a function receives canonical parameters");
+    params.get(name).expect("every request has every field")
+}
+
+fn get_number(params: &[u8], name: &str) -> u64 {
+    get_field(params, name)
+        .as_u64()
+        .expect("the field is a number")
+}
+
+/// Whether the function stops reporting progress for longer than the progress timeout.
+pub fn has_stall(request: &Request) -> bool {
+    get_number(request.get_canonical_params(), "stall_us") > 0
+}
+
+pub enum Step {
+    /// Report progress, and continue after this delay.
+    Progress(Duration),
+    Finish(Result<Bytes, String>),
+    CrashNode,
+}
+
+pub struct RunningFunction {
+    /// Computed from the bytes that the function received.
+    pub identity: IdentityId,
+    execution_id: u64,
+    params: Bytes,
+    remaining_runtime: Duration,
+    remaining_stall: Duration,
+}
+
+impl RunningFunction {
+    pub fn new(execution: &Execution, execution_id: u64) -> Self {
+        let params = execution.params.clone();
+        let expected_blobs = get_field(&params, "image")
+            .as_array()
+            .expect("the field is an array");
+        let digests = execution.blobs.iter().map(|(_, content)| {
+            Blob::new(content.clone())
+                .ok()
+                .map(|blob| blob.to_hex_digest())
+        });
+        assert!(
+            digests.eq(expected_blobs.map(|digest| digest.as_str().map(String::from))),
+            "P1: a function received other blobs than its parameters name"
+        );
+        Self {
+            identity: IdentityId {
+                params_sha256: compute_sha256(&params),
+                function: execution.function_index as u16,
+            },
+            execution_id,
+            remaining_runtime: Duration::from_micros(get_number(&params, "runtime_us")),
+            remaining_stall: Duration::from_micros(get_number(&params, "stall_us")),
+            params,
+        }
+    }
+
+    pub fn advance(&mut self) -> Step {
+        let slice = self.remaining_runtime.min(PROGRESS_PERIOD);
+        self.remaining_runtime -= slice;
+        let delay = if slice.is_zero() {
+            std::mem::take(&mut self.remaining_stall)
+        } else {
+            slice
+        };
+        if !delay.is_zero() {
+            return Step::Progress(delay);
+        }
+        match get_field(&self.params, "ending").as_str() {
+            Some("crash") => Step::CrashNode,
+            Some("error") => Step::Finish(Err(format!("{ERROR_PREFIX}{}", self.execution_id))),
+            _ => Step::Finish(Ok(build_result(
+                self.identity,
+                self.execution_id,
+                &self.params,
+            )
+            .into())),
+        }
+    }
+}
+
+/// The header repeats, so that a result spliced from two executions is detected.
+fn build_result(identity: IdentityId, execution_id: u64, params: &[u8]) -> Vec<u8> {
+    let header = [
+        &identity.params_sha256[..],
+        &identity.function.to_le_bytes(),
+        &execution_id.to_le_bytes(),
+    ]
+    .concat();
+    header.repeat((get_number(params, "result_bytes") as usize).div_ceil(RESULT_HEADER_BYTES))
+}
+
+/// Describes the `content` that a device received for `request`.
+pub fn parse_result(identity: IdentityId, request: &Request, content: &[u8]) -> ResultRecord {
+    let execution_id = content.last_chunk().copied().map_or(0, u64::from_le_bytes);
+    ResultRecord {
+        params_sha256: content.first_chunk().copied().unwrap_or_default(),
+        is_answer_correct: content
+            == build_result(identity, execution_id, request.get_canonical_params()),
+        execution_id,
+        content_hash: execution_id,
+        version_hash: 0,
+    }
+}
+
+/// Describes a function's error as a result, because P1 and P3 apply to every saved outcome.
+pub fn parse_error(identity: IdentityId, message: &str) -> ResultRecord {
+    let execution_id = message
+        .split_once(ERROR_PREFIX)
+        .and_then(|(_, id)| id.parse().ok());
+    ResultRecord {
+        params_sha256: identity.params_sha256,
+        is_answer_correct: execution_id.is_some(),
+        execution_id: execution_id.unwrap_or(0),
+        content_hash: hash_bytes(message.as_bytes()),
+        version_hash: 0,
+    }
+}

@@ -1,0 +1,157 @@
+//! A simulated machine and the one process that runs on it.
+
+use nearfield_claims::SyncId;
+use nearfield_client::{Device, Request};
+use nearfield_control::{Command, HostLockId, Operation};
+use nearfield_forwarder::Forwarder;
+use nearfield_wire::{FaceId, Peer, Role, Time};
+
+use crate::clock::Clock;
+use crate::compute::ComputeProcess;
+use crate::controller::ControllerProcess;
+use crate::disk::Disk;
+use crate::scale::Traffic;
+use crate::scenario::Topology;
+use crate::timeline::Timeline;
+
+pub type HostId = usize;
+
+pub enum Process {
+    Device(Box<Device>),
+    Router(Box<Forwarder<()>>),
+    Compute(Box<ComputeProcess>),
+    Controller(Box<ControllerProcess>),
+}
+
+/// Evaluates `$body` with `$endpoint` bound to the [`Endpoint`](nearfield_wire::Endpoint) of a
+/// process. The trait has generic methods, so it cannot be a trait object.
+macro_rules! with_endpoint {
+    ($process:expr, |$endpoint:ident| $body:expr) => {
+        match $process {
+            Process::Device($endpoint) => $body,
+            Process::Router($endpoint) => $body,
+            Process::Controller($endpoint) => $body,
+            Process::Compute(process) => {
+                let $endpoint = &mut process.node;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use with_endpoint;
+
+/// An event that waits for the process's next batch.
+pub enum Input {
+    Open(FaceId),
+    Frames(FaceId, Vec<u8>),
+    Close(FaceId),
+    /// SIGTERM.
+    Drain,
+    Call {
+        id: u64,
+        request: Box<Request>,
+    },
+    SyncCompleted(SyncId),
+    AdvanceExecution(u64),
+    Consensus(ConsensusInput),
+}
+
+pub enum ConsensusInput {
+    /// The term that the controller has won, or `None` when it steps down.
+    Leadership(Option<u64>),
+    Commit(Command),
+    QuorumConfirmed(u64),
+    Operation(Box<Operation>),
+}
+
+impl Input {
+    pub fn get_face(&self) -> Option<FaceId> {
+        match self {
+            Self::Open(face) | Self::Frames(face, _) | Self::Close(face) => Some(*face),
+            _ => None,
+        }
+    }
+}
+
+pub struct Host {
+    pub process: Option<Process>,
+    /// Serves as the process ID.
+    pub start_count: u32,
+    pub clock: Clock,
+    pub inputs: Vec<Input>,
+    pub next_batch_time: Time,
+    /// Consecutive batches after which the process's timer was already due.
+    pub immediate_timeout_count: u32,
+    /// The number of faults that keep the process and its supervisor stopped.
+    pub pause_count: u32,
+    /// The number of reasons for which no supervisor starts a process.
+    pub outage_count: u32,
+    pub disk: Disk,
+    /// The host locks in the node's data directory. The last belongs to the current boot.
+    pub host_locks: Vec<HostLockId>,
+    pub traffic: Traffic,
+}
+
+impl Host {
+    pub fn new(role: Role, timeline: &mut Timeline) -> Self {
+        let mut host = Self {
+            process: None,
+            start_count: 0,
+            clock: Clock::EXACT,
+            inputs: Vec::new(),
+            next_batch_time: Time::MAX,
+            immediate_timeout_count: 0,
+            pause_count: 0,
+            outage_count: 0,
+            disk: Disk::default(),
+            host_locks: Vec::new(),
+            traffic: Traffic::default(),
+        };
+        if role != Role::Device {
+            host.reboot(timeline);
+        }
+        host
+    }
+
+    pub fn reboot(&mut self, timeline: &mut Timeline) {
+        self.clock = Clock::draw(timeline);
+        self.host_locks
+            .push(HostLockId(rand::Rng::random(&mut timeline.rng)));
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.process.is_some() && self.pause_count == 0
+    }
+
+    pub fn get_compute_process(&self) -> Option<&ComputeProcess> {
+        match &self.process {
+            Some(Process::Compute(process)) => Some(process),
+            _ => None,
+        }
+    }
+}
+
+/// Lists the identity of each host, indexed by [`HostId`].
+pub fn list_peers(topology: &Topology) -> Vec<Peer> {
+    let nodes = [
+        (Role::Compute, topology.compute_count + topology.spare_count),
+        (Role::Controller, topology.controller_count),
+        (
+            Role::ZoneRouter,
+            topology.zone_count * topology.zone_routers_per_zone,
+        ),
+        (Role::Edge, topology.edge_count),
+    ]
+    .into_iter()
+    .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+    .map(|(role, index)| {
+        Peer::new_node(
+            format!("{role}-{index}"),
+            role,
+            format!("zone-{}", index % topology.zone_count),
+        )
+    });
+    nodes
+        .chain((0..topology.device_count).map(|index| Peer::new_device(format!("device-{index}"))))
+        .collect()
+}

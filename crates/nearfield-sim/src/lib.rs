@@ -1,0 +1,30 @@
+//! A seeded, deterministic simulator of a whole cluster.
+//!
+//! It runs the production state machines of devices, routers, compute nodes and controllers on
+//! simulated clocks, disks and TCP connections. Raft is replaced by a model of its guarantees. A
+//! seed selects the topology, the workload and the faults. After the faults have healed, the cluster
+//! must answer every identity and empty every table, and the history must satisfy P1 to P5.
+//!
+//! This crate may depend on any sans-IO code. Nothing depends on it.
+
+mod clock;
+mod compute;
+mod consensus;
+mod controller;
+mod convergence;
+mod disk;
+mod faults;
+mod function;
+mod host;
+mod lifecycle;
+mod network;
+mod recorder;
+mod report;
+pub mod scale;
+mod scenario;
+mod simulation;
+mod timeline;
+mod trace;
+mod workload;
+
+pub use report::{Coverage, Report, run_seed};

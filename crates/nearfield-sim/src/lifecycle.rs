@@ -1,0 +1,169 @@
+//! Starts and ends processes, as their drivers and supervisors do on real hosts.
+
+use nearfield_checker::{ProcessExit, ProcessId};
+use nearfield_client::{Device, DeviceConfig, Edge, select_edges};
+use nearfield_compute::ComputeConfig;
+use nearfield_control::{Launch, NodeDescriptor};
+use nearfield_forwarder::{Forwarder, ForwarderConfig};
+use nearfield_wire::{Outbox, Peer, Role};
+use rand::Rng;
+
+use crate::compute::ComputeProcess;
+use crate::controller::ControllerProcess;
+use crate::function::list_functions;
+use crate::host::{HostId, Process};
+use crate::network::HostOutbox;
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+pub fn to_descriptor(peer: &Peer) -> NodeDescriptor {
+    NodeDescriptor {
+        name: peer.name.clone(),
+        zone: peer.zone.clone(),
+        address: peer.name.clone(),
+    }
+}
+
+/// Whether the driver of `local` dials `remote` at startup.
+fn is_dialed(local: &Peer, remote: &Peer) -> bool {
+    match (local.role, remote.role) {
+        (Role::Edge | Role::Compute, Role::ZoneRouter) => local.zone == remote.zone,
+        (Role::ZoneRouter, Role::ZoneRouter) => local.name < remote.name,
+        (Role::Compute, Role::Controller) => true,
+        _ => false,
+    }
+}
+
+impl Simulation {
+    /// Bootstraps the cluster and starts every host but the spare compute nodes.
+    pub fn start_cluster(&mut self) {
+        trace!(self, "{:?}", self.scenario);
+        let mut members = Vec::from_iter(self.list_hosts(Role::Compute));
+        self.faults.spare_hosts = members.split_off(self.scenario.topology.compute_count);
+        for &host in &self.faults.spare_hosts {
+            self.hosts[host].outage_count = 1;
+        }
+        (0..self.hosts.len()).for_each(|host| self.start_process(host));
+        self.bootstrap_map(&members);
+    }
+
+    pub fn get_process_id(&self, host: HostId) -> ProcessId {
+        ProcessId {
+            node: host as u32,
+            pid: self.hosts[host].start_count,
+        }
+    }
+
+    /// Does nothing if the process is running, or if its supervisor is not.
+    pub fn start_process(&mut self, id: HostId) {
+        let host = &mut self.hosts[id];
+        if host.process.is_some() || host.outage_count > 0 || host.pause_count > 0 {
+            return;
+        }
+        host.start_count += 1;
+        let peer = self.peers[id].clone();
+        trace!(self, "process {} starts", peer.name);
+        let mut process = match peer.role {
+            Role::Compute => self.create_compute_node(id),
+            Role::Controller => {
+                Process::Controller(ControllerProcess::new(self.scenario.control.clone()).into())
+            }
+            Role::Edge | Role::ZoneRouter => self.create_router(&peer),
+            Role::Device | Role::Admin => self.create_device(id),
+        };
+        self.network.start_listening(id);
+        let out = &mut HostOutbox {
+            host: id,
+            network: &mut self.network,
+            timeline: &mut self.timeline,
+        };
+        for remote in self.peers.iter().filter(|remote| is_dialed(&peer, remote)) {
+            out.connect(&remote.name, &remote.name);
+        }
+        if let Process::Device(device) = &mut process {
+            device.start(out.timeline.now, out);
+        }
+        self.hosts[id].process = Some(process);
+        self.schedule_batch(id, self.timeline.now);
+    }
+
+    /// Ends the process on a host that stays up, so that its supervisor starts another.
+    pub fn exit_process(&mut self, host: HostId, reason: &'static str) {
+        self.end_process(host, reason, true);
+        let delay = self.timeline.draw_duration(0.005..=0.5);
+        self.timeline
+            .schedule_callback(delay, move |simulation| simulation.start_process(host));
+    }
+
+    pub fn end_process(&mut self, id: HostId, reason: &'static str, is_powered: bool) {
+        self.network
+            .stop_listening(&mut self.timeline, id, is_powered);
+        let host = &mut self.hosts[id];
+        host.inputs.clear();
+        host.disk.crash_process();
+        if host.process.take().is_none() {
+            return;
+        }
+        trace!(self, "process {} ends: {reason}", self.peers[id].name);
+        if self.peers[id].role == Role::Compute {
+            let exit = ProcessExit {
+                process: self.get_process_id(id),
+                last_alive_us: self.timeline.get_microseconds(),
+            };
+            self.recorder.history.exits.push(exit);
+            self.recorder.coverage.increment("compute exit", reason);
+        }
+    }
+
+    fn create_router(&mut self, peer: &Peer) -> Process {
+        let config = ForwarderConfig {
+            seed: self.timeline.rng.random(),
+            short_hash_mask: self.scenario.short_hash_mask,
+            placement: self.scenario.placement,
+            limits: self.scenario.router_limits.clone(),
+            ..ForwarderConfig::new(&peer.name, &peer.zone, peer.role)
+        };
+        Process::Router(Forwarder::new(config, ()).into())
+    }
+
+    fn create_device(&self, host: HostId) -> Process {
+        let (devices, edges) = (
+            self.list_hosts(Role::Device),
+            &self.peers[self.list_hosts(Role::Edge)],
+        );
+        let preferred = (host - devices.start) * edges.len() / devices.len();
+        let names = select_edges(preferred, edges.len())
+            .into_iter()
+            .map(|index| &edges[index].name);
+        let edges = names
+            .map(|name| Edge {
+                name: name.clone(),
+                address: name.clone(),
+            })
+            .collect();
+        Process::Device(Device::new(DeviceConfig::new(edges)).into())
+    }
+
+    fn create_compute_node(&mut self, id: HostId) -> Process {
+        let host = &self.hosts[id];
+        let (&host_lock, dead_host_locks) =
+            host.host_locks.split_last().expect("the host has booted");
+        let config = ComputeConfig {
+            descriptor: to_descriptor(&self.peers[id]),
+            controllers: self
+                .list_hosts(Role::Controller)
+                .map(|host| self.peers[host].name.clone())
+                .collect(),
+            launch: Launch {
+                host_lock,
+                sequence: host.start_count.into(),
+            },
+            dead_host_locks: dead_host_locks.to_vec(),
+            settings: self.scenario.compute.clone(),
+            functions: list_functions(),
+            seed: self.timeline.rng.random(),
+        };
+        let now = host.clock.to_local_time(self.timeline.now);
+        Process::Compute(ComputeProcess::new(now, config, host.disk.clone()).into())
+    }
+}

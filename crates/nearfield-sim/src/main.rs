@@ -1,0 +1,111 @@
+//! The simulator's command line.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use indicatif::ProgressBar;
+use nearfield_sim::scale::measure_control_traffic;
+use nearfield_sim::{Coverage, run_seed};
+use rayon::prelude::*;
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Run a range of seeds on all cores (RAYON_NUM_THREADS limits them) and list those that fail
+    Sweep {
+        /// Number of seeds
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+    },
+    /// Run one seed and print every event
+    Replay { seed: u64 },
+    /// Measure control traffic per node, with four routers per compute node
+    Scale {
+        /// Compute node counts
+        #[arg(default_values_t = [30, 150, 1000], value_parser = clap::value_parser!(u16).range(3..))]
+        sizes: Vec<u16>,
+    },
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Sweep { count, first_seed } => sweep_seeds(first_seed, count),
+        Command::Replay { seed } => run_seed(seed, true).failure.is_none(),
+        Command::Scale { sizes } => {
+            sizes
+                .into_iter()
+                .for_each(|size| print_scale_report(size.into()));
+            true
+        }
+    };
+    if has_passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
+}
+
+fn sweep_seeds(first_seed: u64, count: u64) -> bool {
+    // Each failure is printed once, with its seed.
+    std::panic::set_hook(Box::new(|_| {}));
+    let (start, progress) = (Instant::now(), ProgressBar::new(count));
+    let reports: Vec<_> = (first_seed..first_seed.saturating_add(count))
+        .into_par_iter()
+        .map(|seed| {
+            let report = run_seed(seed, false);
+            if let Some(failure) = &report.failure {
+                progress.suspend(|| {
+                    println!(
+                        "seed {seed} fails at {:.3?}: {failure}",
+                        report.simulated_time
+                    )
+                });
+            }
+            progress.inc(1);
+            report
+        })
+        .collect();
+    progress.finish_and_clear();
+
+    let failure_count = reports
+        .iter()
+        .filter(|report| report.failure.is_some())
+        .count();
+    let simulated_time: Duration = reports.iter().map(|report| report.simulated_time).sum();
+    print!(
+        "{}",
+        reports
+            .iter()
+            .map(|report| &report.coverage)
+            .sum::<Coverage>()
+    );
+    println!(
+        "{failure_count} of {count} seeds failed; {:.1} simulated hours in {:.1?}",
+        simulated_time.as_secs_f64() / 3600.0,
+        start.elapsed()
+    );
+    failure_count == 0
+}
+
+fn print_scale_report(compute_count: usize) {
+    let start = Instant::now();
+    let report = measure_control_traffic(compute_count);
+    println!(
+        "{compute_count} compute nodes, {} routers: {} requests checked in {:.1?}",
+        report.router_count,
+        report.request_count,
+        start.elapsed()
+    );
+    println!("  period  role         mean frames/s   mean B/s   busiest frames/s  busiest B/s");
+    for (period, roles) in [("steady", report.steady), ("outage", report.outage)] {
+        for traffic in roles {
+            let (role, mean, busiest) = (traffic.role, traffic.mean, traffic.busiest);
+            println!(
+                "  {period}  {role:<12} {:>13.1} {:>10.0} {:>18.1} {:>12.0}",
+                mean.frame_count, mean.byte_count, busiest.frame_count, busiest.byte_count
+            );
+        }
+    }
+}

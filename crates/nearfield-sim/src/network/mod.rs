@@ -1,0 +1,302 @@
+//! TCP connections between simulated hosts.
+//!
+//! Each direction of a connection is a FIFO queue. A blocked path holds its segments until the path
+//! heals or the connection times out. The two ends learn of a failure separately, so frames of an
+//! old connection can arrive after those of its replacement.
+
+mod faults;
+mod outbox;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use nearfield_wire::{FaceId, Peer, Role, Time};
+use rand::Rng;
+use slotmap::{DefaultKey, SlotMap};
+
+pub use self::outbox::HostOutbox;
+use crate::host::{HostId, Input};
+use crate::timeline::{Event, Timeline};
+
+const MIN_LATENCY_SECONDS: f64 = 0.000_02;
+const REDIAL_SECONDS: std::ops::RangeInclusive<f64> = 0.01..=0.75;
+const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct NetworkModel {
+    pub max_latency_seconds: f64,
+    /// A connection between nodes closes after this long, or up to twice it, without a TCP reply.
+    pub node_silence_timeout: Duration,
+}
+
+impl Default for NetworkModel {
+    fn default() -> Self {
+        Self {
+            max_latency_seconds: 0.001,
+            node_silence_timeout: Duration::from_secs(2),
+        }
+    }
+}
+
+/// One end of a connection. Side 0 dialed it.
+#[derive(Clone, Copy)]
+pub struct SocketId {
+    connection: DefaultKey,
+    side: usize,
+}
+
+impl SocketId {
+    fn get_remote(self) -> Self {
+        Self {
+            side: 1 - self.side,
+            ..self
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Normal,
+    Bulk,
+}
+
+pub enum NetworkEvent {
+    Dial { from: HostId, to: HostId },
+    Flush(SocketId, Priority),
+    Deliver(SocketId),
+    CheckSilence(SocketId),
+}
+
+enum Segment {
+    Hello,
+    Frames(Vec<u8>),
+    Close,
+}
+
+#[derive(Default)]
+struct SendBuffer {
+    frames: Vec<u8>,
+    flush_time: Option<Time>,
+}
+
+#[derive(Default)]
+struct Socket {
+    host: HostId,
+    /// `None` once this end has closed.
+    face: Option<FaceId>,
+    /// Indexed by [`Priority`].
+    buffers: [SendBuffer; 2],
+    /// Sent segments, each with its earliest arrival time.
+    in_flight: VecDeque<(Time, Segment)>,
+    is_delivery_scheduled: bool,
+    stalled_until: Time,
+}
+
+/// A connection as the process sees it. It lasts until the process has handled its close.
+struct Face {
+    socket: SocketId,
+    remote: HostId,
+    has_opened: bool,
+    is_closed_by_process: bool,
+}
+
+#[derive(Default)]
+struct Interface {
+    faces: SlotMap<FaceId, Face>,
+    /// The hosts that the process dials, each with the current connection to it.
+    dial_targets: BTreeMap<HostId, Option<FaceId>>,
+    is_device: bool,
+    is_powered: bool,
+    is_listening: bool,
+}
+
+pub struct Network {
+    model: NetworkModel,
+    interfaces: Vec<Interface>,
+    /// A host's address is its name.
+    addresses: BTreeMap<String, HostId>,
+    connections: SlotMap<DefaultKey, [Socket; 2]>,
+    /// The number of partitions that block each directed path.
+    blocked_paths: BTreeMap<(HostId, HostId), usize>,
+    pub arrivals: VecDeque<(HostId, Input)>,
+}
+
+impl Network {
+    pub fn new<'a>(model: NetworkModel, peers: impl Iterator<Item = &'a Peer>) -> Self {
+        let (interfaces, addresses) = peers
+            .enumerate()
+            .map(|(host, peer)| {
+                (
+                    Interface {
+                        is_device: peer.role == Role::Device,
+                        ..Default::default()
+                    },
+                    (peer.name.clone(), host),
+                )
+            })
+            .unzip();
+        Self {
+            model,
+            interfaces,
+            addresses,
+            connections: SlotMap::new(),
+            blocked_paths: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+        }
+    }
+
+    pub fn resolve_address(&self, address: &str) -> HostId {
+        self.addresses[address]
+    }
+
+    pub fn start_listening(&mut self, host: HostId) {
+        self.interfaces[host].is_powered = true;
+        self.interfaces[host].is_listening = true;
+    }
+
+    pub fn are_connected(&self, first: HostId, second: HostId) -> bool {
+        self.can_deliver(first, second) && self.can_deliver(second, first)
+    }
+
+    fn can_deliver(&self, from: HostId, to: HostId) -> bool {
+        self.interfaces[to].is_powered && !self.blocked_paths.contains_key(&(from, to))
+    }
+
+    pub fn handle_event(&mut self, timeline: &mut Timeline, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Dial { from, to } => self.dial_host(timeline, from, to),
+            NetworkEvent::Flush(id, _)
+            | NetworkEvent::Deliver(id)
+            | NetworkEvent::CheckSilence(id)
+                if !self.connections.contains_key(id.connection) => {}
+            NetworkEvent::Flush(id, priority) => self.flush_buffer(timeline, id, priority),
+            NetworkEvent::Deliver(id) => self.deliver_segment(timeline, id),
+            NetworkEvent::CheckSilence(id) => {
+                let [first, second] = &self.connections[id.connection];
+                if !self.is_open(id.get_remote()) || !self.are_connected(first.host, second.host) {
+                    self.close_socket(timeline, id);
+                }
+            }
+        }
+    }
+
+    fn get_socket(&mut self, id: SocketId) -> &mut Socket {
+        &mut self.connections[id.connection][id.side]
+    }
+
+    fn is_open(&self, id: SocketId) -> bool {
+        self.connections
+            .get(id.connection)
+            .is_some_and(|sockets| sockets[id.side].face.is_some())
+    }
+
+    fn schedule_redial(timeline: &mut Timeline, from: HostId, to: HostId) {
+        let time = timeline.now + timeline.draw_duration(REDIAL_SECONDS);
+        timeline.schedule_event(time, Event::Network(NetworkEvent::Dial { from, to }));
+    }
+
+    fn dial_host(&mut self, timeline: &mut Timeline, from: HostId, to: HostId) {
+        if self.interfaces[from].dial_targets.get(&to) != Some(&None) {
+            return;
+        }
+        if !self.interfaces[to].is_listening || !self.are_connected(from, to) {
+            return Self::schedule_redial(timeline, from, to);
+        }
+        let dialer = SocketId {
+            connection: self.connections.insert(Default::default()),
+            side: 0,
+        };
+        for (socket, host, remote) in [(dialer, from, to), (dialer.get_remote(), to, from)] {
+            let face = Face {
+                socket,
+                remote,
+                has_opened: false,
+                is_closed_by_process: false,
+            };
+            let face = Some(self.interfaces[host].faces.insert(face));
+            *self.get_socket(socket) = Socket {
+                host,
+                face,
+                ..Default::default()
+            };
+        }
+        let face = self.get_socket(dialer).face;
+        self.interfaces[from].dial_targets.insert(to, face);
+        self.send_segment(timeline, dialer, Segment::Hello);
+    }
+
+    fn flush_buffer(&mut self, timeline: &mut Timeline, id: SocketId, priority: Priority) {
+        let frames = std::mem::take(&mut self.get_socket(id).buffers[priority as usize]).frames;
+        if !frames.is_empty() {
+            self.send_segment(timeline, id, Segment::Frames(frames));
+        }
+    }
+
+    fn send_segment(&mut self, timeline: &mut Timeline, id: SocketId, segment: Segment) {
+        let arrival = timeline.now
+            + timeline.draw_duration(MIN_LATENCY_SECONDS..=self.model.max_latency_seconds);
+        self.get_socket(id).in_flight.push_back((arrival, segment));
+        self.schedule_delivery(timeline, id);
+    }
+
+    fn schedule_delivery(&mut self, timeline: &mut Timeline, id: SocketId) {
+        let socket = self.get_socket(id);
+        if let Some((arrival, _)) = socket.in_flight.front()
+            && !std::mem::replace(&mut socket.is_delivery_scheduled, true)
+        {
+            timeline.schedule_event(
+                socket.stalled_until.max(*arrival),
+                Event::Network(NetworkEvent::Deliver(id)),
+            );
+        }
+    }
+
+    fn deliver_segment(&mut self, timeline: &mut Timeline, id: SocketId) {
+        let &mut Socket { host: to, face, .. } = self.get_socket(id.get_remote());
+        let sender = self.get_socket(id);
+        sender.is_delivery_scheduled = false;
+        let (from, is_stalled) = (sender.host, sender.stalled_until > timeline.now);
+        if !self.can_deliver(from, to) {
+            return;
+        }
+        let segment = self.get_socket(id).in_flight.pop_front_if(|_| !is_stalled);
+        self.schedule_delivery(timeline, id);
+        match (segment.map(|(_, segment)| segment), face) {
+            (None, _) => {}
+            (Some(Segment::Close), _) => self.close_socket(timeline, id.get_remote()),
+            // The receiving kernel answers with a reset.
+            (Some(_), None) => self.send_segment(timeline, id.get_remote(), Segment::Close),
+            (Some(Segment::Hello), Some(face)) => self.arrivals.push_back((to, Input::Open(face))),
+            (Some(Segment::Frames(frames)), Some(face)) => {
+                self.arrivals.push_back((to, Input::Frames(face, frames)))
+            }
+        }
+    }
+
+    /// Closes one end and tells its process, but not the other end.
+    fn close_socket(&mut self, timeline: &mut Timeline, id: SocketId) {
+        let socket = self.get_socket(id);
+        socket.buffers = Default::default();
+        let (host, face) = (socket.host, socket.face.take());
+        self.arrivals
+            .extend(face.map(|face| (host, Input::Close(face))));
+        if self.is_open(id.get_remote()) {
+            self.schedule_silence_check(timeline, id.get_remote());
+        } else {
+            self.connections.remove(id.connection);
+        }
+    }
+
+    fn schedule_silence_check(&mut self, timeline: &mut Timeline, id: SocketId) {
+        let has_device = self.connections[id.connection]
+            .iter()
+            .any(|socket| self.interfaces[socket.host].is_device);
+        let timeout = if has_device {
+            DEVICE_SILENCE_TIMEOUT
+        } else {
+            self.model.node_silence_timeout
+        };
+        let time = timeline.now + timeline.rng.random_range(timeout..=2 * timeout);
+        timeline.schedule_event(time, Event::Network(NetworkEvent::CheckSilence(id)));
+    }
+}

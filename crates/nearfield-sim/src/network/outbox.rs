@@ -1,0 +1,139 @@
+//! The network as one process sees it.
+
+use std::time::Duration;
+
+use nearfield_wire::{FaceId, Outbox};
+
+use super::{Network, NetworkEvent, Priority, Segment, SocketId};
+use crate::host::HostId;
+use crate::timeline::{Event, Timeline};
+
+const LAZY_DELAY: Duration = Duration::from_millis(5);
+/// Lets later frames of normal priority overtake bulk frames.
+const BULK_DELAY: Duration = Duration::from_micros(500);
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+
+pub struct HostOutbox<'a> {
+    pub host: HostId,
+    pub network: &'a mut Network,
+    pub timeline: &'a mut Timeline,
+}
+
+impl HostOutbox<'_> {
+    /// Returns the remote host of a face whose Hello has arrived.
+    pub fn complete_handshake(&mut self, face: FaceId) -> HostId {
+        if let Some(id) = self.find_open_socket(face).filter(|id| id.side == 1) {
+            self.network.send_segment(self.timeline, id, Segment::Hello);
+        }
+        let face = &mut self.network.interfaces[self.host].faces[face];
+        face.has_opened = true;
+        face.remote
+    }
+
+    /// Returns the remote host of `face`, unless the process has closed it.
+    pub fn find_sender(&self, face: FaceId) -> Option<HostId> {
+        let face = &self.network.interfaces[self.host].faces[face];
+        (!face.is_closed_by_process).then_some(face.remote)
+    }
+
+    /// Forgets a closed face. Returns its remote host if the handshake had completed.
+    pub fn release_face(&mut self, id: FaceId) -> Option<HostId> {
+        let interface = &mut self.network.interfaces[self.host];
+        let face = interface.faces.remove(id).expect("a face closes once");
+        if let Some(current) = interface.dial_targets.get_mut(&face.remote)
+            && current.take_if(|current| *current == id).is_some()
+        {
+            Network::schedule_redial(self.timeline, self.host, face.remote);
+        }
+        face.has_opened.then_some(face.remote)
+    }
+
+    fn find_open_socket(&self, face: FaceId) -> Option<SocketId> {
+        let id = self.network.interfaces[self.host].faces.get(face)?.socket;
+        self.network.is_open(id).then_some(id)
+    }
+
+    /// The flush is a later event, so a crash at the end of this batch loses the frames.
+    fn buffer_frames(
+        &mut self,
+        face: FaceId,
+        priority: Priority,
+        delay: Duration,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let Some(id) = self.find_open_socket(face) else {
+            return;
+        };
+        let buffer = &mut self.network.get_socket(id).buffers[priority as usize];
+        buffer.frames.reserve(256);
+        write(&mut buffer.frames);
+        let time = self.timeline.now + delay;
+        if buffer.flush_time.is_none_or(|scheduled| time < scheduled) {
+            buffer.flush_time = Some(time);
+            self.timeline
+                .schedule_event(time, Event::Network(NetworkEvent::Flush(id, priority)));
+        }
+    }
+}
+
+impl Outbox for HostOutbox<'_> {
+    fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.buffer_frames(face, Priority::Normal, Duration::ZERO, write);
+    }
+
+    fn send_lazy(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.buffer_frames(face, Priority::Normal, LAZY_DELAY, write);
+    }
+
+    fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.buffer_frames(face, Priority::Bulk, BULK_DELAY, write);
+    }
+
+    fn get_queued_bytes(&self, face: FaceId) -> usize {
+        let Some(id) = self.find_open_socket(face) else {
+            return 0;
+        };
+        let socket = &self.network.connections[id.connection][id.side];
+        let in_flight = socket.in_flight.iter().map(|(_, segment)| match segment {
+            Segment::Frames(frames) => frames.len(),
+            Segment::Hello | Segment::Close => 0,
+        });
+        let buffered_bytes: usize = socket
+            .buffers
+            .iter()
+            .map(|buffer| buffer.frames.len())
+            .sum();
+        buffered_bytes + in_flight.sum::<usize>().saturating_sub(SOCKET_BUFFER_BYTES)
+    }
+
+    fn close(&mut self, face: FaceId) {
+        if let Some(id) = self.find_open_socket(face) {
+            self.network
+                .flush_buffer(self.timeline, id, Priority::Normal);
+            self.network.send_segment(self.timeline, id, Segment::Close);
+            self.network.close_socket(self.timeline, id);
+        }
+        if let Some(face) = self.network.interfaces[self.host].faces.get_mut(face) {
+            face.is_closed_by_process = true;
+        }
+    }
+
+    fn connect(&mut self, _name: &str, address: &str) {
+        let remote = self.network.resolve_address(address);
+        let targets = &mut self.network.interfaces[self.host].dial_targets;
+        if let std::collections::btree_map::Entry::Vacant(target) = targets.entry(remote) {
+            target.insert(None);
+            self.network.dial_host(self.timeline, self.host, remote);
+        }
+    }
+
+    fn disconnect(&mut self, name: &str) {
+        let remote = self.network.resolve_address(name);
+        if let Some(Some(face)) = self.network.interfaces[self.host]
+            .dial_targets
+            .remove(&remote)
+        {
+            self.close(face);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Records what devices see, and checks the properties that need a view of the whole cluster.
+
+use nearfield_checker::{History, IdentityId, Outcome, RequestRecord};
+use nearfield_client::{CallResult, Event, Request};
+use nearfield_wire::{ErrorCode, Failure, Role, Time};
+
+use crate::Coverage;
+use crate::function::{has_stall, parse_error, parse_result};
+use crate::host::{HostId, Process};
+use crate::simulation::Simulation;
+use crate::trace::trace;
+use crate::workload::{Call, LONG_DEADLINE};
+
+#[derive(Default)]
+pub struct Recorder {
+    pub history: History,
+    pub coverage: Coverage,
+    /// A hash of every delivered frame and its time.
+    pub fingerprint: u64,
+    /// By call ID, the resends to another edge router that have not been answered.
+    resend_counts: Vec<u32>,
+}
+
+impl Recorder {
+    /// Returns the ID of the new call.
+    pub fn add_request(&mut self, identity: IdentityId, device: HostId) -> u64 {
+        self.history
+            .requests
+            .push(RequestRecord::new(identity, device as u32, 0, 0));
+        self.resend_counts.push(0);
+        self.resend_counts.len() as u64 - 1
+    }
+
+    pub fn record_send(&mut self, id: u64, time: Time, request: &Request) {
+        let record = &mut self.history.requests[id as usize];
+        let [sent_us, deadline_us] =
+            [time, time + request.get_deadline()].map(|time| time.as_nanos() / 1_000);
+        *record = RequestRecord::new(record.identity, record.device, sent_us, deadline_us);
+    }
+}
+
+impl Simulation {
+    pub fn process_device_events(&mut self, host: HostId) {
+        while let Some(Process::Device(device)) = &mut self.hosts[host].process
+            && let Some(event) = device.poll_event()
+        {
+            let Recorder {
+                history,
+                resend_counts,
+                ..
+            } = &mut self.recorder;
+            match event {
+                Event::Progress { id, progress } => history.requests[id as usize]
+                    .record_progress((self.timeline.now - progress.age).as_nanos() / 1_000),
+                Event::Resent { id } => resend_counts[id as usize] += 1,
+                Event::ExtraReply { id } if resend_counts[id as usize] > 0 => {
+                    resend_counts[id as usize] -= 1
+                }
+                Event::ExtraReply { id } => {
+                    history.requests[id as usize].duplicate_reply_count += 1
+                }
+                Event::RejectedResult { id } => {
+                    history.requests[id as usize].rejected_result_count += 1
+                }
+                Event::Reply { id, reply, origin } => {
+                    // The edge router still owes its own reply to a call that the device ended.
+                    resend_counts[id as usize] +=
+                        u32::from(origin != nearfield_client::ReplyOrigin::Network);
+                    self.handle_reply(id as usize, reply);
+                }
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, id: usize, reply: Result<CallResult, Failure>) {
+        let call = self.workload.calls[id];
+        let subject = &self.workload.subjects[call.subject_index];
+        trace!(
+            self,
+            "call {id} of {:?} ends: {:?}",
+            subject.key,
+            reply.as_ref().map(|result| result.content.len())
+        );
+        let outcome = match &reply {
+            Ok(result) => Outcome::Result(parse_result(
+                subject.identity,
+                &subject.request,
+                &result.content,
+            )),
+            Err(failure) if failure.code == ErrorCode::FunctionError => {
+                Outcome::Result(parse_error(subject.identity, &failure.message))
+            }
+            Err(failure) => Outcome::Failure(failure.code),
+        };
+        self.recorder.history.requests[id].record_reply(self.timeline.get_microseconds(), outcome);
+        self.recorder.coverage.increment(
+            "reply",
+            reply
+                .as_ref()
+                .map_or_else(|failure| failure.code.as_str(), |_| "result"),
+        );
+        match (&outcome, &reply) {
+            (Outcome::Failure(_), Err(failure)) => self.check_failure_cause(call, failure),
+            _ => self.check_durability(call.subject_index),
+        }
+
+        self.workload.unfinished_count -= 1;
+        let transient_failure = reply.err().filter(|failure| {
+            !matches!(
+                failure.code,
+                ErrorCode::FunctionError | ErrorCode::AttemptsExhausted
+            )
+        });
+        if transient_failure.is_some()
+            && let Some(remaining_retries) = call.remaining_retries.checked_sub(1)
+        {
+            let delay = self.timeline.draw_duration(if call.is_final {
+                1.0..=4.0
+            } else {
+                0.001..=4.0
+            });
+            self.schedule_call(
+                Call {
+                    remaining_retries,
+                    ..call
+                },
+                delay,
+            );
+        }
+        if call.is_final {
+            self.workload.subjects[call.subject_index].final_reply =
+                Some(transient_failure.map_or(Ok(()), Err));
+        }
+    }
+
+    fn check_durability(&mut self, subject_index: usize) {
+        let compute_hosts = &self.hosts[self.list_hosts(Role::Compute)];
+        let subject = &mut self.workload.subjects[subject_index];
+        if !std::mem::replace(&mut subject.is_saved, true) {
+            let copy_count = compute_hosts
+                .iter()
+                .filter(|host| host.disk.has_ever_synced(&subject.key))
+                .count();
+            assert!(
+                copy_count >= 2,
+                "P3: a device saw the outcome of {:?} with {copy_count} synced copies",
+                subject.key
+            );
+        }
+    }
+
+    /// The promises allow any request to fail, so this check keeps them from holding vacuously.
+    fn check_failure_cause(&self, call: Call, failure: &Failure) {
+        let subject = &self.workload.subjects[call.subject_index];
+        let is_healthy = self.scenario.fault_count == 0
+            || self.faults.exit_count_at_recovery == Some(self.recorder.history.exits.len());
+        let has_cause = match failure.code {
+            ErrorCode::Busy => true,
+            ErrorCode::DeadlineExceeded => !is_healthy || call.deadline < LONG_DEADLINE,
+            ErrorCode::ProgressTimeout => !is_healthy || has_stall(&subject.request),
+            ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
+            ErrorCode::Unavailable => !is_healthy || self.may_be_in_doubt(subject.key),
+            ErrorCode::AttemptsExhausted => self.recorder.history.exits.len() >= 2,
+            _ => false,
+        };
+        assert!(
+            has_cause,
+            "no fault explains the reply to {:?}: {failure}",
+            subject.key
+        );
+    }
+}

@@ -1,0 +1,128 @@
+//! The parameters of one run.
+//!
+//! Each seed enables only some kinds of fault. Rare states need many faults of few kinds, which a
+//! uniform mix of all kinds almost never produces.
+
+use std::time::Duration;
+
+use nearfield_config::ComputeSettings;
+use nearfield_control::ControlSettings;
+use nearfield_forwarder::{Limits, Placement};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::faults::FaultKind;
+use crate::network::NetworkModel;
+
+#[derive(Clone, Debug)]
+pub struct Topology {
+    pub zone_count: usize,
+    pub zone_routers_per_zone: usize,
+    pub edge_count: usize,
+    pub compute_count: usize,
+    /// Compute nodes that are absent at bootstrap and may join later.
+    pub spare_count: usize,
+    pub controller_count: usize,
+    pub device_count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub topology: Topology,
+    pub network: NetworkModel,
+    pub max_sync_seconds: f64,
+    pub compute: ComputeSettings,
+    pub control: ControlSettings,
+    pub router_limits: Limits,
+    pub placement: Placement,
+    pub short_hash_mask: u32,
+    /// How long requests and faults arrive.
+    pub duration: Duration,
+    pub identity_count: usize,
+    pub fault_kinds: Vec<FaultKind>,
+    pub fault_count: usize,
+}
+
+pub fn choose_value<T: Copy>(rng: &mut SmallRng, values: &[T]) -> T {
+    *values.choose(rng).expect("`values` is not empty")
+}
+
+impl Scenario {
+    /// Returns a scenario with default settings, and with neither requests nor faults.
+    pub fn new(topology: Topology) -> Self {
+        Self {
+            topology,
+            network: NetworkModel::default(),
+            max_sync_seconds: 0.002,
+            compute: ComputeSettings::default(),
+            control: ControlSettings::default(),
+            router_limits: Limits {
+                content_store_bytes: 1 << 16,
+                ..Limits::default()
+            },
+            placement: Placement::default(),
+            short_hash_mask: u32::MAX,
+            duration: Duration::ZERO,
+            identity_count: 0,
+            fault_kinds: Vec::new(),
+            fault_count: 0,
+        }
+    }
+
+    pub fn draw(rng: &mut SmallRng) -> Self {
+        let mut scenario = Self::new(Topology {
+            zone_count: choose_value(rng, &[1, 2, 3, 3, 3, 4]),
+            zone_routers_per_zone: choose_value(rng, &[1, 2, 2]),
+            edge_count: rng.random_range(2..=4),
+            compute_count: choose_value(rng, &[2, 3, 3, 3, 4, 4, 5, 6, 6, 7]),
+            spare_count: rng.random_range(1..=2),
+            controller_count: choose_value(rng, &[3, 3, 3, 5]),
+            device_count: rng.random_range(2..=6),
+        });
+        scenario.network.max_latency_seconds = choose_value(rng, &[0.000_2, 0.002, 0.015]);
+        if rng.random_ratio(1, 4) {
+            // Behind a proxy, a connection outlives a long one-way loss.
+            scenario.network.node_silence_timeout *= 15;
+        }
+        scenario.max_sync_seconds = choose_value(rng, &[0.000_5, 0.005, 0.04]);
+        scenario.draw_settings(rng);
+        scenario.duration = Duration::from_secs(choose_value(rng, &[2, 5, 15, 40]));
+        scenario.identity_count = choose_value(rng, &[2, 6, 20]);
+
+        let kind_count = choose_value(
+            rng,
+            &[0, 1, 2, 2, 3, 3, 3, 4, 4, 6, 6, FaultKind::ALL.len()],
+        );
+        scenario.fault_kinds = FaultKind::ALL
+            .choose_multiple(rng, kind_count)
+            .copied()
+            .collect();
+        scenario.fault_count = if kind_count == 0 {
+            0
+        } else {
+            choose_value(rng, &[1, 3, 6, 12, 24])
+        };
+        scenario
+    }
+
+    /// Small limits make a small workload reach the paths for full tables and queues.
+    fn draw_settings(&mut self, rng: &mut SmallRng) {
+        self.compute.slots = choose_value(rng, &[1, 2, 8]);
+        self.compute.long_slots = choose_value(rng, &[1, 4]);
+        self.compute.sync_grants_first = rng.random();
+        self.control.copyset_width = choose_value(rng, &[2, 4, self.control.copyset_width]);
+        self.control.repair_delay /= choose_value(rng, &[1, 12, 60]);
+        self.router_limits.content_store_bytes = choose_value(rng, &[0, 0, 1 << 12, 1 << 20]);
+        if rng.random_ratio(1, 8) {
+            self.router_limits.max_pending_requests = 6;
+            self.compute.max_pending_identities = 4;
+        }
+        if rng.random_ratio(1, 4) {
+            self.placement = Placement::LeastLoaded;
+        }
+        if rng.random_ratio(1, 4) {
+            self.short_hash_mask = 0;
+        }
+    }
+}

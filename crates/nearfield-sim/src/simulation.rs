@@ -1,0 +1,248 @@
+//! The state of one run, and its event loop.
+
+use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use nearfield_wire::{Endpoint, Peer, Role, Time, tlv};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::consensus::Consensus;
+use crate::faults::FaultState;
+use crate::host::{Host, HostId, Input, Process, list_peers, with_endpoint};
+use crate::network::{HostOutbox, Network};
+use crate::recorder::Recorder;
+use crate::scenario::Scenario;
+use crate::timeline::{Event, Timeline};
+use crate::trace::{describe_frame, trace};
+use crate::workload::Workload;
+
+/// The time from an event to the batch that handles it. Events within it share the batch.
+const WAKE_UP_SECONDS: std::ops::RangeInclusive<f64> = 0.000_005..=0.000_3;
+/// More batches than this in a row with a timer that is already due are a busy loop.
+const MAX_IMMEDIATE_TIMEOUTS: u32 = 2_000;
+
+pub struct Simulation {
+    pub scenario: Scenario,
+    pub timeline: Timeline,
+    pub network: Network,
+    /// Indexed by [`HostId`], like `hosts`. Hosts of one role are adjacent.
+    pub peers: Vec<Peer>,
+    pub hosts: Vec<Host>,
+    pub consensus: Consensus,
+    pub workload: Workload,
+    pub faults: FaultState,
+    pub recorder: Recorder,
+    pub is_tracing: bool,
+}
+
+impl Simulation {
+    pub fn new(scenario: Scenario, rng: SmallRng, is_tracing: bool) -> Self {
+        let mut timeline = Timeline::new(rng);
+        let peers = list_peers(&scenario.topology);
+        Self {
+            network: Network::new(scenario.network.clone(), peers.iter()),
+            hosts: peers
+                .iter()
+                .map(|peer| Host::new(peer.role, &mut timeline))
+                .collect(),
+            consensus: Consensus::default(),
+            workload: Workload::default(),
+            faults: FaultState::default(),
+            recorder: Recorder::default(),
+            scenario,
+            timeline,
+            peers,
+            is_tracing,
+        }
+    }
+
+    pub fn list_hosts(&self, role: Role) -> Range<HostId> {
+        let start = self
+            .peers
+            .iter()
+            .position(|peer| peer.role == role)
+            .unwrap_or(0);
+        start..start + self.peers[start..].partition_point(|peer| peer.role == role)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.timeline.now + duration;
+        loop {
+            while let Some((host, input)) = self.network.arrivals.pop_front() {
+                self.push_input(host, input);
+            }
+            match self.timeline.pop_event(deadline) {
+                Some(Event::Network(event)) => self.network.handle_event(&mut self.timeline, event),
+                Some(Event::RunBatch(host)) => self.run_batch(host),
+                Some(Event::Callback(callback)) => callback(self),
+                None => return,
+            }
+        }
+    }
+
+    /// Queues `input` for the process on `host`, if there is one.
+    pub fn push_input(&mut self, host: HostId, input: Input) {
+        if self.hosts[host].process.is_some() {
+            self.hosts[host].inputs.push(input);
+            self.schedule_batch(host, self.timeline.now);
+        }
+    }
+
+    /// Runs `callback` after `delay`, unless the current process on `host` has ended by then.
+    pub fn schedule_for_process(
+        &mut self,
+        host: HostId,
+        delay: Duration,
+        callback: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let start_count = self.hosts[host].start_count;
+        self.timeline.schedule_callback(delay, move |simulation| {
+            if simulation.hosts[host].start_count == start_count
+                && simulation.hosts[host].process.is_some()
+            {
+                callback(simulation);
+            }
+        });
+    }
+
+    pub fn schedule_batch(&mut self, host: HostId, earliest: Time) {
+        let time = earliest.max(self.timeline.now) + self.timeline.draw_duration(WAKE_UP_SECONDS);
+        if time < self.hosts[host].next_batch_time {
+            self.hosts[host].next_batch_time = time;
+            self.timeline.schedule_event(time, Event::RunBatch(host));
+        }
+    }
+
+    fn run_batch(&mut self, id: HostId) {
+        let host = &mut self.hosts[id];
+        if host.next_batch_time != self.timeline.now {
+            return;
+        }
+        host.next_batch_time = Time::MAX;
+        let Some(mut process) = host.process.take_if(|_| host.pause_count == 0) else {
+            return;
+        };
+        let now = host.clock.to_local_time(self.timeline.now);
+
+        // An event loop visits its ready sockets and its timer in any order. `None` is the timer.
+        let mut inputs = Vec::from_iter(host.inputs.drain(..).map(Some).chain([None]));
+        let salt: u64 = self.timeline.rng.random();
+        inputs.sort_by_key(|input| compute_hash((salt, input.as_ref().map(Input::get_face))));
+        for input in inputs {
+            self.handle_input(id, &mut process, now, input);
+        }
+        let out = &mut HostOutbox {
+            host: id,
+            network: &mut self.network,
+            timeline: &mut self.timeline,
+        };
+        with_endpoint!(&mut process, |endpoint| endpoint.handle_batch_end(now, out));
+
+        let timeout =
+            with_endpoint!(&mut process, |endpoint| endpoint.poll_timeout()).unwrap_or(Time::MAX);
+        let host = &mut self.hosts[id];
+        host.immediate_timeout_count = if timeout <= now {
+            host.immediate_timeout_count + 1
+        } else {
+            0
+        };
+        assert!(
+            host.immediate_timeout_count < MAX_IMMEDIATE_TIMEOUTS,
+            "busy loop: the timer of {} is always due",
+            self.peers[id].name
+        );
+        if timeout != Time::MAX {
+            let time = host.clock.to_simulated_time(timeout);
+            self.schedule_batch(id, time);
+        }
+        match self.hosts[id].process.insert(process) {
+            Process::Device(_) => self.process_device_events(id),
+            Process::Compute(_) => self.process_compute_actions(id),
+            Process::Controller(_) => self.process_consensus_requests(id),
+            Process::Router(router) if router.is_drained(now) => self.exit_process(id, "drained"),
+            Process::Router(_) => {}
+        }
+    }
+
+    fn handle_input(
+        &mut self,
+        host: HostId,
+        process: &mut Process,
+        now: Time,
+        input: Option<Input>,
+    ) {
+        let (name, time) = (&self.peers[host].name, self.timeline.now);
+        let out = &mut HostOutbox {
+            host,
+            network: &mut self.network,
+            timeline: &mut self.timeline,
+        };
+        match (input, process) {
+            (None, process) => {
+                if let Process::Compute(process) = process {
+                    process
+                        .node
+                        .set_unix_time(now, self.hosts[host].clock.to_unix_time(time));
+                }
+                with_endpoint!(process, |endpoint| {
+                    if endpoint
+                        .poll_timeout()
+                        .is_some_and(|timeout| timeout <= now)
+                    {
+                        endpoint.handle_timeout(now, out);
+                    }
+                });
+            }
+            (Some(Input::Open(face)), process) => {
+                let peer = &self.peers[out.complete_handshake(face)];
+                trace!(self at time, "{name} opens a face to {}", peer.name);
+                with_endpoint!(process, |endpoint| endpoint
+                    .handle_open(now, face, peer, out));
+            }
+            (Some(Input::Frames(face, frames)), process) => {
+                self.recorder.fingerprint =
+                    compute_hash((self.recorder.fingerprint, time, &frames));
+                let mut remaining = frames.as_slice();
+                while let Some(sender) = out.find_sender(face).filter(|_| !remaining.is_empty()) {
+                    let frame = tlv::get_frame_length(remaining)
+                        .and_then(|length| remaining.split_off(..length))
+                        .expect("endpoints send whole frames");
+                    trace!(self at time, "{} -> {name}: {}", self.peers[sender].name, describe_frame(frame));
+                    self.hosts[host].traffic.record_frame(frame);
+                    self.hosts[sender].traffic.record_frame(frame);
+                    with_endpoint!(&mut *process, |endpoint| endpoint
+                        .handle_frame(now, face, frame, out));
+                }
+            }
+            (Some(Input::Close(face)), process) => {
+                if let Some(remote) = out.release_face(face) {
+                    trace!(self at time, "{name} closes a face to {}", self.peers[remote].name);
+                    with_endpoint!(process, |endpoint| endpoint.handle_close(now, face, out));
+                }
+            }
+            (Some(Input::Call { id, request }), Process::Device(device)) => {
+                self.recorder.record_send(id, time, &request);
+                device.submit(now, id, *request, out);
+            }
+            (Some(Input::Drain), Process::Router(router)) => router.start_drain(now, out),
+            (Some(Input::Drain), Process::Compute(process)) => process.node.start_drain(now, out),
+            (Some(Input::SyncCompleted(id)), Process::Compute(process)) => {
+                process.complete_sync(now, id)
+            }
+            (Some(Input::AdvanceExecution(id)), Process::Compute(process)) => {
+                process.advance_execution(now, id, out)
+            }
+            (Some(Input::Consensus(input)), Process::Controller(process)) => {
+                process.handle_input(now, input)
+            }
+            _ => unreachable!("{name} received an input of another role"),
+        }
+    }
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}

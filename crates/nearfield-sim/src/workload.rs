@@ -1,0 +1,143 @@
+//! The devices' requests: bursts of identical calls, later repeats, and retries.
+
+use std::time::Duration;
+
+use nearfield_checker::IdentityId;
+use nearfield_client::Request;
+use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
+use nearfield_wire::{BlobReference, Failure, IdentityRef, Key, Role};
+use rand::Rng;
+
+use crate::function::{FUNCTION_VERSION, draw_request};
+use crate::host::Input;
+use crate::scenario::choose_value;
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+pub const LONG_DEADLINE: Duration = Duration::from_secs(120);
+
+pub struct Subject {
+    pub request: Request,
+    pub identity: IdentityId,
+    pub key: Key,
+    /// A device has received a saved outcome.
+    pub is_saved: bool,
+    /// The latest reply to the final call: `Ok` if a retry could not change it.
+    pub final_reply: Option<Result<(), Failure>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Call {
+    /// Index into [`Workload::subjects`].
+    pub subject_index: usize,
+    pub deadline: Duration,
+    pub remaining_retries: u32,
+    /// The call was made after every fault had healed.
+    pub is_final: bool,
+}
+
+#[derive(Default)]
+pub struct Workload {
+    /// The distinct identities.
+    pub subjects: Vec<Subject>,
+    /// Indexed by call ID, like the requests of the history.
+    pub calls: Vec<Call>,
+    /// Calls that are scheduled or await their reply.
+    pub unfinished_count: usize,
+}
+
+impl Simulation {
+    pub fn schedule_workload(&mut self) {
+        for _ in 0..self.scenario.identity_count {
+            let subject_index = self.create_subject(false);
+            for _ in 0..self.timeline.rng.random_range(1..=2) {
+                let delay = self
+                    .timeline
+                    .rng
+                    .random_range(Duration::ZERO..=self.scenario.duration);
+                self.schedule_burst(subject_index, delay);
+            }
+        }
+    }
+
+    pub fn create_subject(&mut self, crashes_node: bool) -> usize {
+        let index = self.workload.subjects.len();
+        let (request, function) = draw_request(&mut self.timeline, index, crashes_node);
+        let identity = IdentityId {
+            params_sha256: request.get_params_sha256(),
+            function,
+        };
+        let params = request.get_canonical_params();
+        let reference = BlobReference {
+            sha256: identity.params_sha256,
+            length: params.len() as u32,
+        }
+        .encode();
+        let wire_identity = IdentityRef {
+            function: request.get_function().as_bytes(),
+            version: FUNCTION_VERSION.as_bytes(),
+            params: if params.len() > MAX_INLINE_PARAMS_BYTES {
+                &reference
+            } else {
+                params
+            },
+        };
+        let key = wire_identity.compute_key();
+        trace!(
+            self,
+            "identity {key:?} in shard {} is {wire_identity:?}",
+            key.get_shard()
+        );
+        self.workload.subjects.push(Subject {
+            request,
+            identity,
+            key,
+            is_saved: false,
+            final_reply: None,
+        });
+        index
+    }
+
+    /// Schedules nearly simultaneous calls for one identity, starting after `delay`.
+    pub fn schedule_burst(&mut self, subject_index: usize, delay: Duration) {
+        let spread_seconds = choose_value(&mut self.timeline.rng, &[0.0, 0.005, 0.5]);
+        for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 4]) {
+            let is_short = self.timeline.rng.random_ratio(1, 4);
+            let call = Call {
+                subject_index,
+                deadline: if is_short {
+                    self.timeline.draw_duration(0.01..=5.0)
+                } else {
+                    LONG_DEADLINE
+                },
+                remaining_retries: choose_value(&mut self.timeline.rng, &[0, 2, 8]),
+                is_final: false,
+            };
+            let offset = self.timeline.draw_duration(0.0..=spread_seconds);
+            self.schedule_call(call, delay + offset);
+        }
+    }
+
+    pub fn schedule_call(&mut self, call: Call, delay: Duration) {
+        self.workload.unfinished_count += 1;
+        self.timeline
+            .schedule_callback(delay, move |simulation| simulation.start_call(call));
+    }
+
+    fn start_call(&mut self, call: Call) {
+        let devices = self.list_hosts(Role::Device);
+        let device = self.timeline.rng.random_range(devices);
+        let subject = &self.workload.subjects[call.subject_index];
+        let id = self.recorder.add_request(subject.identity, device);
+        trace!(
+            self,
+            "call {id} of {:?} from {}, deadline {:?}",
+            subject.key,
+            self.peers[device].name,
+            call.deadline
+        );
+        let request = subject.request.clone().with_deadline(call.deadline).into();
+        self.workload.calls.push(call);
+        self.push_input(device, Input::Call { id, request });
+    }
+}
