@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Lints all Python, tests the Python package, and tests third-party clients against a cluster.
+set -euo pipefail
+
+python3 -m venv target/clients-venv
+. target/clients-venv/bin/activate
+pip install --quiet --requirement python/requirements-dev.txt
+if ! command -v chromium > /dev/null || ! command -v curl > /dev/null; then
+    apt-get update -qq && apt-get install -y -qq chromium curl > /dev/null
+fi
+npm ci --prefix interop --silent
+
+ruff format --check
+ruff check
+mypy
+npm run --prefix interop --silent check
+cargo clippy --workspace --features nearfield-python/extension-module -- -D warnings
+
+(cd python && maturin develop --quiet)
+pytest --quiet python
+pytest --quiet interop
