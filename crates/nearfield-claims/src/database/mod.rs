@@ -31,7 +31,7 @@ pub(crate) enum MetadataTag {
     UnreferencedBody = 4,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub(crate) struct Database<S> {
     pub storage: S,
     header: DiskHeader,

@@ -313,11 +313,12 @@ impl<S: Storage> Engine<S> {
         match (reply, &pull.request) {
             (CatchUpMessage::Listing(listing), _) => {
                 for (key, ballot) in &listing.entries {
-                    if self
-                        .replica
-                        .database
-                        .read_outcome_header(*key)?
-                        .is_none_or(|header| header.ballot < *ballot)
+                    if !self.replica.recent_writes.contains(*key, *ballot)
+                        && self
+                            .replica
+                            .database
+                            .read_outcome_header(*key)?
+                            .is_none_or(|header| header.ballot < *ballot)
                     {
                         pull.missing_keys.push(*key);
                     }

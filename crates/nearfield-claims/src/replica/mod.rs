@@ -1,5 +1,6 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
+mod recent_writes;
 mod record;
 mod voting;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use nearfield_control::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
+use recent_writes::RecentWrites;
 pub(crate) use record::ClaimRecord;
 
 use crate::database::{Database, StorageResult, get_first_key};
@@ -20,7 +22,7 @@ use crate::rule::Rule;
 use crate::{Ballot, Storage, Table};
 
 /// An identity with unfinished claims. All of them are in memory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 struct Entry {
     record: ClaimRecord,
     /// A cache of the stored outcome, so that a claim and its store share one read.
@@ -47,9 +49,10 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub(crate) struct Replica<S> {
     pub database: Database<S>,
+    pub recent_writes: RecentWrites,
     entries: BTreeMap<Key, Entry>,
     /// The highest counter of any expired outcome. New claims must exceed it, so that a copy on a
     /// replica with a slow clock cannot override their outcomes.
@@ -63,6 +66,7 @@ impl<S: Storage> Replica<S> {
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
             database,
+            recent_writes: RecentWrites::default(),
             entries: BTreeMap::new(),
             expired_counter: 0,
             expiry_start: 0,
@@ -202,6 +206,7 @@ impl<S: Storage> Replica<S> {
         {
             self.database
                 .write_outcome(key, outcome, previous.outcome.as_deref())?;
+            self.recent_writes.insert(key, outcome.header.ballot);
             self.expiry_start = self
                 .expiry_start
                 .min(outcome.header.expires_at.unwrap_or(u64::MAX));
