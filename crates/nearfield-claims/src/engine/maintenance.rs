@@ -7,7 +7,7 @@ use nearfield_control::Copyset;
 use nearfield_wire::{Key, Shard, Time};
 
 use super::Engine;
-use super::source::covers_range;
+use super::catch_up::covers_range;
 use crate::Storage;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL, SHARD_REMOVAL_DELAY};

@@ -7,7 +7,7 @@ mod maintenance;
 mod operations;
 mod reconfiguration;
 mod report;
-mod source;
+
 mod survivor;
 
 use std::collections::{BTreeMap, VecDeque};

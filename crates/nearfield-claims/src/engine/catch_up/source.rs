@@ -11,7 +11,7 @@ use crate::message::{ListRequest, Listing, ShardSet};
 
 /// For each shard, a position in the peer's change log. This disk has every outcome that the peer
 /// had written by then, or one with a higher ballot.
-pub(super) type Cursors = RangeMap<Shard, LogPosition>;
+pub(in crate::engine) type Cursors = RangeMap<Shard, LogPosition>;
 
 /// A comparison of all keys of shards that have no cursor.
 struct Scan {
@@ -21,7 +21,7 @@ struct Scan {
     shard_position: Option<LogPosition>,
 }
 
-pub(super) struct Source {
+pub(in crate::engine) struct Source {
     pub incarnation: Incarnation,
     pub cursors: Cursors,
     /// The shards to copy.
@@ -170,6 +170,6 @@ impl Source {
     }
 }
 
-pub(super) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
+pub(in crate::engine) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
     shards.gaps(range).next().is_none()
 }

@@ -2,25 +2,25 @@
 //!
 //! The same pulls repair missed stores every second, and fill a new member in a reconfiguration.
 
+mod messages;
+mod source;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use hashbrown::HashSet;
 use nearfield_control::{Incarnation, NodeId};
 use nearfield_wire::{Key, Shard, Time};
 
+pub(super) use source::covers_range;
+use source::{Cursors, Source};
+
 use super::Engine;
-use super::downloads::Consumer;
-use super::source::{Cursors, Source};
 use crate::database::{MetadataTag, StorageResult};
-use crate::limits::{
-    BACKGROUND_PAUSE, FETCH_BYTES, FULL_DISK_COPY_BYTES, LISTING_SIZE, MAINTENANCE_INTERVAL,
-    RETRANSMIT_INTERVAL,
-};
+use crate::limits::{FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL};
 use crate::message::{CatchUpMessage, ListRequest, Listing, Message, ShardSet};
-use crate::operation::LocatedOutcome;
-use crate::outcome::OutcomeRecord;
-use crate::{Storage, Table};
+use crate::{Ballot, Storage, Table};
 
 /// Indexes into `Peer::pulls`. A long scan must not delay the polls of the change log.
 const CHANGES: usize = 0;
@@ -30,7 +30,7 @@ const SCAN: usize = 1;
 struct Pull {
     request: ListRequest,
     listing: Option<Listing>,
-    missing_keys: Vec<Key>,
+    missing_entries: Vec<(Key, Ballot)>,
     downloading_keys: BTreeSet<Key>,
     /// The identifier of the message that awaits a reply, or `None` if it is yet to be sent.
     message_id: Option<u64>,
@@ -39,11 +39,15 @@ struct Pull {
 }
 
 impl Pull {
+    fn iter_missing_keys(&self) -> impl Iterator<Item = Key> {
+        self.missing_entries.iter().map(|(key, _)| *key)
+    }
+
     fn new(request: ListRequest, now: Time, send_time: Time) -> Self {
         Self {
             request,
             listing: None,
-            missing_keys: Vec::new(),
+            missing_entries: Vec::new(),
             downloading_keys: BTreeSet::new(),
             message_id: None,
             start_time: now,
@@ -186,14 +190,21 @@ impl<S: Storage> Engine<S> {
         } else if catch_up.full_disk_bytes > FULL_DISK_COPY_BYTES {
             return;
         }
-        // Scanning one shard on two peers at once would fetch each outcome twice.
-        let responsive_peers = catch_up
+        // Peers list the same outcomes, so a pull leaves alone what a responsive peer is delivering.
+        let (mut scanned_shards, mut fetched_keys) = (ShardSet::new(), HashSet::new());
+        for (_, peer) in catch_up
             .peers
             .iter()
-            .filter(|(node, _)| !self.links.is_suspected(**node));
-        let mut scanned_shards: ShardSet = responsive_peers
-            .filter_map(|(_, peer)| peer.source.get_scanned_shards())
-            .collect();
+            .filter(|(node, _)| !self.links.is_suspected(**node))
+        {
+            scanned_shards.extend(peer.source.get_scanned_shards());
+            let sent_pulls = peer
+                .pulls
+                .iter()
+                .flatten()
+                .filter(|pull| pull.message_id.is_some());
+            fetched_keys.extend(sent_pulls.flat_map(Pull::iter_missing_keys));
+        }
         for (node, peer) in &mut catch_up.peers {
             if peer.pulls[CHANGES].is_none()
                 && (std::mem::take(&mut peer.is_poll_due) || peer.source.has_lagging_cursor())
@@ -217,12 +228,23 @@ impl<S: Storage> Engine<S> {
                 }
                 if pull.message_id.is_some() {
                     self.links.suspect_node(*node);
+                } else {
+                    let recent_writes = &self.replica.recent_writes;
+                    pull.missing_entries
+                        .retain(|(key, ballot)| !recent_writes.contains(*key, *ballot));
+                    if pull
+                        .iter_missing_keys()
+                        .any(|key| fetched_keys.contains(&key))
+                    {
+                        continue;
+                    }
+                    fetched_keys.extend(pull.iter_missing_keys());
                 }
                 catch_up.last_message_id += 1;
                 let id = *pull.message_id.get_or_insert(catch_up.last_message_id);
                 let message = match pull.listing {
                     None => CatchUpMessage::List(pull.request.clone()),
-                    Some(_) => CatchUpMessage::Fetch(pull.missing_keys.clone()),
+                    Some(_) => CatchUpMessage::Fetch(pull.iter_missing_keys().collect()),
                 };
                 self.links.send(*node, Message::CatchUp(id, message));
                 // Only a reconfiguration is urgent enough for a wake-up of its own.
@@ -243,176 +265,6 @@ impl<S: Storage> Engine<S> {
             }
             self.advance_pulls();
         }
-    }
-
-    pub(super) fn handle_catch_up_message(
-        &mut self,
-        sender: Incarnation,
-        id: u64,
-        message: CatchUpMessage,
-    ) -> StorageResult {
-        let database = &self.replica.database;
-        let reply = match message {
-            CatchUpMessage::List(ListRequest::Changes { shards, position }) => database
-                .list_changes(&shards, position)?
-                .map_or(CatchUpMessage::UnknownPosition, CatchUpMessage::Listing),
-            CatchUpMessage::List(ListRequest::Outcomes { start, end_shard }) => {
-                CatchUpMessage::Listing(database.list_outcomes(start, end_shard, LISTING_SIZE)?)
-            }
-            CatchUpMessage::Fetch(keys) => {
-                let (mut records, mut size) = (Vec::new(), 0);
-                for key in keys {
-                    let record = database.read_outcome(key)?;
-                    size += record.as_ref().map_or(0, OutcomeRecord::estimate_size);
-                    records.push(record);
-                    if size >= FETCH_BYTES {
-                        break;
-                    }
-                }
-                CatchUpMessage::Outcomes(records)
-            }
-            reply => return self.handle_pull_reply(sender, id, reply),
-        };
-        self.links.send(sender.node, Message::CatchUp(id, reply));
-        Ok(())
-    }
-
-    /// Continues the pulls that waited for the segments of `key`. After a failure they start over.
-    pub(super) fn handle_copied_body(
-        &mut self,
-        node: NodeId,
-        key: Key,
-        is_complete: bool,
-    ) -> StorageResult {
-        while let Some(mut pull) = self
-            .catch_up
-            .take_pull(node, |pull| pull.downloading_keys.contains(&key))
-        {
-            pull.downloading_keys.remove(&key);
-            if is_complete {
-                self.continue_pull(node, pull)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_pull_reply(
-        &mut self,
-        sender: Incarnation,
-        id: u64,
-        reply: CatchUpMessage,
-    ) -> StorageResult {
-        let is_source = self.catch_up.get_source(sender).is_some();
-        let Some(mut pull) = self
-            .catch_up
-            .take_pull(sender.node, |pull| is_source && pull.message_id == Some(id))
-        else {
-            return Ok(());
-        };
-        self.contacts.record_response(sender, pull.start_time);
-        match (reply, &pull.request) {
-            (CatchUpMessage::Listing(listing), _) => {
-                for (key, ballot) in &listing.entries {
-                    if !self.replica.recent_writes.contains(*key, *ballot)
-                        && self
-                            .replica
-                            .database
-                            .read_outcome_header(*key)?
-                            .is_none_or(|header| header.ballot < *ballot)
-                    {
-                        pull.missing_keys.push(*key);
-                    }
-                }
-                pull.listing = Some(listing);
-            }
-            (CatchUpMessage::Outcomes(records), _) => {
-                let keys = pull
-                    .missing_keys
-                    .drain(..records.len().min(pull.missing_keys.len()));
-                for (key, record) in keys
-                    .zip(records)
-                    .filter_map(|(key, record)| Some((key, record?)))
-                {
-                    if self.copy_outcome(sender.node, key, Arc::new(record))? {
-                        pull.downloading_keys.insert(key);
-                    }
-                }
-            }
-            (CatchUpMessage::UnknownPosition, ListRequest::Changes { shards, .. }) => {
-                if let Some(peer) = self.catch_up.peers.get_mut(&sender.node) {
-                    shards
-                        .iter()
-                        .for_each(|range| peer.source.discard_cursors(range.clone()));
-                }
-            }
-            _ => self.counters.malformed_messages += 1,
-        }
-        self.continue_pull(sender.node, pull)
-    }
-
-    /// Stores a fetched outcome, and returns whether that waits for a download of its segments.
-    fn copy_outcome(
-        &mut self,
-        source: NodeId,
-        key: Key,
-        record: Arc<OutcomeRecord>,
-    ) -> StorageResult<bool> {
-        if self.maintenance.has_expired(self.now, record.header) {
-            return Ok(false);
-        }
-        self.counters.outcomes_copied += 1;
-        self.catch_up.full_disk_bytes += record.estimate_size();
-        if let Some(body) = record.get_segmented_body()
-            && !self.replica.database.has_body(key, body)?
-        {
-            self.start_download(
-                key,
-                LocatedOutcome { record, source },
-                Consumer::CatchUp { source },
-            )?;
-            return Ok(true);
-        }
-        self.replica.merge_outcome(key, &record)?;
-        Ok(false)
-    }
-
-    /// Puts `pull` back if it has outcomes left to copy, and advances the cursors otherwise.
-    fn continue_pull(&mut self, node: NodeId, pull: Pull) -> StorageResult {
-        let Some(peer) = self.catch_up.peers.get_mut(&node) else {
-            return Ok(());
-        };
-        let index = if matches!(pull.request, ListRequest::Changes { .. }) {
-            CHANGES
-        } else {
-            SCAN
-        };
-        if !pull.missing_keys.is_empty() || !pull.downloading_keys.is_empty() {
-            peer.pulls[index] = Some(Pull {
-                message_id: None,
-                send_time: self.now,
-                ..pull
-            });
-        } else if let Some(listing) = &pull.listing {
-            let previous_cursors = peer.source.cursors.clone();
-            peer.source.complete_listing(&pull.request, listing);
-            if peer.source.cursors != previous_cursors {
-                self.replica.database.write(
-                    Table::Metadata,
-                    &encode_cursors_key(node),
-                    &peer.source.cursors,
-                )?;
-            }
-            match (index, listing.is_complete) {
-                (CHANGES, true) => self
-                    .contacts
-                    .record_complete_poll(peer.source.incarnation, pull.start_time),
-                (CHANGES, false) => peer.is_poll_due = true,
-                (_, true) => {}
-                (_, false) => peer.next_scan_time = self.now + BACKGROUND_PAUSE,
-            }
-        }
-        self.advance_pulls();
-        self.advance_steps()
     }
 
     fn read_cursors(&self, node: NodeId) -> StorageResult<Cursors> {

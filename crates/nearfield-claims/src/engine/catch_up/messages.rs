@@ -1,0 +1,187 @@
+//! Answers peers' catch-up requests, and applies the replies to this node's.
+
+use std::sync::Arc;
+
+use nearfield_control::{Incarnation, NodeId};
+use nearfield_wire::Key;
+
+use super::{CHANGES, Pull, SCAN, encode_cursors_key};
+use crate::database::StorageResult;
+use crate::engine::downloads::Consumer;
+use crate::limits::{BACKGROUND_PAUSE, FETCH_BYTES, LISTING_SIZE};
+use crate::message::{CatchUpMessage, ListRequest, Message};
+use crate::operation::LocatedOutcome;
+use crate::outcome::OutcomeRecord;
+use crate::{Engine, Storage, Table};
+
+impl<S: Storage> Engine<S> {
+    pub(in crate::engine) fn handle_catch_up_message(
+        &mut self,
+        sender: Incarnation,
+        id: u64,
+        message: CatchUpMessage,
+    ) -> StorageResult {
+        let database = &self.replica.database;
+        let reply = match message {
+            CatchUpMessage::List(ListRequest::Changes { shards, position }) => database
+                .list_changes(&shards, position)?
+                .map_or(CatchUpMessage::UnknownPosition, CatchUpMessage::Listing),
+            CatchUpMessage::List(ListRequest::Outcomes { start, end_shard }) => {
+                CatchUpMessage::Listing(database.list_outcomes(start, end_shard, LISTING_SIZE)?)
+            }
+            CatchUpMessage::Fetch(keys) => {
+                let (mut records, mut size) = (Vec::new(), 0);
+                for key in keys {
+                    let record = database.read_outcome(key)?;
+                    size += record.as_ref().map_or(0, OutcomeRecord::estimate_size);
+                    records.push(record);
+                    if size >= FETCH_BYTES {
+                        break;
+                    }
+                }
+                CatchUpMessage::Outcomes(records)
+            }
+            reply => return self.handle_pull_reply(sender, id, reply),
+        };
+        self.links.send(sender.node, Message::CatchUp(id, reply));
+        Ok(())
+    }
+
+    /// Continues the pulls that waited for the segments of `key`. After a failure they start over.
+    pub(in crate::engine) fn handle_copied_body(
+        &mut self,
+        node: NodeId,
+        key: Key,
+        is_complete: bool,
+    ) -> StorageResult {
+        while let Some(mut pull) = self
+            .catch_up
+            .take_pull(node, |pull| pull.downloading_keys.contains(&key))
+        {
+            pull.downloading_keys.remove(&key);
+            if is_complete {
+                self.continue_pull(node, pull)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_pull_reply(
+        &mut self,
+        sender: Incarnation,
+        id: u64,
+        reply: CatchUpMessage,
+    ) -> StorageResult {
+        let is_source = self.catch_up.get_source(sender).is_some();
+        let Some(mut pull) = self
+            .catch_up
+            .take_pull(sender.node, |pull| is_source && pull.message_id == Some(id))
+        else {
+            return Ok(());
+        };
+        self.contacts.record_response(sender, pull.start_time);
+        match (reply, &pull.request) {
+            (CatchUpMessage::Listing(listing), _) => {
+                for (key, ballot) in &listing.entries {
+                    if !self.replica.recent_writes.contains(*key, *ballot)
+                        && self
+                            .replica
+                            .database
+                            .read_outcome_header(*key)?
+                            .is_none_or(|header| header.ballot < *ballot)
+                    {
+                        pull.missing_entries.push((*key, *ballot));
+                    }
+                }
+                pull.listing = Some(listing);
+            }
+            (CatchUpMessage::Outcomes(records), _) => {
+                let entries = pull
+                    .missing_entries
+                    .drain(..records.len().min(pull.missing_entries.len()));
+                for (key, record) in entries
+                    .zip(records)
+                    .filter_map(|((key, _), record)| Some((key, record?)))
+                {
+                    if self.copy_outcome(sender.node, key, Arc::new(record))? {
+                        pull.downloading_keys.insert(key);
+                    }
+                }
+            }
+            (CatchUpMessage::UnknownPosition, ListRequest::Changes { shards, .. }) => {
+                if let Some(peer) = self.catch_up.peers.get_mut(&sender.node) {
+                    shards
+                        .iter()
+                        .for_each(|range| peer.source.discard_cursors(range.clone()));
+                }
+            }
+            _ => self.counters.malformed_messages += 1,
+        }
+        self.continue_pull(sender.node, pull)
+    }
+
+    /// Stores a fetched outcome, and returns whether that waits for a download of its segments.
+    fn copy_outcome(
+        &mut self,
+        source: NodeId,
+        key: Key,
+        record: Arc<OutcomeRecord>,
+    ) -> StorageResult<bool> {
+        if self.maintenance.has_expired(self.now, record.header) {
+            return Ok(false);
+        }
+        self.counters.outcomes_copied += 1;
+        self.catch_up.full_disk_bytes += record.estimate_size();
+        if let Some(body) = record.get_segmented_body()
+            && !self.replica.database.has_body(key, body)?
+        {
+            self.start_download(
+                key,
+                LocatedOutcome { record, source },
+                Consumer::CatchUp { source },
+            )?;
+            return Ok(true);
+        }
+        self.replica.merge_outcome(key, &record)?;
+        Ok(false)
+    }
+
+    /// Puts `pull` back if it has outcomes left to copy, and advances the cursors otherwise.
+    fn continue_pull(&mut self, node: NodeId, pull: Pull) -> StorageResult {
+        let Some(peer) = self.catch_up.peers.get_mut(&node) else {
+            return Ok(());
+        };
+        let index = if matches!(pull.request, ListRequest::Changes { .. }) {
+            CHANGES
+        } else {
+            SCAN
+        };
+        if !pull.missing_entries.is_empty() || !pull.downloading_keys.is_empty() {
+            peer.pulls[index] = Some(Pull {
+                message_id: None,
+                send_time: self.now,
+                ..pull
+            });
+        } else if let Some(listing) = &pull.listing {
+            let previous_cursors = peer.source.cursors.clone();
+            peer.source.complete_listing(&pull.request, listing);
+            if peer.source.cursors != previous_cursors {
+                self.replica.database.write(
+                    Table::Metadata,
+                    &encode_cursors_key(node),
+                    &peer.source.cursors,
+                )?;
+            }
+            match (index, listing.is_complete) {
+                (CHANGES, true) => self
+                    .contacts
+                    .record_complete_poll(peer.source.incarnation, pull.start_time),
+                (CHANGES, false) => peer.is_poll_due = true,
+                (_, true) => {}
+                (_, false) => peer.next_scan_time = self.now + BACKGROUND_PAUSE,
+            }
+        }
+        self.advance_pulls();
+        self.advance_steps()
+    }
+}
