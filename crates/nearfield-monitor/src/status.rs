@@ -78,6 +78,8 @@ pub struct ComputeStatus {
     pub disk_available_bytes: u64,
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
+    /// The loaded versions of each function, by name.
+    pub installed_versions: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,8 @@ use nearfield_claims::{OutcomeKind, ResetResult};
 use nearfield_compute::ComputeNode;
 use nearfield_control::Incarnation;
 use nearfield_monitor::inspection::{
-    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, ReplicaRecord,
+    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
+    ReplicaRecord,
 };
 use nearfield_monitor::serve_node_endpoint;
 use nearfield_server::http::{
@@ -24,8 +25,6 @@ use tokio::sync::oneshot;
 use crate::driver::Driver;
 use crate::status::get_status;
 
-const RESET_PATH: &str = "/v1/admin/reset";
-
 /// A reset waits for the identity's lookups on this node to end, for about a second in all.
 const RESET_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const RESET_RETRY_COUNT: u32 = 200;
@@ -35,7 +34,7 @@ pub(crate) async fn handle_request(
     reactor: Reactor<Driver>,
     request: Request,
 ) -> Response {
-    let read_status = || reactor.inspect(|driver| get_status(&context.node.name, &driver.node));
+    let read_status = || reactor.inspect(|driver| get_status(&context, &driver.node));
     if let Some(response) = serve_node_endpoint(&request, &context, read_status) {
         return response;
     }

@@ -1,18 +1,19 @@
 //! Converts the node's state to the status from which its metrics and readiness are served.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_compute::{ComputeNode, Executor};
 use nearfield_monitor::status::{
     ComputeCounters, ComputeStatus, NodeStatus, RoleStatus, RunningExecution, SlotUsage,
 };
-use nearfield_server::read_clock;
+use nearfield_server::{NodeContext, read_clock};
 use nearfield_store::DiskStorage;
 use nearfield_wire::format_name;
 
 const MIN_LISTED_RUNTIME: Duration = Duration::from_secs(1);
 
-pub(crate) fn get_status(name: &str, node: &ComputeNode<DiskStorage>) -> NodeStatus {
+pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>) -> NodeStatus {
     let now = read_clock();
     let statistics = node
         .get_executor()
@@ -35,6 +36,19 @@ pub(crate) fn get_status(name: &str, node: &ComputeNode<DiskStorage>) -> NodeSta
             elapsed_ms: (now - execution.started_at).as_millis() as u64,
             fraction: execution.fraction,
         });
+    let name = &context.node.name;
+    let mut installed_versions: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for function in context
+        .config
+        .functions
+        .iter()
+        .filter(|function| function.runs_on_node(name))
+    {
+        installed_versions
+            .entry(function.name.to_string())
+            .or_default()
+            .push(function.version.clone());
+    }
     let counters = statistics.counters;
     NodeStatus {
         name: name.into(),
@@ -56,6 +70,7 @@ pub(crate) fn get_status(name: &str, node: &ComputeNode<DiskStorage>) -> NodeSta
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             executions: executions.collect(),
+            installed_versions,
         }),
     }
 }
