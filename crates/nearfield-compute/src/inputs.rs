@@ -139,7 +139,7 @@ mod tests {
         for json in [
             r#"{"chunks": ["01"]}"#,
             r#"{"chunks": 7}"#,
-            r#"{"chunks": [[]]}"#,
+            r#"{"chunks": [{}]}"#,
         ] {
             let failure = list_digests(json).unwrap_err();
             assert_eq!(failure.code, ErrorCode::InvalidParams);

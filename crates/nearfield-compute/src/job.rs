@@ -24,10 +24,13 @@ pub(crate) enum Phase {
     LookingUp,
     /// Follows an execution on another node.
     Attached,
+    /// Waits for a slot, and repeats its lookup meanwhile.
     Queued,
     /// Pulls large parameters and blobs from a waiter.
     Fetching,
     Claiming,
+    /// Has released the claim of a last attempt, and claims again when the rerun gate allows it.
+    Deferred,
     Running {
         attempt: u8,
     },
@@ -57,6 +60,7 @@ pub(crate) struct Job {
     pub phase_started_at: Time,
     pub slot: Option<Slot>,
     pub queue_policy: QueuePolicy,
+    pub was_deferred: bool,
     /// Present from the first fetch until the function returns.
     pub inputs: Option<Box<Inputs>>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
@@ -75,6 +79,7 @@ impl Job {
             phase_started_at: now,
             slot: None,
             queue_policy: QueuePolicy::Never,
+            was_deferred: false,
             inputs: None,
             advanced_at: None,
             fraction: None,

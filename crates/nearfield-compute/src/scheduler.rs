@@ -137,6 +137,18 @@ impl Scheduler {
         Some((key, self.acquire_slot(function_index)?))
     }
 
+    /// Removes `key` from its queue, if it is in one.
+    pub fn remove_job(&mut self, key: Key) {
+        for pool in &mut self.pools {
+            let position = pool.queue.iter().position(|(queued, _)| *queued == key);
+            if let Some((_, function_index)) =
+                position.and_then(|position| pool.queue.remove(position))
+            {
+                self.functions[function_index].queued -= 1;
+            }
+        }
+    }
+
     /// Empties both queues.
     pub fn dequeue_all_jobs(&mut self) -> Vec<Key> {
         self.functions

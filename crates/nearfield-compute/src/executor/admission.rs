@@ -176,6 +176,12 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Advances a job that has left its queue.
+    pub(super) fn resume_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        self.engine.cancel_operation(now, key);
+        self.advance_job(now, key, Lookup::Needed, out);
+    }
+
     /// Returns why this node makes no claim at present, whatever its load.
     pub(super) fn find_refusal(&self, now: Time) -> Option<Refusal> {
         if self.announcement.draining {
@@ -193,7 +199,7 @@ impl<S: Storage> Executor<S> {
     pub(super) fn refuse_blocked_jobs(&mut self, now: Time, out: &mut impl Outbox) {
         if self.find_refusal(now).is_some() {
             for key in self.scheduler.dequeue_all_jobs() {
-                self.advance_job(now, key, Lookup::Needed, out);
+                self.resume_queued_job(now, key, out);
             }
         }
     }

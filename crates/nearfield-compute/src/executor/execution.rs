@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use nearfield_claims::{Event, FailureReason, Outcome, Storage};
+use nearfield_claims::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
 use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Time};
 
 use super::admission::Lookup;
@@ -78,9 +78,10 @@ impl<S: Storage> Executor<S> {
             Event::Progress { key, fraction } => {
                 get_job(&mut self.jobs, key).record_advance(now, fraction)
             }
+            Event::NotFound { key } if self.jobs[&key].phase == Phase::Queued => {}
             Event::NotFound { key } => self.advance_job(now, key, Lookup::Missed, out),
             Event::Saved { key, outcome } => {
-                if matches!(self.jobs[&key].phase, Phase::LookingUp | Phase::Claiming) {
+                if !matches!(self.jobs[&key].phase, Phase::Attached | Phase::Saving) {
                     self.counters.storage_hits += 1;
                 }
                 let reply = match outcome {
@@ -107,6 +108,21 @@ impl<S: Storage> Executor<S> {
 
     fn start_execution(&mut self, now: Time, key: Key, attempt: u8) {
         let job = get_job(&mut self.jobs, key);
+        let function_index = job
+            .slot
+            .as_ref()
+            .expect("a claim holds a slot")
+            .get_function_index();
+        let class = self.catalog.get_installed(function_index).class;
+        if attempt == MAX_ATTEMPTS
+            && !job.was_deferred
+            && !self.rerun_gate.admit_rerun(now, key, class)
+        {
+            job.was_deferred = true;
+            job.set_phase(now, Phase::Deferred);
+            // A crash would charge the attempt to a held claim, even one that has not run.
+            return self.engine.cancel_operation(now, key);
+        }
         job.set_phase(now, Phase::Running { attempt });
         job.fraction = None;
         job.record_advance(now, None);
@@ -126,11 +142,7 @@ impl<S: Storage> Executor<S> {
         };
         self.actions.push_back(Action::StartExecution(Execution {
             id,
-            function_index: job
-                .slot
-                .as_ref()
-                .expect("a claim holds a slot")
-                .get_function_index(),
+            function_index,
             identity: job.identity.clone(),
             params,
             blobs,

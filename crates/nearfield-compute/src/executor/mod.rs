@@ -16,12 +16,13 @@ use nearfield_transfer::{Fetcher, Offers, send_to};
 use nearfield_wire::link::Announcement;
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
+use self::admission::Lookup;
 use crate::catalog::Catalog;
 use crate::inputs::{BlobCache, create_blob_cache};
 use crate::job::{Job, Phase};
+use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
 use crate::{Action, ComputeConfig, Counters, HashMap, RunningExecution, Statistics};
-use admission::Lookup;
 
 /// Answers zone routers' Interests, and runs the functions whose claims it wins.
 pub struct Executor<S> {
@@ -33,6 +34,7 @@ pub struct Executor<S> {
     name: String,
     settings: ComputeSettings,
     scheduler: Scheduler,
+    rerun_gate: RerunGate,
     jobs: HashMap<Key, Job>,
     /// The job of each running execution.
     executions: HashMap<u64, Key>,
@@ -63,6 +65,7 @@ impl<S: Storage> Executor<S> {
             name: config.descriptor.name.clone(),
             catalog,
             scheduler: Scheduler::new(&settings, limits),
+            rerun_gate: RerunGate::default(),
             jobs: HashMap::default(),
             executions: HashMap::default(),
             claim_deadline: Time::ZERO,
@@ -132,6 +135,7 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn poll_timeout(&self) -> Time {
         [
             self.next_sweep,
+            self.rerun_gate.poll_timeout(),
             self.fetcher.poll_timeout(),
             self.offers.poll_timeout(),
         ]
@@ -146,11 +150,13 @@ impl<S: Storage> Executor<S> {
             // Queued jobs come first, so that a newer job cannot take a slot that has become free.
             if let Some((key, slot)) = self.scheduler.dequeue_runnable_job() {
                 get_job(&mut self.jobs, key).slot = Some(slot);
-                self.advance_job(now, key, Lookup::Needed, out);
+                self.resume_queued_job(now, key, out);
             } else if let Some(event) = self.engine.poll_event() {
                 self.handle_engine_event(now, event, out);
             } else if let Some(event) = self.fetcher.poll_event() {
                 self.handle_fetch_event(now, event, out);
+            } else if let Some(key) = self.rerun_gate.pop_due_rerun(now) {
+                self.advance_job(now, key, Lookup::Needed, out);
             } else {
                 return;
             }

@@ -11,7 +11,7 @@ use nearfield_wire::{
 };
 
 use super::{Executor, get_job};
-use crate::job::Job;
+use crate::job::{Job, Phase};
 
 pub(super) enum Reply {
     /// Bytes that two replicas have synced.
@@ -53,17 +53,21 @@ impl Refusal {
 }
 
 impl<S: Storage> Executor<S> {
-    /// Removes a job that has no claims operation and no queue entry, and answers its waiters.
+    /// Removes a job that has no claims operation, and answers its waiters.
     pub(super) fn finish_job(&mut self, now: Time, key: Key, reply: Reply, out: &mut impl Outbox) {
         self.release_resources(key, out);
+        self.rerun_gate.handle_job_finished(key);
         let job = self.jobs.remove(&key).expect("the job is pending");
         self.send_replies(now, job, reply, out);
     }
 
-    /// Frees a job's slot and inputs.
+    /// Frees a job's slot, queue entry and inputs.
     pub(super) fn release_resources(&mut self, key: Key, out: &mut impl Outbox) {
         let job = get_job(&mut self.jobs, key);
         self.scheduler.release_slot(job.slot.take());
+        if job.phase == Phase::Queued {
+            self.scheduler.remove_job(key);
+        }
         if let Some(inputs) = job.inputs.take() {
             self.input_bytes -= inputs.get_byte_count();
             self.fetcher.cancel(&key, &mut send_to(out));

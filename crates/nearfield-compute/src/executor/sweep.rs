@@ -39,6 +39,7 @@ impl<S: Storage> Executor<S> {
         self.report_progress(now, out);
         self.expire_waiters(now, out);
         self.release_reserved_slots(now);
+        self.look_up_queued_jobs(now);
         self.next_sweep = (!self.jobs.is_empty()).then(|| now + PROGRESS_INTERVAL);
     }
 
@@ -116,6 +117,15 @@ impl<S: Storage> Executor<S> {
     pub(super) fn abandon_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         self.engine.cancel_operation(now, key);
         self.finish_job(now, key, create_timeout_reply(), out);
+    }
+
+    /// Another node may start or save a queued identity, which then needs no slot here.
+    fn look_up_queued_jobs(&mut self, now: Time) {
+        for (key, job) in &self.jobs {
+            if job.phase == Phase::Queued && now - job.phase_started_at >= PROGRESS_INTERVAL {
+                self.engine.start_lookup(now, *key, job.identity.clone());
+            }
+        }
     }
 
     fn release_reserved_slots(&mut self, now: Time) {

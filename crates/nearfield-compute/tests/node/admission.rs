@@ -1,0 +1,156 @@
+//! Merging, slots, queues and refusals.
+
+use nearfield_wire::{ErrorCode, InterestFlags};
+
+use crate::cluster::*;
+
+const BUSY: Option<Reply> = Some(Reply::Failure(ErrorCode::Busy));
+
+#[test]
+fn identical_interests_on_every_node_share_one_execution_and_one_slot() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let tokens = [0, 0, 1, 2].map(|node_index| cluster.send_interest(node_index, &identity));
+    let used_slots = Vec::from_iter(
+        cluster
+            .hosts
+            .iter()
+            .map(|host| host.get_statistics().short_slots.used),
+    );
+    assert_eq!(used_slots, [1, 0, 0]);
+    assert_eq!(
+        cluster.hosts[0].executions[0].params,
+        identity.as_ref().params
+    );
+
+    cluster.finish_execution(0, Ok(b"answer"));
+    for token in tokens {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Result(b"answer".into()))
+        );
+    }
+    assert_eq!(cluster.count_executions(), 1);
+    cluster.assert_idle();
+}
+
+#[test]
+fn node_without_a_slot_serves_saved_results_and_joins_other_executions() {
+    let mut cluster = Cluster::new();
+    let [saved, local, remote, new] = [1, 2, 3, 4].map(create_plain_identity);
+    cluster.send_interest(1, &saved);
+    cluster.finish_execution(1, Ok(b"saved"));
+    cluster.send_interest(0, &local);
+    cluster.send_interest(1, &remote);
+
+    let tokens = [saved, remote, new].map(|identity| cluster.send_interest(0, &identity));
+    cluster.finish_execution(1, Ok(b"remote"));
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [
+            Some(Reply::Result(b"saved".into())),
+            Some(Reply::Result(b"remote".into())),
+            BUSY
+        ]
+    );
+}
+
+#[test]
+fn queue_is_bounded_and_runs_when_a_slot_is_free() {
+    let mut cluster = Cluster::new();
+    let tokens = [1, 2, 3].map(|number| {
+        cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE)
+    });
+    cluster.advance_time(1000);
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [None, None, BUSY]
+    );
+
+    cluster.finish_execution(0, Ok(b"first"));
+    cluster.finish_execution(0, Ok(b"second"));
+    assert_eq!(
+        cluster.get_reply(tokens[1]),
+        Some(Reply::Result(b"second".into()))
+    );
+    cluster.assert_idle();
+}
+
+#[test]
+fn queued_job_takes_a_result_that_another_node_saves() {
+    let mut cluster = Cluster::new();
+    cluster.send_interest(0, &create_plain_identity(1));
+    let token =
+        cluster.send_flagged_interest(0, &create_plain_identity(2), InterestFlags::MAY_QUEUE);
+    cluster.send_interest(1, &create_plain_identity(2));
+    cluster.finish_execution(1, Ok(b"answer"));
+
+    cluster.advance_time(500);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+    cluster.finish_execution(0, Ok(b""));
+    assert_eq!(cluster.count_executions(), 2);
+    cluster.assert_idle();
+}
+
+#[test]
+fn function_error_is_saved() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let first = cluster.send_interest(0, &identity);
+    cluster.finish_execution(0, Err("unreadable image"));
+    for token in [first, cluster.send_interest(1, &identity)] {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::FunctionError))
+        );
+    }
+    assert_eq!(cluster.count_executions(), 1);
+}
+
+#[test]
+fn node_that_cannot_run_a_function_still_serves_its_saved_results() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[1]
+        .node
+        .set_start_error(0, Some("no such file".into()));
+    for (function, code) in [
+        (RESTRICTED, ErrorCode::UnknownFunction),
+        (PLAIN, ErrorCode::Unavailable),
+    ] {
+        let identity = create_json_identity(function, "{}");
+        let token = cluster.send_interest(1, &identity);
+        assert_eq!(cluster.get_reply(token), Some(Reply::Failure(code)));
+
+        cluster.send_interest(0, &identity);
+        cluster.finish_execution(0, Ok(b"answer"));
+        let token = cluster.send_interest(1, &identity);
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Result(b"answer".into()))
+        );
+    }
+}
+
+#[test]
+fn job_table_is_bounded_while_the_replicas_are_silent() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[1].is_paused = true;
+    cluster.hosts[2].is_paused = true;
+    let tokens =
+        [1, 2, 3, 4, 5].map(|number| cluster.send_interest(0, &create_plain_identity(number)));
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [None, None, None, None, BUSY]
+    );
+
+    cluster.advance_time(2900);
+    assert_eq!(
+        cluster.get_reply(tokens[0]),
+        Some(Reply::Failure(ErrorCode::Unavailable))
+    );
+    assert_eq!(cluster.count_executions(), 0);
+    cluster.assert_idle();
+}

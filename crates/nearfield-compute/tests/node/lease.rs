@@ -1,0 +1,70 @@
+//! The kill timer, an expiring lease and a drain.
+
+use nearfield_wire::{ErrorCode, InterestFlags};
+
+use crate::cluster::*;
+
+#[test]
+fn kill_timer_follows_the_lease_from_the_first_claim_message_to_the_save() {
+    let mut cluster = Cluster::new();
+    let set_peers_paused = |cluster: &mut Cluster, is_paused| {
+        cluster.hosts[1..]
+            .iter_mut()
+            .for_each(|host| host.is_paused = is_paused);
+    };
+    set_peers_paused(&mut cluster, true);
+    cluster.send_interest(0, &create_plain_identity(1));
+    let first_expiry = cluster.hosts[0].kill_timer;
+    assert!(first_expiry.is_some() && cluster.count_executions() == 0);
+
+    set_peers_paused(&mut cluster, false);
+    cluster.advance_time(2500);
+    set_peers_paused(&mut cluster, true);
+    cluster.finish_execution(0, Ok(b""));
+    let host = &cluster.hosts[0];
+    assert!(host.kill_timer > first_expiry && host.replies.is_empty());
+    assert_eq!(host.kill_timer, host.node.get_agent().get_lease_expiry());
+
+    set_peers_paused(&mut cluster, false);
+    cluster.advance_time(0);
+    cluster.assert_idle();
+}
+
+#[test]
+fn node_with_half_its_lease_left_claims_nothing_and_returns_its_queue() {
+    let mut cluster = Cluster::new();
+    cluster.renews_leases = false;
+    cluster.send_interest(0, &create_plain_identity(1));
+    let queued =
+        cluster.send_flagged_interest(0, &create_plain_identity(2), InterestFlags::MAY_QUEUE);
+
+    cluster.advance_time(5500);
+    for token in [queued, cluster.send_interest(1, &create_plain_identity(3))] {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::Busy))
+        );
+    }
+    assert_eq!(cluster.count_executions(), 1);
+}
+
+#[test]
+fn draining_node_tells_its_routers_and_finishes_its_execution() {
+    let mut cluster = Cluster::new();
+    let tokens = [1, 2].map(|number| {
+        cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE)
+    });
+    let host = &mut cluster.hosts[0];
+    host.node.start_drain(cluster.now, &mut host.out);
+
+    cluster.finish_execution(0, Ok(b"answer"));
+    assert!(cluster.hosts[0].announcement.draining);
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [
+            Some(Reply::Result(b"answer".into())),
+            Some(Reply::Failure(ErrorCode::Busy))
+        ]
+    );
+    cluster.assert_idle();
+}

@@ -1,0 +1,7 @@
+//! Drives three compute nodes in simulated time. The tests act as their routers and functions.
+
+mod admission;
+mod cluster;
+mod lease;
+mod progress;
+mod transfers;
