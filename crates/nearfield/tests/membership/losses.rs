@@ -1,0 +1,116 @@
+//! Losses of several nodes at once.
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
+use nearfield_local::harness::LocalCluster;
+
+use crate::load::{call_ocr, run_under_load};
+use crate::support::*;
+
+const SHORT_REPAIR_DELAY: [&str; 2] = ["--set", "control.repair_delay=\"13s\""];
+
+fn check_cluster_serves(cluster: &LocalCluster) -> Result<()> {
+    run_under_load(cluster, || Ok(()))?.check_no_failures(cluster)
+}
+
+fn list_replicas(cluster: &LocalCluster) -> Result<Vec<String>> {
+    let map = read_map(cluster)?;
+    Ok(map
+        .get_shard_copyset(0)
+        .current
+        .members
+        .iter()
+        .map(|member| map[member.node].name.clone())
+        .collect())
+}
+
+#[test]
+fn two_zones_serve_and_repair_without_the_third() -> Result<()> {
+    let cluster = start_cluster(&SHORT_REPAIR_DELAY)?;
+    let zone = [
+        "compute-4",
+        "compute-5",
+        "controller-2",
+        "zone-router-4",
+        "zone-router-5",
+        "edge-2",
+    ];
+    let history = run_under_load(&cluster, || apply_faults(&cluster, Isolate, &zone))?;
+    // New requests succeed before and after the eviction, and while the shards move.
+    run_under_load(&cluster, || {
+        wait_for_map(&cluster, "the zone is dead", |map| {
+            zone[..2]
+                .iter()
+                .all(|name| get_node_state(map, name) == "dead")
+        })?;
+        wait_until_replicated(&cluster)
+    })?
+    .check_device_results(&cluster)?;
+    history.check_promises(&cluster)?;
+
+    apply_faults(&cluster, Heal, &zone)?;
+    wait_for_map(&cluster, "the zone has a replica of every shard", |map| {
+        count_node_shards(map, zone[0]) + count_node_shards(map, zone[1]) >= 4096
+    })?;
+    zone.iter()
+        .try_for_each(|name| cluster.wait_until_ready(name))?;
+    check_cluster_serves(&cluster)
+}
+
+#[test]
+fn every_result_survives_the_death_of_every_process() -> Result<()> {
+    let mut cluster = start_cluster(&[])?;
+    let nodes = cluster.load_inventory()?.nodes;
+    let names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str()));
+    let history = run_under_load(&cluster, || {
+        apply_faults(&cluster, Pause, &names)?;
+        apply_faults(&cluster, Kill, &names)
+    })?;
+    cluster.stop()?;
+    cluster.resume(&[])?;
+    history.check_promises(&cluster)?;
+    check_cluster_serves(&cluster)
+}
+
+#[test]
+fn shards_continue_from_one_survivor_and_merge_the_disks_that_return() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let replicas = list_replicas(&cluster)?;
+    let (returning, abandoned) = (replicas[0].as_str(), replicas[1].as_str());
+    let history = run_under_load(&cluster, || {
+        apply_faults(&cluster, Pause, &[returning, abandoned])?;
+        apply_faults(&cluster, Kill, &[returning, abandoned])?;
+        wait_for_map(&cluster, "the survivor has taken over", |map| {
+            map.get_shard_copyset(0).missing_disks.len() == 2 && map.count_unavailable_shards() == 0
+        })
+    })?;
+    check_cluster_serves(&cluster)?;
+
+    assert_command_fails(&cluster, &["node", "remove", abandoned], "--force");
+    cluster.apply_fault(Restart, returning)?;
+    cluster.run_command(&["node", "remove", "--force", abandoned])?;
+    wait_for_map(&cluster, "no disk is missing", |map| {
+        map.count_shards(|copyset| !copyset.missing_disks.is_empty()) == 0
+    })?;
+    cluster.wait_until_ready(returning)?;
+    history.check_promises(&cluster)
+}
+
+#[test]
+fn shards_recover_from_two_disks_when_the_third_stays_away() -> Result<()> {
+    let cluster = start_cluster(&[&SHORT_REPAIR_DELAY[..], &["--compute-nodes", "3"]].concat())?;
+    let names = ["compute-0", "compute-1", "compute-2"];
+    let history = run_under_load(&cluster, || apply_faults(&cluster, Kill, &names))?;
+    apply_faults(&cluster, Restart, &names[..2])?;
+    assert!(
+        call_ocr(
+            &cluster,
+            &nearfield_local::harness::build_ocr_params(u64::MAX, 1).to_string()
+        )
+        .is_err()
+    );
+    names[..2]
+        .iter()
+        .try_for_each(|name| cluster.wait_until_ready(name))?;
+    history.check_promises(&cluster)
+}

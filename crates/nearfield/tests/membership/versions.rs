@@ -1,0 +1,116 @@
+//! `function activate` and `reset`.
+
+use std::fs;
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Heal, Isolate, Pause, Resume};
+use nearfield_local::harness::LocalCluster;
+use tempfile::TempDir;
+
+use crate::load::run_under_load;
+use crate::support::*;
+
+const FUNCTION: &str = "/test/version";
+const EDGES: [&str; 3] = ["edge-0", "edge-1", "edge-2"];
+
+/// Each version of the function prints the file that has its name.
+fn start_versioned_cluster() -> Result<(TempDir, LocalCluster)> {
+    let directory = TempDir::new()?;
+    let mut functions = String::new();
+    for version in ["old", "new"] {
+        fs::write(directory.path().join(version), version)?;
+        functions += &format!(
+            "[[function]]\nname = '{FUNCTION}'\nversion = '{version}'\nkind = 'program'\ncommand = ['cat', '{version}']\n"
+        );
+    }
+    let path = directory.path().join("functions.toml");
+    fs::write(&path, functions)?;
+    Ok((
+        directory,
+        start_cluster(&["--functions", &path.to_string_lossy()])?,
+    ))
+}
+
+fn assert_serves_version(
+    cluster: &LocalCluster,
+    edge: &str,
+    params: &str,
+    expected: &str,
+) -> Result<()> {
+    let reply = cluster.call(edge, FUNCTION, params)?;
+    assert_eq!(
+        (
+            reply.get_text().as_str(),
+            reply.get_header("Nearfield-Version")
+        ),
+        (expected, Some(expected)),
+        "{edge}"
+    );
+    Ok(())
+}
+
+#[test]
+fn no_edge_serves_the_other_version_once_activation_returns() -> Result<()> {
+    let (_directory, mut cluster) = start_versioned_cluster()?;
+    let history = run_under_load(&cluster, || {
+        for (round, version) in ["old", "new", "old", "new"].into_iter().enumerate() {
+            cluster.run_command(&["function", "activate", FUNCTION, version])?;
+            for edge in EDGES {
+                assert_serves_version(&cluster, edge, "{}", version)?;
+                assert_serves_version(&cluster, edge, &format!("{{\"round\": {round}}}"), version)?;
+            }
+        }
+        Ok(())
+    })?;
+    history.check_no_failures(&cluster)?;
+
+    assert_command_fails(
+        &cluster,
+        &["function", "activate", FUNCTION, "3"],
+        "no version \"3\"",
+    );
+    assert_command_fails(
+        &cluster,
+        &["function", "activate", "/absent", "new"],
+        "no function /absent",
+    );
+    cluster.stop()?;
+    cluster.resume(&[])?;
+    assert_serves_version(&cluster, EDGES[0], "{}", "new")
+}
+
+#[test]
+fn an_edge_that_missed_the_activation_does_not_serve_its_cache() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    assert_serves_version(&cluster, EDGES[0], "{}", "old")?;
+    cluster.apply_fault(Pause, EDGES[0])?;
+    cluster.apply_fault(Isolate, EDGES[0])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "new"])?;
+    cluster.apply_fault(Resume, EDGES[0])?;
+    assert_ne!(cluster.call(EDGES[0], FUNCTION, "{}")?.status, 200);
+    cluster.apply_fault(Heal, EDGES[0])?;
+    nearfield_local::harness::wait_until("the edge serves the new version", TIMEOUT, || {
+        let text = cluster.call(EDGES[0], FUNCTION, "{}")?.get_text();
+        assert_ne!(text, "old");
+        Ok(text == "new")
+    })
+}
+
+#[test]
+fn reset_clears_a_saved_failure_but_never_a_result() -> Result<()> {
+    let (directory, cluster) = start_versioned_cluster()?;
+    let reset = ["reset", FUNCTION, "--params", "{}"];
+    assert!(cluster.run_command(&reset)?.contains("nothing to clear"));
+
+    fs::remove_file(directory.path().join("old"))?;
+    assert_eq!(cluster.call(EDGES[0], FUNCTION, "{}")?.status, 422);
+    fs::write(directory.path().join("old"), "old")?;
+    assert_eq!(cluster.call(EDGES[1], FUNCTION, "{}")?.status, 422);
+
+    assert!(cluster.run_command(&reset)?.starts_with("cleared"));
+    EDGES
+        .iter()
+        .try_for_each(|edge| assert_serves_version(&cluster, edge, "{}", "old"))?;
+    assert_command_fails(&cluster, &reset, "result");
+    Ok(())
+}
