@@ -1,6 +1,5 @@
 //! A controller's HTTP interface.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -74,6 +73,13 @@ fn get_status(process: &Process) -> NodeStatus {
             .map(|node| (node.name.clone(), node.describe_state().to_owned()))
             .collect();
         status.function_versions = map.get_active_versions().clone();
+        // Until an operator activates another, the first version in the functions file is active.
+        for function in &process.context.config.functions {
+            status
+                .function_versions
+                .entry(function.name.to_string())
+                .or_insert_with(|| function.version.clone());
+        }
     }
     NodeStatus {
         name: process.context.node.name.clone(),
@@ -149,11 +155,7 @@ async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failu
         let config = &process.context.config;
         let map = create_initial_map(new_id, config)?;
         let raft = get_raft(process)?;
-        let voters: BTreeSet<String> = config
-            .list_nodes(Role::Controller)
-            .map(|node| node.name.clone())
-            .collect();
-        if let Err(error) = raft.initialize(voters).await {
+        if let Err(error) = raft.initialize(process.list_controllers()).await {
             tracing::debug!(%error, "the Raft group already exists");
         }
         raft.client_write(Command::Bootstrap(Arc::new(map)))

@@ -1,11 +1,12 @@
 //! The controller process: catches up, starts Raft and runs the state machine's jobs on it.
 
 use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use nearfield_control::ClusterMap;
 use nearfield_monitor::Dashboard;
@@ -21,6 +22,7 @@ use crate::raft::{self, Network, Raft, Rpc, StateFile, StateMachine, Vote};
 
 /// The limit on queued jobs, and on running ones.
 const MAX_JOBS: usize = 256;
+const RAFT_STOPPED: &str = "Raft has stopped; the log has its error";
 
 pub struct Process {
     pub context: Rc<NodeContext>,
@@ -68,6 +70,15 @@ impl Process {
             .inspect(|endpoint| endpoint.controller.get_map().cloned())
     }
 
+    /// Returns the names of the controllers in the cluster file.
+    pub fn list_controllers(&self) -> BTreeSet<String> {
+        self.context
+            .config
+            .list_nodes(Role::Controller)
+            .map(|node| node.name.clone())
+            .collect()
+    }
+
     /// Returns only if Raft fails.
     async fn run_raft(&self, trust_disk: bool) -> anyhow::Result<()> {
         let name = &self.context.node.name;
@@ -97,6 +108,17 @@ impl Process {
         )
         .await
         .map_err(|error| anyhow::anyhow!("cannot start Raft: {error}"))?;
+        // The catch-up counted its majority among the controllers in the cluster file.
+        let voters: BTreeSet<String> = raft
+            .with_raft_state(|state| state.membership_state.effective().voter_ids().collect())
+            .await
+            .ok()
+            .context(RAFT_STOPPED)?;
+        let controllers = self.list_controllers();
+        ensure!(
+            voters.is_empty() || voters == controllers,
+            "the cluster was bootstrapped with the controllers {voters:?}, but the cluster file lists {controllers:?}; only their addresses may change"
+        );
         let mut metrics = self.raft.get_or_init(|| raft).server_metrics();
         loop {
             let current = metrics.borrow_watched().clone();
@@ -107,11 +129,7 @@ impl Process {
                 self.reactor
                     .with(|endpoint, now, _| endpoint.controller.handle_leadership(now, is_leader));
             }
-            metrics
-                .changed()
-                .await
-                .ok()
-                .context("Raft has stopped; the log has its error")?;
+            metrics.changed().await.ok().context(RAFT_STOPPED)?;
         }
     }
 

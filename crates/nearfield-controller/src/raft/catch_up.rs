@@ -82,3 +82,56 @@ fn merge_state(own: &mut RaftState, other: RaftState) {
     }
     own.vote = vote;
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::entry::RaftEntry;
+
+    use super::*;
+    use crate::raft::{Entry, LogId, Vote};
+
+    /// Creates a state with one log entry for each of `entry_terms`.
+    fn create_state(vote_term: u64, entry_terms: &[u64]) -> RaftState {
+        let create_vote = |term| Vote::new(term, "controller-0".to_owned());
+        let create_entry = |(index, term): (u64, &u64)| {
+            (
+                index,
+                Entry::new_blank(LogId::new(create_vote(*term).leader_id, index)),
+            )
+        };
+        RaftState {
+            vote: Some(create_vote(vote_term)),
+            entries: (0..).zip(entry_terms).map(create_entry).collect(),
+            ..RaftState::default()
+        }
+    }
+
+    #[test]
+    fn a_merge_keeps_the_highest_vote_and_the_newest_log_in_any_order() {
+        let states = [
+            create_state(1, &[1, 1, 1, 1]),
+            create_state(2, &[1, 2]),
+            create_state(5, &[1]),
+            RaftState::default(),
+        ];
+        for first_index in 0..states.len() {
+            let mut merged = states[first_index].clone();
+            states
+                .iter()
+                .cycle()
+                .skip(first_index + 1)
+                .take(3)
+                .for_each(|state| merge_state(&mut merged, state.clone()));
+            assert_eq!(merged.vote, states[2].vote);
+            assert_eq!(merged.get_last_log_id(), states[1].get_last_log_id());
+        }
+    }
+
+    #[test]
+    fn empty_disks_do_not_count_toward_a_majority() {
+        let (full, empty) = (&create_state(1, &[1]), &RaftState::default());
+        assert!(has_majority([full, full, full].into_iter(), 5));
+        assert!(!has_majority([full, full, empty].into_iter(), 5));
+        assert!(!has_majority([full].into_iter(), 3));
+    }
+}

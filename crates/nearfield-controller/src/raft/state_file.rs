@@ -108,3 +108,23 @@ impl StateFile {
         tokio::task::spawn_blocking(write_file).await?
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_format_is_refused_rather_than_discarded() {
+        let directory = tempfile::tempdir().unwrap();
+        let body = postcard::to_stdvec(&(FORMAT_VERSION + 1, RaftState::default())).unwrap();
+        fs::write(
+            directory.path().join(FILE_NAME),
+            [&Sha256::digest(&body)[..], &body].concat(),
+        )
+        .unwrap();
+        assert!(matches!(
+            StateFile::open(directory.path()),
+            Err(StateFileError::UnknownFormat(_))
+        ));
+    }
+}
