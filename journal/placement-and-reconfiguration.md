@@ -1,0 +1,34 @@
+# Placement and reconfiguration
+
+**Problem.** Shards must be even, span zones and share few peers, and stay so as a cluster grows from 2 to 1,000 nodes.
+Reconfiguring 4,096 shards one by one would make every restart 80 reconfigurations at 150 nodes.
+
+A copyset is a contiguous shard range, so a restart is five reconfigurations, each one range scan. A fixed number of
+copysets would leave later nodes without any, so the largest are halved as nodes join. A split moves no data.
+
+| Nodes, grown from 2 | Shards per node |
+|---|---|
+| 6 | 2,048 |
+| 9 | 1,280 to 1,536 |
+| 30 | 384 to 448 |
+| 150 | 80 to 96 |
+
+**A wrong guess.** The first placement broke ties by shard count, for evenness. The nodes with one shard more were then chosen last in
+every round and kept meeting each other: at width 40 one node had 21 peers. Putting the larger copysets first keeps the evenness without that
+tie-break, and every node has at least 32.
+
+## Who seals
+
+| Option | Verdict |
+|---|---|
+| The new member seals the old ones when its copy ends | One commit fewer, but a controller outage at any time in a long copy leaves the shard sealed. |
+| The controllers commit `sealing` | Chosen. A replica's state is a function of its map, and only the controllers open, so abandoning an attempt is safe in either phase. |
+
+A member that is down when a configuration opens becomes a placeholder. It never votes, so its node's disk is never waited for, and either of the
+other two members is a complete survivor. A new cluster consists of placeholders, which makes the first start the same code path as a power loss.
+
+During a staggered restart the old incarnations still look alive in the map. A reconfiguration starts only if its surviving members
+have been heard within 3 s, so each copyset recovers once, from its three disks, and no shard moves.
+
+SIGTERM moves a node's shards, and rebalancing moves a share back afterwards. That keeps three replicas throughout a rolling restart, and costs two copies of
+the node's data. The returning node is not matched with the copysets that it had.
