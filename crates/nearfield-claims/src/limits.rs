@@ -57,16 +57,15 @@ pub const FETCH_BYTES: usize = 128 << 10;
 /// A full disk still copies this much from its reserve, so that it can rejoin and serve reads.
 pub const FULL_DISK_COPY_BYTES: usize = 8 << 20;
 
-/// A survivor is incomplete if both lost replicas answered another node this much later than the
-/// start of its own last complete poll of either.
-pub const MAX_SURVIVOR_LAG: Duration = Duration::from_secs(2);
-/// How long a survivor waits for other nodes to report their last contact with the lost replicas.
-pub const CONTACT_QUERY_TIMEOUT: Duration = Duration::from_millis(750);
+/// The number of nodes that record the gaps of one replica.
+pub const OBSERVER_COUNT: usize = 6;
+/// A recorded gap report allows bypassing the replica for this long after it was first sent.
+pub const GAP_REPORT_VALIDITY: Duration = Duration::from_millis(750);
 
 const _: () = assert!(
     QUORUM_TIMEOUT.as_millis() + 2 * RETRANSMIT_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis()
 );
 const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() <= HOLDER_TIMEOUT.as_millis());
-const _: () = assert!(2 * MAINTENANCE_INTERVAL.as_millis() <= MAX_SURVIVOR_LAG.as_millis());
+const _: () = assert!(2 * RETRANSMIT_INTERVAL.as_millis() < GAP_REPORT_VALIDITY.as_millis());
 const _: () = assert!(CHANGE_LOG_CAPACITY.is_multiple_of(CHANGE_LOG_CHECKPOINT_INTERVAL));
 const _: () = assert!(FETCH_BYTES + 2 * MAX_INLINE_BYTES < MAX_FRAME_BYTES);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_control::{Configuration, Members, NodeId, Step};
+use nearfield_control::{Configuration, Incarnation, NodeId, Step};
 use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,27 @@ pub(crate) enum Message {
     CatchUp(u64, CatchUpMessage),
     /// A request that the sender needs answered to complete the step, or its reply.
     Step(Step, StepMessage),
+    /// Between a coordinator that bypasses `replica` in `shards` and that replica's observers.
+    Gap {
+        replica: Incarnation,
+        shards: Range<Shard>,
+        id: u64,
+        message: GapMessage,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum GapMessage {
+    Report,
+    Recorded,
+}
+
+/// What an observer knows about the gaps of one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GapHistory {
+    pub uptime: Duration,
+    /// The time since the latest report arrived.
+    pub report_age: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -133,7 +154,10 @@ pub(crate) enum SegmentMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum CatchUpMessage {
     List(ListRequest),
-    Listing(Listing),
+    Listing {
+        listing: Listing,
+        map_version: u64,
+    },
     /// The change log does not reach back to the position, or belongs to another disk.
     UnknownPosition,
     Fetch(Vec<Key>),
@@ -171,9 +195,9 @@ pub(crate) enum StepMessage {
     },
     Reassert(Vec<(Key, HeldClaim)>),
     Reasserted,
-    /// Asks how long ago each of these incarnations was last known to be running.
-    QueryContact(Members),
-    Contact(Vec<Option<Duration>>),
+    /// Asks an observer about the sender's gaps in these shards.
+    QueryGaps(Range<Shard>),
+    GapHistory(GapHistory),
 }
 
 /// A claim that a quorum has granted.
@@ -191,7 +215,10 @@ impl Message {
         matches!(
             self,
             Self::Segment(_, _, SegmentMessage::Content(..))
-                | Self::CatchUp(_, CatchUpMessage::Listing(_) | CatchUpMessage::Outcomes(_))
+                | Self::CatchUp(
+                    _,
+                    CatchUpMessage::Listing { .. } | CatchUpMessage::Outcomes(_)
+                )
         )
     }
 
@@ -202,7 +229,7 @@ impl Message {
             Self::Claim(_, ClaimMessage::Request(_) | ClaimMessage::QueryHolder(_))
                 | Self::Segment(_, _, SegmentMessage::Fetch(_))
                 | Self::CatchUp(_, CatchUpMessage::List(_) | CatchUpMessage::Fetch(_))
-                | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryContact(_))
+                | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryGaps(_))
         )
     }
 }

@@ -46,6 +46,8 @@ pub enum OutcomeKind {
 pub(crate) struct OutcomeHeader {
     pub ballot: Ballot,
     pub kind: OutcomeKind,
+    /// The attempt that produced the outcome, or 0 for a tombstone.
+    pub attempt: u8,
     /// Unix seconds.
     pub expires_at: Option<u64>,
 }

@@ -32,7 +32,7 @@ pub(crate) enum Rule {
     ReadChecksPromise,
     /// Only a withdrawal, and no other release, takes back the promise of a grant.
     ReleaseKeepsPromise,
-    /// An outcome is reported only after the third replica has seen its claim or its store.
+    /// An outcome is reported only after the third replica knows of it, or its gap is recorded.
     AwaitThirdReplica,
     /// After a survivor recovery, an unfinished claim makes its identity unavailable.
     DoubtUnfinishedClaims,

@@ -127,6 +127,12 @@ impl Topology {
         is_member && self.map.is_live(self.local)
     }
 
+    /// Returns whether `member` is evicting or dead. One that is newer than the map is neither.
+    pub fn is_evicted(&self, member: Incarnation) -> bool {
+        self.map.is_dead(member)
+            || (self.map.get_record(member).is_some() && !self.map.is_live(member))
+    }
+
     pub fn has_missing_disks(&self, shard: Shard) -> bool {
         let copyset = self.map.get_shard_copyset(shard);
         !copyset.missing_disks.is_empty()

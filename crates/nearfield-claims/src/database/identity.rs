@@ -92,7 +92,6 @@ impl<S: Storage> Database<S> {
             needs_sync: false,
             requested_sync: SyncId(0),
             completed_sync: SyncId(0),
-            outcome_sync: SyncId(0),
         };
         database.next_sequence = database.find_log_end()?;
         let lineage = &mut database.header.lineage;
@@ -104,8 +103,7 @@ impl<S: Storage> Database<S> {
         database.write(Table::Metadata, &FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         database.write(Table::Metadata, &HEADER_KEY, &database.header.clone())?;
         database.delete_unreferenced_bodies()?;
-        // The predecessor may have left outcomes in the log that it never synced.
-        database.outcome_sync = database.schedule_sync();
+
         Ok(database)
     }
 }

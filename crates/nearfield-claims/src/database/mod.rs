@@ -43,8 +43,6 @@ pub(crate) struct Database<S> {
     needs_sync: bool,
     requested_sync: SyncId,
     completed_sync: SyncId,
-    /// The sync that covers the latest write of an outcome.
-    outcome_sync: SyncId,
 }
 
 impl<S: Storage> Database<S> {
@@ -99,11 +97,6 @@ impl<S: Storage> Database<S> {
     pub fn schedule_sync(&mut self) -> SyncId {
         self.needs_sync = true;
         SyncId(self.requested_sync.0 + 1)
-    }
-
-    /// Returns the sync after which every stored outcome is durable.
-    pub fn get_outcome_sync(&self) -> SyncId {
-        self.outcome_sync
     }
 
     pub fn is_synced(&self, id: SyncId) -> bool {

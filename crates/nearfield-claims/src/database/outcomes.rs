@@ -49,7 +49,7 @@ impl<S: Storage> Database<S> {
             self.write(Table::Expiry, &encode_expiry_key(expires_at, key), &())?;
         }
         self.write(Table::Outcomes, &key.0, record)?;
-        self.outcome_sync = self.schedule_sync();
+
         replaced_body.map_or(Ok(()), |body| self.collect_body(key, body))
     }
 

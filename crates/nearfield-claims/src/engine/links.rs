@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use nearfield_control::{ClusterMap, NodeId, NodeState};
-use nearfield_wire::{Channel, FaceId, Outbox, encode_message};
+use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
@@ -15,7 +15,8 @@ struct Link {
     /// Both nodes may have dialed. Messages are sent on the last face.
     faces: SmallVec<[FaceId; 2]>,
     dialed_address: Option<String>,
-    is_suspected: bool,
+    /// When the node missed a probe or closed its last face, if nothing has arrived since.
+    suspected_since: Option<Time>,
     /// Maintenance intervals since the oldest request that no message has followed.
     silent_intervals: Option<u8>,
 }
@@ -78,12 +79,20 @@ impl Links {
     }
 
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.is_suspected)
+        self.get_suspicion_start(node).is_some()
     }
 
-    pub fn suspect_node(&mut self, node: NodeId) {
+    pub fn get_suspicion_start(&self, node: NodeId) -> Option<Time> {
+        self.links.get(&node)?.suspected_since
+    }
+
+    pub fn suspect_node(&mut self, now: Time, node: NodeId) {
         if node != self.local {
-            self.links.entry(node).or_default().is_suspected = true;
+            self.links
+                .entry(node)
+                .or_default()
+                .suspected_since
+                .get_or_insert(now);
         }
     }
 
@@ -109,7 +118,7 @@ impl Links {
                 face.node = Some(node.id);
                 let link = self.links.entry(node.id).or_default();
                 link.faces.push(*id);
-                link.is_suspected = false;
+                link.suspected_since = None;
                 link.silent_intervals = None;
                 connected_nodes.push(node.id);
             }
@@ -118,19 +127,22 @@ impl Links {
     }
 
     /// Removes `face`, and returns its node if another face can carry retransmissions to it.
-    pub fn remove_face(&mut self, face: FaceId) -> Option<NodeId> {
+    pub fn remove_face(&mut self, now: Time, face: FaceId) -> Option<NodeId> {
         let node = self.faces.remove(&face)?.node?;
         let link = self.links.get_mut(&node)?;
         link.faces.retain(|open| *open != face);
-        link.is_suspected |= link.faces.is_empty();
-        (!link.faces.is_empty()).then_some(node)
+        if link.faces.is_empty() {
+            link.suspected_since.get_or_insert(now);
+            return None;
+        }
+        Some(node)
     }
 
     /// Notes that a message has arrived on `face`, and returns its node.
     pub fn record_arrival(&mut self, face: FaceId) -> Option<NodeId> {
         let node = self.faces.get(&face)?.node?;
         let link = self.links.get_mut(&node)?;
-        link.is_suspected = false;
+        link.suspected_since = None;
         link.silent_intervals = None;
         // Both directions use the lower node's choice, so that replies carry the TCP ACKs.
         if node < self.local && link.faces.last() != Some(&face) {

@@ -2,19 +2,18 @@
 
 mod catch_up;
 mod downloads;
+mod gaps;
 mod links;
 mod maintenance;
 mod operations;
 mod reconfiguration;
 mod report;
 
-mod survivor;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_control::{ClusterMap, Incarnation, NodeId};
+use nearfield_control::{ClusterMap, CopysetId, Incarnation, NodeId};
 use nearfield_wire::{FaceId, Key, Outbox, Peer, Role, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -85,7 +84,9 @@ pub struct Engine<S> {
     unsynced_messages: Vec<(SyncId, NodeId, Message)>,
     downloads: downloads::Downloads,
     catch_up: catch_up::CatchUp,
-    contacts: survivor::Contacts,
+    gaps: gaps::Gaps,
+    /// Since when each copyset has had no quorum of voters in the map.
+    outage_starts: BTreeMap<CopysetId, Time>,
     steps: reconfiguration::Steps,
     maintenance: maintenance::Maintenance,
     events: VecDeque<Event>,
@@ -123,7 +124,8 @@ impl<S: Storage> Engine<S> {
             unsynced_messages: Vec::new(),
             downloads: downloads::Downloads::new(),
             catch_up: catch_up::CatchUp::new(incarnation),
-            contacts: survivor::Contacts::default(),
+            gaps: gaps::Gaps::new(now),
+            outage_starts: BTreeMap::new(),
             steps: reconfiguration::Steps::default(),
             maintenance: maintenance::Maintenance::new(maintenance_time),
             events: VecDeque::new(),
@@ -167,7 +169,7 @@ impl<S: Storage> Engine<S> {
     }
 
     pub fn handle_close(&mut self, face: FaceId) {
-        if let Some(node) = self.links.remove_face(face) {
+        if let Some(node) = self.links.remove_face(self.now, face) {
             self.process_input(self.now, |engine| engine.retransmit_to_node(node));
         }
     }
@@ -255,7 +257,7 @@ impl<S: Storage> Engine<S> {
         if self.storage_error.is_some() {
             return;
         }
-        self.contacts.detect_pause(self.now, now);
+
         self.now = now;
         let mut result = handle(self);
         while result.is_ok()
@@ -281,12 +283,38 @@ impl<S: Storage> Engine<S> {
             }
             Message::CatchUp(id, message) => self.handle_catch_up_message(sender, id, message),
             Message::Step(step, message) => self.handle_step_message(sender, step, message),
+            Message::Gap {
+                replica,
+                shards,
+                id,
+                message,
+            } => self.handle_gap_message(sender.node, replica, shards, id, message),
         }
     }
 
     fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.links.cancel_obsolete_dials(&self.topology.map);
         self.resolve_faces()?;
+        let topology = &self.topology;
+        if previous.is_some_and(|previous| {
+            self.gaps
+                .handle_map_change(self.now, topology.local, previous, &topology.map)
+        }) {
+            self.catch_up.request_polls(|_| true);
+        }
+        let outages = topology
+            .map
+            .get_copysets()
+            .iter()
+            .filter(|copyset| !topology.get_voters(copyset.shards.start).is_quorum());
+        self.outage_starts = outages
+            .map(|copyset| {
+                (
+                    copyset.id,
+                    *self.outage_starts.get(&copyset.id).unwrap_or(&self.now),
+                )
+            })
+            .collect();
         self.drive_all_operations(|operation, context| operation.handle_map_change(context))?;
         self.update_sources()?;
         self.update_steps(previous);
@@ -310,6 +338,7 @@ impl<S: Storage> Engine<S> {
         self.retransmit_downloads(node);
         self.retransmit_pulls(node);
         self.retransmit_steps(node);
+        self.gaps.retransmit_reports(node, &mut self.links);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_control::{Incarnation, NodeId};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
-use nearfield_wire::{Identity, Key, Time};
+use nearfield_wire::{Identity, Key, Shard, Time};
 use rand::Rng;
 
 use super::Engine;
@@ -18,6 +18,7 @@ use crate::limits::{
 use crate::message::{ClaimMessage, HolderStatus, Message, Request};
 use crate::operation::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Timer};
 use crate::outcome::{Body, SegmentedBody};
+use crate::topology::VoterSet;
 use crate::{Event, FailureReason, Outcome, Storage};
 
 pub(super) struct Entry {
@@ -234,9 +235,10 @@ impl<S: Storage> Engine<S> {
                 expired.push((*key, entry.quorum_wait >= QUORUM_TIMEOUT));
             }
         }
-        expired.into_iter().try_for_each(|(key, is_unavailable)| {
+        expired.into_iter().try_for_each(|(key, has_timed_out)| {
+            let is_unavailable = has_timed_out || self.is_in_outage(key.get_shard());
             self.drive_operation(key, |operation, context| {
-                if is_unavailable {
+                if is_unavailable && operation.may_time_out() {
                     operation.conclude(context, Conclusion::Failed(FailureReason::Unavailable));
                 } else {
                     operation.handle_timeout(context);
@@ -264,11 +266,13 @@ impl<S: Storage> Engine<S> {
             return Ok(());
         };
         self.claiming_count -= usize::from(entry.operation.is_claiming());
+        let copyset = self.topology.map.get_shard_copyset(key.get_shard()).id;
         let mut context = Context {
             topology: &mut self.topology,
             clock: &mut self.clock,
             may_claim: self.now < self.claim_deadline,
             is_suspected: &|node| self.links.is_suspected(node),
+            may_bypass: &|replica| self.gaps.may_bypass(self.now, replica, copyset),
             actions: &mut self.actions,
         };
         drive(&mut entry.operation, &mut context);
@@ -278,7 +282,14 @@ impl<S: Storage> Engine<S> {
         for action in self.actions.drain(..) {
             match action {
                 Action::Send(node, message) => self.links.send(node, Message::Claim(key, message)),
-                Action::Suspect(node) => self.links.suspect_node(node),
+                Action::Suspect(node) => self.links.suspect_node(self.now, node),
+                Action::ReportGap(replica) => self.gaps.report_gap(
+                    self.now,
+                    &self.topology.map,
+                    replica,
+                    key.get_shard(),
+                    &mut self.links,
+                ),
                 Action::SetTimer(timer) => {
                     entry.timer_duration = choose_duration(timer, &mut self.random);
                     entry.deadline = self.now + entry.timer_duration;
@@ -300,6 +311,20 @@ impl<S: Storage> Engine<S> {
         }
         self.wakeup.schedule(entry.deadline);
         conclusion.map_or(Ok(()), |conclusion| self.handle_conclusion(key, conclusion))
+    }
+
+    /// Returns whether `shard` has had no quorum for `QUORUM_TIMEOUT`. An operation then fails at its
+    /// first timeout, after its requests have served as probes.
+    fn is_in_outage(&self, shard: Shard) -> bool {
+        let is_overdue =
+            |start: Option<Time>| start.is_some_and(|start| start + QUORUM_TIMEOUT <= self.now);
+        let members = &self.topology.get_configuration(shard).members;
+        let copyset = self.topology.map.get_shard_copyset(shard);
+        is_overdue(self.outage_starts.get(&copyset.id).copied())
+            || !VoterSet::select(members, |member| {
+                !is_overdue(self.links.get_suspicion_start(member.node))
+            })
+            .is_quorum()
     }
 
     fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {

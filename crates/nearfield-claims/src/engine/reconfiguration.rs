@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Copyset, Incarnation, Members, NodeId, Phase, QUORUM, Reconfiguration, Recovery,
-    Step, StepKind,
+    ClusterMap, Copyset, Incarnation, NodeId, Phase, QUORUM, Reconfiguration, Recovery, Step,
+    StepKind,
 };
 use nearfield_wire::{Key, Time};
 
 use super::Engine;
-use super::survivor::ContactQuery;
+use super::gaps::SurvivorCheck;
 use crate::database::{LogPosition, StorageResult, get_first_key};
 use crate::message::{HeldClaim, Message, StepMessage};
 use crate::topology::has_enough_sources;
@@ -20,7 +20,7 @@ use crate::{Event, Storage, SyncId};
 
 enum Work {
     /// A survivor first checks that it has missed no claim.
-    Copy(Option<ContactQuery>),
+    Copy(Option<SurvivorCheck>),
     Merge {
         /// The end of each source's change log at the time of its snapshot.
         positions: BTreeMap<Incarnation, LogPosition>,
@@ -40,12 +40,9 @@ struct Task {
 impl Task {
     fn create_request(&self, step: Step) -> Message {
         let request = match &self.work {
-            Work::Copy(query) => StepMessage::QueryContact(
-                query
-                    .iter()
-                    .flat_map(|query| query.lost_members.clone())
-                    .collect(),
-            ),
+            Work::Copy(check) => {
+                StepMessage::QueryGaps(check.as_ref().map_or(0..0, |check| check.shards.clone()))
+            }
             Work::Merge { .. } => StepMessage::FetchSnapshot,
             Work::Reassert(claims) => StepMessage::Reassert(claims.clone()),
         };
@@ -170,10 +167,12 @@ impl<S: Storage> Engine<S> {
                     Message::Step(step, StepMessage::Reasserted),
                 );
             }
-            StepMessage::QueryContact(peers) => {
-                let ages = self.contacts.get_response_ages(self.now, &peers);
-                self.links
-                    .send(sender.node, Message::Step(step, StepMessage::Contact(ages)));
+            StepMessage::QueryGaps(shards) => {
+                let history = self.gaps.get_history(self.now, sender, &shards);
+                self.links.send(
+                    sender.node,
+                    Message::Step(step, StepMessage::GapHistory(history)),
+                );
             }
             reply => self.handle_step_reply(sender, step, reply)?,
         }
@@ -195,7 +194,9 @@ impl<S: Storage> Engine<S> {
             return Ok(());
         };
         match (&mut task.work, reply) {
-            (Work::Copy(Some(query)), StepMessage::Contact(ages)) => query.record_ages(&ages),
+            (Work::Copy(Some(check)), StepMessage::GapHistory(history)) => {
+                check.record_history(self.now, history)
+            }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
                 for (key, other) in &records {
@@ -231,16 +232,9 @@ impl<S: Storage> Engine<S> {
                     && next.sources.first() == Some(&local)
                     && copyset.current.members.len() > QUORUM =>
             {
-                let lost_members: Members = copyset
-                    .current
-                    .members
-                    .iter()
-                    .copied()
-                    .filter(|member| *member != local)
-                    .collect();
-                let query = ContactQuery::new(self.now, lost_members);
-                let observers = query.find_observers(&self.topology.map);
-                Some((Work::Copy(Some(query)), observers))
+                let (check, observers) =
+                    SurvivorCheck::start(&self.gaps, &self.topology.map, copyset, local);
+                Some((Work::Copy(Some(check)), observers))
             }
             StepKind::Copied if is_receiver => Some((Work::Copy(None), BTreeSet::new())),
             StepKind::Merged if is_receiver => {
@@ -283,17 +277,19 @@ impl<S: Storage> Engine<S> {
             return Ok(None);
         };
         let local = self.topology.local;
+        if let Work::Copy(Some(check)) = &task.work {
+            match check.decide(
+                task.awaited_peers
+                    .iter()
+                    .any(|observer| self.topology.map.is_live(*observer)),
+            ) {
+                None => return Ok(None),
+                Some(false) => return Ok(Some(StepKind::SurvivorIncomplete)),
+                Some(true) => {}
+            }
+        }
         let is_complete = match &mut task.work {
             Work::Reassert(_) => task.awaited_peers.is_empty(),
-            Work::Copy(Some(query)) if query.has_found_gap(&self.contacts) => {
-                return Ok(Some(StepKind::SurvivorIncomplete));
-            }
-            Work::Copy(Some(query))
-                if !task.awaited_peers.is_empty()
-                    && !self.wakeup.check_deadline(self.now, query.deadline) =>
-            {
-                false
-            }
             Work::Copy(_) => has_enough_sources(next, |peer| {
                 peer == local
                     || self

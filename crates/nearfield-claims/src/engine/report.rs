@@ -52,6 +52,8 @@ pub struct GrantReport {
 pub struct OutcomeReport {
     pub kind: OutcomeKind,
     pub ballot: Ballot,
+    /// The attempt that produced the outcome, or 0 for a tombstone.
+    pub attempt: u8,
     pub size_bytes: u64,
     /// The message of an error.
     pub message: Option<String>,
@@ -106,6 +108,7 @@ impl<S: Storage> Engine<S> {
             .map(|outcome| OutcomeReport {
                 kind: outcome.header.kind,
                 ballot: outcome.header.ballot,
+                attempt: outcome.header.attempt,
                 size_bytes: outcome.get_content_length() as u64,
                 message: match (outcome.header.kind, &outcome.body) {
                     (OutcomeKind::Error, Body::Inline(content)) => {

@@ -43,6 +43,8 @@ pub struct Process {
     /// The lookups, claims and prepares that the operation has started.
     pub round_count: u8,
     pub outcome: Option<Arc<OutcomeRecord>>,
+    /// If set, replica 0 survives the others, so no gap of it is ever recorded.
+    has_survivor: bool,
     clock: BallotClock,
     operation: Option<Operation>,
     replica: Replica<MemoryStorage>,
@@ -57,7 +59,7 @@ pub fn get_executor(record: &OutcomeRecord) -> Option<u8> {
 }
 
 impl Process {
-    pub fn new(node: usize, map: &Arc<ClusterMap>) -> Self {
+    pub fn new(node: usize, map: &Arc<ClusterMap>, has_survivor: bool) -> Self {
         let incarnation = get_incarnation(node);
         Self {
             topology: Topology::new(incarnation, Arc::clone(map)),
@@ -65,6 +67,7 @@ impl Process {
             has_run: false,
             round_count: 0,
             outcome: None,
+            has_survivor,
             clock: BallotClock::new(incarnation),
             operation: None,
             replica: Replica::load(Database::open(MemoryStorage::new(), map, incarnation).unwrap())
@@ -200,6 +203,8 @@ impl Process {
         drive: impl FnOnce(&mut Operation, &mut Context),
     ) -> Vec<Envelope> {
         let (mut actions, mut envelopes) = (Vec::new(), Vec::new());
+        let survivor = Some(get_incarnation(0))
+            .filter(|_| self.has_survivor && !self.topology.has_missing_disks(KEY.get_shard()));
         if let Some(operation) = &mut self.operation {
             drive(
                 operation,
@@ -208,6 +213,7 @@ impl Process {
                     clock: &mut self.clock,
                     may_claim: true,
                     is_suspected: &|_| false,
+                    may_bypass: &|replica| Some(replica) != survivor,
                     actions: &mut actions,
                 },
             );
@@ -236,7 +242,7 @@ impl Process {
                         _ => Status::Idle,
                     };
                 }
-                Action::Suspect(_) | Action::ReportAttached => {}
+                Action::Suspect(_) | Action::ReportGap(_) | Action::ReportAttached => {}
             }
         }
         envelopes

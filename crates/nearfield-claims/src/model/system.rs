@@ -116,10 +116,14 @@ pub struct System {
 impl System {
     pub fn new(scenario: Scenario) -> (Self, State) {
         let map = create_initial_map();
+        let has_survivor = scenario
+            .decisions
+            .iter()
+            .any(|decision| matches!(decision, Decision::Seal(Recovery::Survivor, _)));
         let system = Self {
             scenario,
             processes: (0..NODE_COUNT)
-                .map(|node| Process::new(node, &map))
+                .map(|node| Process::new(node, &map, has_survivor))
                 .collect(),
             envelopes: IndexSet::new(),
             maps: IndexSet::from([map]),

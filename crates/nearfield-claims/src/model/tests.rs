@@ -144,6 +144,16 @@ fn loss_of_both_grantors() {
 }
 
 #[test]
+fn reader_before_the_loss_of_both_copies() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (Goal::Lookup, 1), (CLAIM, 1)])
+        .start_round(FIRST, &[1, 2])
+        .crash_during_store(FIRST, &[1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::AwaitThirdReplica]);
+}
+
+#[test]
 fn loss_of_both_copies() {
     let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[0, 1, 2]);
     scenario.decisions = LOSE_TWO_REPLICAS.into();

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::round::Decision;
+use super::round::{Decision, Round};
 use super::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Phase, Timer};
 use crate::message::{HeldClaim, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::rule::Rule;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};
 
 impl Operation {
     /// Acts on the votes so far, and returns whether the round has ended.
-    pub(super) fn evaluate_round(&mut self, context: &mut Context) -> bool {
+    pub fn evaluate_round(&mut self, context: &mut Context) -> bool {
         let Phase::Voting(round) = &self.phase else {
             return false;
         };
@@ -22,18 +23,16 @@ impl Operation {
             return true;
         }
         let topology = &*context.topology;
-        // A store waits for a third replica that has not seen the claim, since a survivor must know
-        // of every identity that may be saved on the other two.
         let decision = round.decide(
             topology.get_voters(self.key.get_shard()),
             topology.local.node,
-            |member| {
-                let has_seen_claim = round.request.is_store() && self.grantors.contains(&member);
-                !(has_seen_claim
-                    || topology.map.is_dead(member)
-                    || (context.is_suspected)(member.node))
-            },
+            |member| !topology.map.is_dead(member) && !(context.is_suspected)(member.node),
         );
+        if let Some(Decision::Saved(outcome)) = &decision
+            && !self.check_third_replica(context, round, outcome.record.header.ballot)
+        {
+            return false;
+        }
         match (decision, &mut self.goal) {
             // An executor keeps its outcome until it can be saved.
             (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
@@ -89,6 +88,23 @@ impl Operation {
         true
     }
 
+    /// Returns whether the outcome saved under `ballot` may be reported. A replica that survives the
+    /// other two must know of it, or be able to learn that it has a gap.
+    fn check_third_replica(&self, context: &mut Context, round: &Round, ballot: Ballot) -> bool {
+        let mut uninformed_members = round.iter_uninformed_members(ballot);
+        match uninformed_members.find(|(member, _)| {
+            !self.grantors.contains(member) && !context.topology.is_evicted(*member)
+        }) {
+            Some((member, is_expected)) if Rule::AwaitThirdReplica.is_enforced() => {
+                if !is_expected || (context.is_suspected)(member.node) {
+                    context.actions.push(Action::ReportGap(member));
+                }
+                (context.may_bypass)(member)
+            }
+            _ => true,
+        }
+    }
+
     /// Retries at once the first time, and after a random back-off from then on.
     fn retry_round(&mut self, context: &mut Context) {
         if self.retry_count == 0 {
@@ -134,6 +150,7 @@ impl Operation {
                 let header = OutcomeHeader {
                     ballot,
                     kind: OutcomeKind::Tombstone,
+                    attempt: 0,
                     expires_at: None,
                 };
                 let record = Arc::new(OutcomeRecord::new(

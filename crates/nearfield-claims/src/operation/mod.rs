@@ -69,6 +69,8 @@ pub(crate) enum Action {
     SetTimer(Timer),
     /// The node has missed a probe.
     Suspect(NodeId),
+    /// The replica is being bypassed, which its observers must record.
+    ReportGap(Incarnation),
     Run {
         attempt: u8,
     },
@@ -82,6 +84,8 @@ pub(crate) struct Context<'a> {
     pub clock: &'a mut BallotClock,
     pub may_claim: bool,
     pub is_suspected: &'a dyn Fn(NodeId) -> bool,
+    /// Tells whether the observers of a replica have recorded that it may miss outcomes now.
+    pub may_bypass: &'a dyn Fn(Incarnation) -> bool,
     pub actions: &'a mut Vec<Action>,
 }
 
@@ -152,12 +156,7 @@ impl Operation {
         self.leave_round(context);
         let shard = self.key.get_shard();
         let voters = context.topology.get_voters(shard);
-        if !voters.is_quorum()
-            && self.held_claim.is_none()
-            && context.topology.get_reconfiguration(shard).is_none()
-        {
-            return self.conclude(context, Conclusion::Failed(FailureReason::Unavailable));
-        }
+
         if matches!(self.goal, Goal::Claim { .. }) {
             let members = &context.topology.get_configuration(shard).members;
             let responsive =
@@ -196,13 +195,14 @@ impl Operation {
         content: &Bytes,
         expires_at: Option<u64>,
     ) {
-        let (Phase::Running, Some(HeldClaim { ballot, .. })) = (&self.phase, self.held_claim)
+        let (Phase::Running, Some(HeldClaim { ballot, attempt })) = (&self.phase, self.held_claim)
         else {
             return;
         };
         let header = OutcomeHeader {
             ballot,
             kind,
+            attempt,
             expires_at,
         };
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));

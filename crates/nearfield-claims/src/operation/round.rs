@@ -79,6 +79,21 @@ impl Round {
         self.members.iter().copied().zip(votes)
     }
 
+    /// Iterates over the members whose votes do not show that they know of the outcome or the claim
+    /// under `ballot`. With each comes whether its first vote is still within the probe timeout.
+    pub fn iter_uninformed_members(
+        &self,
+        ballot: Ballot,
+    ) -> impl Iterator<Item = (Incarnation, bool)> {
+        self.iter_members()
+            .filter_map(move |(member, vote)| match vote {
+                Some(Vote::Accepted | Vote::Refused { .. }) if self.request.is_store() => None,
+                Some(Vote::Outcome { record, .. }) if record.header.ballot >= ballot => None,
+                Some(Vote::Held(holder)) if *holder == ballot => None,
+                _ => Some((member, vote.is_none() && self.timeout_count == 0)),
+            })
+    }
+
     /// Returns what the votes of `voters` decide, or `None` to wait for more.
     ///
     /// `is_awaited` tells whether the vote of a member is worth waiting for although a quorum has
@@ -118,11 +133,10 @@ impl Round {
             Request::Prepare(_) => decide_prepare(&votes, is_complete),
             Request::Store { record, .. } if accepted_count >= QUORUM => {
                 let (source, _) = *votes.iter().find(|(_, vote)| **vote == Vote::Accepted)?;
-                let saved = Decision::Saved(LocatedOutcome {
+                Some(Decision::Saved(LocatedOutcome {
                     record: Arc::clone(record),
                     source,
-                });
-                return (is_complete || !Rule::AwaitThirdReplica.is_enforced()).then_some(saved);
+                }))
             }
             Request::Store { .. } => None,
         };

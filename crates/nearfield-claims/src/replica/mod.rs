@@ -62,11 +62,12 @@ pub(crate) struct Replica<S> {
 }
 
 impl<S: Storage> Replica<S> {
-    pub fn load(database: Database<S>) -> StorageResult<Self> {
+    pub fn load(mut database: Database<S>) -> StorageResult<Self> {
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
+            // The predecessor may have left outcomes in the log that it never synced.
+            recent_writes: RecentWrites::new(database.schedule_sync()),
             database,
-            recent_writes: RecentWrites::default(),
             entries: BTreeMap::new(),
             expired_counter: 0,
             expiry_start: 0,
@@ -206,7 +207,8 @@ impl<S: Storage> Replica<S> {
         {
             self.database
                 .write_outcome(key, outcome, previous.outcome.as_deref())?;
-            self.recent_writes.insert(key, outcome.header.ballot);
+            self.recent_writes
+                .insert(key, outcome.header.ballot, self.database.schedule_sync());
             self.expiry_start = self
                 .expiry_start
                 .min(outcome.header.expires_at.unwrap_or(u64::MAX));

@@ -60,7 +60,7 @@ impl<S: Storage> Replica<S> {
                 self.database.schedule_sync()
             }
             (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
-                self.database.get_outcome_sync()
+                self.recent_writes.get_sync(key)
             }
             _ => SyncId::default(),
         };

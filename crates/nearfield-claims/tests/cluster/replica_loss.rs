@@ -120,6 +120,11 @@ fn claim_frees_its_slot_while_two_replicas_are_silent() {
     cluster.wait_until(1, |cluster| !cluster.get_engine(0).holds_claims());
     cluster.start_call(Call::Claim, 0, 2);
     assert!(!cluster.get_engine(0).holds_claims());
+
+    cluster.run_for_millis(2000);
+    let start = cluster.now;
+    cluster.expect_failure(0, 3, FailureReason::Unavailable);
+    assert!((cluster.now - start).as_millis() < 100);
 }
 
 #[test]
@@ -180,7 +185,7 @@ fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
         let survivor = scenario.survivor;
         scenario.cluster.nodes[survivor].is_paused = is_pause;
         scenario.cluster.set_isolated(survivor, !is_pause);
-        scenario.cluster.run_for_millis(3200);
+
         scenario
             .cluster
             .expect_outcome(Call::Claim, scenario.lost_nodes[0], 0);
@@ -198,6 +203,55 @@ fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
             .for_each(|node| scenario.cluster.start_node(*node));
         scenario.wait_for_recovery(5);
         scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+    }
+}
+
+#[test]
+fn two_replicas_cut_off_together_report_nothing_that_the_survivor_lacks() {
+    let mut scenario = Scenario::start();
+    let [first, second] = scenario.lost_nodes;
+    scenario
+        .lost_nodes
+        .iter()
+        .for_each(|node| scenario.cluster.set_isolated(*node, true));
+    scenario
+        .cluster
+        .network
+        .blocked_links
+        .retain(|link| ![(first, second), (second, first)].contains(link));
+    scenario.cluster.start_execution(first, 0, 0);
+    scenario.cluster.run_for_millis(500);
+    scenario
+        .cluster
+        .expect_failure(second, 0, FailureReason::Unavailable);
+
+    scenario.wait_for_recovery(60);
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, scenario.survivor, 0);
+}
+
+#[test]
+fn shards_with_a_quorum_serve_at_once_when_a_zone_or_two_nodes_are_silent() {
+    for (node_count, silent_nodes) in [(6, &[1, 4][..]), (6, &[1, 2]), (12, &[1, 4, 7, 10])] {
+        let mut cluster = Cluster::start(node_count);
+        silent_nodes
+            .iter()
+            .for_each(|node| cluster.nodes[*node].is_paused = true);
+        cluster.is_controller_down = true;
+        for request in 0..50 {
+            if cluster
+                .get_replicas(request)
+                .iter()
+                .filter(|node| silent_nodes.contains(node))
+                .count()
+                < 2
+            {
+                let start = cluster.now;
+                cluster.expect_outcome(Call::Claim, 0, request);
+                assert!((cluster.now - start).as_millis() < 150);
+            }
+        }
     }
 }
 

@@ -22,12 +22,16 @@ impl<S: Storage> Engine<S> {
         message: CatchUpMessage,
     ) -> StorageResult {
         let database = &self.replica.database;
+        let create_reply = |listing| CatchUpMessage::Listing {
+            listing,
+            map_version: self.topology.map.get_version(),
+        };
         let reply = match message {
             CatchUpMessage::List(ListRequest::Changes { shards, position }) => database
                 .list_changes(&shards, position)?
-                .map_or(CatchUpMessage::UnknownPosition, CatchUpMessage::Listing),
+                .map_or(CatchUpMessage::UnknownPosition, create_reply),
             CatchUpMessage::List(ListRequest::Outcomes { start, end_shard }) => {
-                CatchUpMessage::Listing(database.list_outcomes(start, end_shard, LISTING_SIZE)?)
+                create_reply(database.list_outcomes(start, end_shard, LISTING_SIZE)?)
             }
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
@@ -79,9 +83,16 @@ impl<S: Storage> Engine<S> {
         else {
             return Ok(());
         };
-        self.contacts.record_response(sender, pull.start_time);
+
         match (reply, &pull.request) {
-            (CatchUpMessage::Listing(listing), _) => {
+            (
+                CatchUpMessage::Listing {
+                    listing,
+                    map_version,
+                },
+                _,
+            ) => {
+                pull.is_peer_map_current = map_version >= self.topology.map.get_version();
                 for (key, ballot) in &listing.entries {
                     if !self.replica.recent_writes.contains(*key, *ballot)
                         && self
@@ -172,11 +183,11 @@ impl<S: Storage> Engine<S> {
                     &peer.source.cursors,
                 )?;
             }
-            match (index, listing.is_complete) {
-                (CHANGES, true) => self
-                    .contacts
-                    .record_complete_poll(peer.source.incarnation, pull.start_time),
-                (CHANGES, false) => peer.is_poll_due = true,
+            match (&pull.request, listing.is_complete) {
+                (ListRequest::Changes { shards, .. }, true) if pull.is_peer_map_current => self
+                    .gaps
+                    .record_poll(peer.source.incarnation, shards, pull.start_time),
+                (ListRequest::Changes { .. }, false) => peer.is_poll_due = true,
                 (_, true) => {}
                 (_, false) => peer.next_scan_time = self.now + BACKGROUND_PAUSE,
             }

@@ -30,6 +30,8 @@ const SCAN: usize = 1;
 struct Pull {
     request: ListRequest,
     listing: Option<Listing>,
+    /// A peer with an older map may still save outcomes in a configuration without this node.
+    is_peer_map_current: bool,
     missing_entries: Vec<(Key, Ballot)>,
     downloading_keys: BTreeSet<Key>,
     /// The identifier of the message that awaits a reply, or `None` if it is yet to be sent.
@@ -47,6 +49,7 @@ impl Pull {
         Self {
             request,
             listing: None,
+            is_peer_map_current: false,
             missing_entries: Vec::new(),
             downloading_keys: BTreeSet::new(),
             message_id: None,
@@ -227,7 +230,7 @@ impl<S: Storage> Engine<S> {
                     continue;
                 }
                 if pull.message_id.is_some() {
-                    self.links.suspect_node(*node);
+                    self.links.suspect_node(self.now, *node);
                 } else {
                     let recent_writes = &self.replica.recent_writes;
                     pull.missing_entries

@@ -1,0 +1,62 @@
+//! The nodes that record a replica's gaps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nearfield_control::{ClusterMap, NodeId, QUORUM};
+
+use crate::limits::OBSERVER_COUNT;
+
+pub(super) struct Observers {
+    pub nodes: BTreeSet<NodeId>,
+}
+
+impl Observers {
+    /// Takes the nodes that follow `replica`, evenly from the other zones and then from its own.
+    ///
+    /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
+    /// on them until the shards of one side move, which is after its survivors were checked.
+    pub fn choose(map: &ClusterMap, replica: NodeId) -> Self {
+        let members = map
+            .get_copysets()
+            .iter()
+            .flat_map(|copyset| &copyset.current.members);
+        let candidates: BTreeSet<NodeId> = members
+            .map(|member| member.node)
+            .filter(|node| *node != replica)
+            .collect();
+        let own_zone = map.get_node(replica).map(|node| &node.zone);
+        let mut zone_counts = BTreeMap::<&str, usize>::new();
+        let mut ranked_nodes = Vec::new();
+        for node in candidates
+            .range(replica..)
+            .chain(candidates.range(..replica))
+            .map(|id| &map[*id])
+        {
+            let count = zone_counts.entry(&node.zone).or_default();
+            ranked_nodes.push(((Some(&node.zone) == own_zone, *count), node.id));
+            *count += 1;
+        }
+        ranked_nodes.sort_by_key(|(rank, _)| *rank);
+        Self {
+            nodes: ranked_nodes
+                .into_iter()
+                .take(OBSERVER_COUNT)
+                .map(|(_, node)| node)
+                .collect(),
+        }
+    }
+
+    /// Returns how many observers a survivor must hear from. Two of them may be the lost replicas.
+    pub fn get_read_quorum(&self) -> usize {
+        self.nodes
+            .len()
+            .div_ceil(2)
+            .min(self.nodes.len().saturating_sub(QUORUM))
+            .max(1)
+    }
+
+    /// Returns how many observers must record a gap.
+    pub fn get_write_quorum(&self) -> usize {
+        self.nodes.len() + 1 - self.get_read_quorum()
+    }
+}

@@ -1,0 +1,98 @@
+//! Whether the last replica of a shard knows of every outcome that was reported as saved.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use nearfield_control::{ClusterMap, Copyset, Incarnation};
+use nearfield_wire::{Shard, Time};
+
+use super::observers::Observers;
+use super::{Gaps, find_latest_time};
+use crate::limits::GAP_REPORT_VALIDITY;
+use crate::message::GapHistory;
+
+pub(in crate::engine) struct SurvivorCheck {
+    pub shards: Range<Shard>,
+    /// This node has every outcome that was saved before this time.
+    complete_until: Option<Time>,
+    /// How many more observers must deny a later gap.
+    required_count: usize,
+    has_found_gap: bool,
+    /// Whether a source has the disk of a lost member, and so everything saved on both of them.
+    has_returned_disk: bool,
+}
+
+impl SurvivorCheck {
+    /// Starts the check of `local` in `copyset`, and returns it with the observers to ask.
+    pub fn start(
+        gaps: &Gaps,
+        map: &ClusterMap,
+        copyset: &Copyset,
+        local: Incarnation,
+    ) -> (Self, BTreeSet<Incarnation>) {
+        let shards = &copyset.shards;
+        let mut lost_members = copyset
+            .current
+            .members
+            .iter()
+            .filter(|member| **member != local);
+        // A poll of either member finds everything that was saved on both.
+        let polls = lost_members
+            .clone()
+            .filter_map(|member| gaps.polls.get(member))
+            .filter(|polls| polls.gaps(shards).next().is_none());
+        let last_poll = polls
+            .filter_map(|polls| polls.overlapping(shards).map(|(_, time)| *time).min())
+            .max();
+        let is_source = |member: &Incarnation| {
+            copyset
+                .next
+                .iter()
+                .flat_map(|next| &next.sources)
+                .any(|source| source.node == member.node)
+        };
+        let observers = Observers::choose(map, local.node);
+        let check = Self {
+            shards: shards.clone(),
+            complete_until: last_poll
+                .filter(|time| Some(*time) >= find_latest_time(&gaps.join_times, shards)),
+            required_count: observers.get_read_quorum(),
+            has_found_gap: false,
+            has_returned_disk: lost_members.any(|member| {
+                is_source(member)
+                    && map[member.node]
+                        .disk_generations
+                        .contains(&member.generation)
+            }),
+        };
+        (
+            check,
+            observers
+                .nodes
+                .iter()
+                .filter_map(|node| map[*node].get_live_incarnation())
+                .collect(),
+        )
+    }
+
+    /// Takes an observer's answer. Its delay only makes the times later, which is the safe side.
+    pub fn record_history(&mut self, now: Time, history: GapHistory) {
+        self.has_found_gap |= history
+            .report_age
+            .map(|age| now - age + GAP_REPORT_VALIDITY)
+            > self.complete_until;
+        // An observer that has started since then may have forgotten a report.
+        if Some(now - history.uptime + GAP_REPORT_VALIDITY) <= self.complete_until {
+            self.required_count = self.required_count.saturating_sub(1);
+        }
+    }
+
+    /// Returns whether the shards may continue from this node, once that is known.
+    pub fn decide(&self, awaits_observers: bool) -> Option<bool> {
+        if self.has_found_gap || self.required_count == 0 {
+            Some(!self.has_found_gap)
+        } else {
+            (!awaits_observers).then_some(self.has_returned_disk)
+        }
+    }
+}
