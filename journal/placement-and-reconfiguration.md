@@ -32,3 +32,9 @@ have been heard within 3 s, so each copyset recovers once, from its three disks,
 
 SIGTERM moves a node's shards, and rebalancing moves a share back afterwards. That keeps three replicas throughout a rolling restart, and costs two copies of
 the node's data. The returning node is not matched with the copysets that it had.
+
+## When a drain ends
+
+The first rule was "when no shard is moving or can move". The simulator found that wrong in five seeds: with another member just lost, a
+removed node's shards could not move, so it exited at once and took the quorum and its disk with it. A removed node now stays until no shard
+names it. A plain drain waits 30 s and then goes, so that stopping a cluster node by node still ends.

@@ -260,8 +260,17 @@ impl Agent {
         }
     }
 
+    /// Returns whether this node is being removed and shards still need its disk.
+    fn must_hand_over(&self) -> bool {
+        self.membership.as_ref().is_some_and(|(incarnation, map)| {
+            map.get_node(incarnation.node)
+                .is_some_and(|node| node.state == NodeState::Removed)
+                && map.count_shards(|copyset| copyset.depends_on(incarnation.node)) > 0
+        })
+    }
+
     fn handle_eviction(&mut self) {
-        self.exit(if self.is_draining() {
+        self.exit(if self.is_draining() && !self.must_hand_over() {
             ExitReason::Left
         } else {
             ExitReason::Evicted

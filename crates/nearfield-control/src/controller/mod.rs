@@ -5,6 +5,7 @@
 //! in flight at a time, so changes batch by themselves under load.
 
 mod balancer;
+mod drain;
 mod incarnations;
 mod leader;
 mod observations;

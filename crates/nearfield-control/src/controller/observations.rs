@@ -11,12 +11,14 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 struct NodeObservation {
-    /// The generation that `last_heartbeat_at`, `last_lease_at` and `intent` describe.
+    /// The generation that every field but `last_working_at` describes.
     generation: u32,
     last_heartbeat_at: Option<Time>,
     /// When the incarnation last reported a valid lease, or else when the leader first saw it.
     last_lease_at: Time,
     intent: Intent,
+    /// When the incarnation first asked to drain.
+    draining_since: Option<Time>,
     /// When any incarnation of the node last reported a valid lease.
     last_working_at: Time,
 }
@@ -51,6 +53,9 @@ impl Observations {
             node.last_lease_at = now;
             node.last_working_at = now;
         }
+        if heartbeat.intent != Intent::Serve {
+            node.draining_since.get_or_insert(now);
+        }
         let has_new_intent = heartbeat.intent > node.intent;
         node.intent = node.intent.max(heartbeat.intent);
         has_new_intent || !was_responsive
@@ -79,6 +84,13 @@ impl Observations {
     pub fn get_intent(&self, incarnation: Incarnation) -> Intent {
         self.get_observation(incarnation)
             .map_or(Intent::Serve, |node| node.intent)
+    }
+
+    pub fn get_drain_duration(&self, now: Time, incarnation: Incarnation) -> Duration {
+        now - self
+            .get_observation(incarnation)
+            .and_then(|node| node.draining_since)
+            .unwrap_or(now)
     }
 
     /// Returns how long ago `incarnation` last reported a valid lease.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use nearfield_wire::Time;
 
 use super::balancer::Balancer;
+use super::drain::finish_drains;
 use super::recovery::{Context, RecoveryPlan, plan_recovery};
 use crate::map::*;
 use crate::placement::compute_copyset_count;
@@ -78,7 +79,7 @@ impl Reconfigurator {
                 }
             }
         }
-        finish_drains(&balancer, draft);
+        finish_drains(context, &balancer, draft);
     }
 
     fn get_progress(&mut self, id: CopysetId, number: ConfigurationNumber) -> &mut Progress {
@@ -290,29 +291,4 @@ fn split_copysets<'a>(healthy: impl Iterator<Item = &'a Arc<Copyset>>, draft: &m
         .take(split_count)
         .for_each(|copyset| draft.split_copyset(copyset.id));
     draft.get_copysets().len() > initial_count
-}
-
-/// Marks each draining incarnation as drained once none of its shards is moving or can move.
-fn finish_drains(balancer: &Balancer, draft: &mut Draft) {
-    for record in draft
-        .get_base()
-        .iter_records()
-        .filter(|record| record.liveness == Liveness::Draining)
-    {
-        let id = record.incarnation.node;
-        let is_needed = |copyset: &Arc<Copyset>| {
-            let can_move = || {
-                balancer
-                    .find_candidate(&copyset.current.members, Some(id))
-                    .is_some()
-            };
-            copyset.depends_on(id)
-                && (copyset.next.is_some()
-                    || can_move()
-                    || draft.get_base().get_copyset(copyset.id) != Some(copyset))
-        };
-        if !draft.get_copysets().iter().any(is_needed) {
-            draft.advance_liveness(record.incarnation, Liveness::Drained);
-        }
-    }
 }

@@ -102,3 +102,35 @@ fn removal_shrinks_a_cluster_to_two_nodes_and_no_further() {
         count_node_shards(cluster.get_map(), 1) == SHARD_COUNT
     });
 }
+
+#[test]
+fn a_removed_node_stays_until_it_has_handed_over_its_shards() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.stop_hosts(&[0]);
+    cluster
+        .submit_operation(Operation::Remove {
+            node: "1".into(),
+            force: false,
+        })
+        .unwrap();
+    for is_controller_running in [true, false, true] {
+        cluster.is_controller_running = is_controller_running;
+        cluster.run_for(seconds(90));
+        assert!(cluster.hosts[1].is_running);
+    }
+    cluster.restart_host(0);
+    cluster.run_until(seconds(5), |cluster| cluster.is_dead(1));
+    assert_eq!(count_node_shards(cluster.get_map(), 1), 0);
+}
+
+#[test]
+fn the_second_of_two_drains_waits_before_it_breaks_a_quorum() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.hosts[..2]
+        .iter_mut()
+        .for_each(|host| host.agent.start_drain(cluster.now));
+    cluster.run_for(seconds(25));
+    assert!(cluster.is_dead(0));
+    assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
+    cluster.run_until(seconds(10), |cluster| cluster.is_dead(1));
+}

@@ -38,6 +38,7 @@ impl ControllerClient {
         );
 
         let function = name.to_string();
+        self.check_version_is_loaded(&function, version).await?;
         let operation = Operation::Activate {
             function: function.clone(),
             version: version.to_owned(),
@@ -49,6 +50,33 @@ impl ControllerClient {
         })
         .await?;
         self.wait_for_routers(name, version).await
+    }
+
+    /// Activating a version that no compute node can run would take the function down.
+    async fn check_version_is_loaded(&self, function: &str, version: &str) -> anyhow::Result<()> {
+        let statuses = poll_nodes::<NodeStatus>(
+            &self.admin,
+            self.config.list_nodes(Role::Compute),
+            STATUS_PATH,
+        )
+        .await;
+        let is_loaded =
+            statuses
+                .into_iter()
+                .any(|(_, status)| match status.map(|status| status.detail) {
+                    Ok(RoleStatus::Compute(status)) => status
+                        .installed_versions
+                        .get(function)
+                        .into_iter()
+                        .flatten()
+                        .any(|loaded| loaded == version),
+                    _ => false,
+                });
+        ensure!(
+            is_loaded,
+            "no running compute node has loaded version {version:?} of {function}; nodes read the functions file when they start"
+        );
+        Ok(())
     }
 
     async fn wait_for_routers(&self, function: &FunctionName, version: &str) -> anyhow::Result<()> {

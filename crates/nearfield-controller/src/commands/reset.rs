@@ -2,13 +2,11 @@
 
 use anyhow::bail;
 use nearfield_client::Request;
-use nearfield_monitor::inspection::InspectRequest;
+use nearfield_monitor::inspection::{InspectRequest, RESET_PATH};
 use nearfield_server::AdminError;
 use nearfield_wire::{ErrorCode, Role};
 
 use super::ControllerClient;
-
-const RESET_PATH: &str = "/v1/admin/reset";
 
 impl ControllerClient {
     /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the
@@ -18,11 +16,7 @@ impl ControllerClient {
         request: &Request,
         version: Option<String>,
     ) -> anyhow::Result<bool> {
-        let body = InspectRequest {
-            function: request.get_function().to_string(),
-            version,
-            params_hex: request.with_wire_params(|params| hex::encode(params)),
-        };
+        let body = InspectRequest::new(request, version);
         let mut last_error = "the cluster file has none".to_owned();
         for node in self.config.list_nodes(Role::Compute) {
             match self.admin.post_json(node, RESET_PATH, &body).await {

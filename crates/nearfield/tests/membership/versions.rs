@@ -51,7 +51,7 @@ fn assert_serves_version(
 
 #[test]
 fn no_edge_serves_the_other_version_once_activation_returns() -> Result<()> {
-    let (_directory, mut cluster) = start_versioned_cluster()?;
+    let (directory, mut cluster) = start_versioned_cluster()?;
     let history = run_under_load(&cluster, || {
         for (round, version) in ["old", "new", "old", "new"].into_iter().enumerate() {
             cluster.run_command(&["function", "activate", FUNCTION, version])?;
@@ -73,6 +73,14 @@ fn no_edge_serves_the_other_version_once_activation_returns() -> Result<()> {
         &cluster,
         &["function", "activate", "/absent", "new"],
         "no function /absent",
+    );
+    let path = directory.path().join("functions.toml");
+    let functions = fs::read_to_string(&path)?;
+    fs::write(&path, functions.replace("'old'", "'unloaded'"))?;
+    assert_command_fails(
+        &cluster,
+        &["function", "activate", FUNCTION, "unloaded"],
+        "no running compute node has loaded",
     );
     cluster.stop()?;
     cluster.resume(&[])?;
