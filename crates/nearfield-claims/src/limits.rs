@@ -31,6 +31,9 @@ pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A download fails after this many consecutive retransmissions.
 pub const MAX_DOWNLOAD_RETRIES: u32 = 4;
 
+/// A write that nothing waits for, such as the grant of a short function, is synced with the next
+/// store or after this long. That bounds the attempts that a power loss on all replicas can forget.
+pub const MAX_SYNC_DELAY: Duration = Duration::from_millis(50);
 /// The period of change log polls, stale grant queries and expiry.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// A link is reconnected after this many maintenance intervals without an expected reply.

@@ -89,6 +89,7 @@ impl<S: Storage> Database<S> {
             next_sequence: 0,
             buffer: Vec::new(),
             has_unlogged_writes: false,
+            has_uncovered_writes: false,
             needs_sync: false,
             requested_sync: SyncId(0),
             completed_sync: SyncId(0),

@@ -40,6 +40,8 @@ pub(crate) struct Database<S> {
     /// Reused for encoding values, and empty between calls.
     buffer: Vec<u8>,
     has_unlogged_writes: bool,
+    /// Whether the log has writes that no requested sync covers.
+    pub has_uncovered_writes: bool,
     needs_sync: bool,
     requested_sync: SyncId,
     completed_sync: SyncId,
@@ -111,8 +113,10 @@ impl<S: Storage> Database<S> {
     pub fn flush(&mut self) -> StorageResult {
         if std::mem::take(&mut self.has_unlogged_writes) {
             self.storage.write_log()?;
+            self.has_uncovered_writes = true;
         }
         if std::mem::take(&mut self.needs_sync) {
+            self.has_uncovered_writes = false;
             self.requested_sync.0 += 1;
             self.storage.request_sync(self.requested_sync);
         }

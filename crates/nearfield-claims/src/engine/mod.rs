@@ -22,7 +22,7 @@ pub use report::{GrantReport, KeyReport, OutcomeReport, Statistics};
 
 use crate::ballot::BallotClock;
 use crate::database::{Database, StorageResult};
-use crate::limits::{MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
+use crate::limits::{MAINTENANCE_INTERVAL, MAX_SYNC_DELAY, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
 use crate::message::Message;
 use crate::operation::Action;
 use crate::replica::Replica;
@@ -82,6 +82,8 @@ pub struct Engine<S> {
     actions: Vec<Action>,
     /// Messages that wait for a sync.
     unsynced_messages: Vec<(SyncId, NodeId, Message)>,
+    /// When to sync the writes that nothing waits for.
+    sync_deadline: Time,
     downloads: downloads::Downloads,
     catch_up: catch_up::CatchUp,
     gaps: gaps::Gaps,
@@ -122,6 +124,7 @@ impl<S: Storage> Engine<S> {
             claim_deadline: Time::ZERO,
             actions: Vec::new(),
             unsynced_messages: Vec::new(),
+            sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),
             catch_up: catch_up::CatchUp::new(incarnation),
             gaps: gaps::Gaps::new(now),
@@ -210,6 +213,9 @@ impl<S: Storage> Engine<S> {
         self.wakeup = Wakeup(Time::MAX);
         self.process_input(now, |engine| {
             engine.links.release_bulk_loopback();
+            if engine.wakeup.check_deadline(now, engine.sync_deadline) {
+                engine.replica.database.schedule_sync();
+            }
             engine.run_maintenance()?;
             engine.expire_operation_timers()?;
             engine.expire_download_timers()?;
@@ -222,6 +228,12 @@ impl<S: Storage> Engine<S> {
     pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.process_input(now, |engine| {
             engine.replica.database.flush()?;
+            engine.sync_deadline = if engine.replica.database.has_uncovered_writes {
+                let deadline = (now + MAX_SYNC_DELAY).round_up(TIMER_GRANULARITY);
+                engine.wakeup.schedule(engine.sync_deadline.min(deadline))
+            } else {
+                Time::MAX
+            };
             engine.counters.messages_sent += engine.links.flush(&engine.topology, out);
             Ok(())
         });

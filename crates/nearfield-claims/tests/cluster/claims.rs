@@ -148,24 +148,22 @@ fn two_crashed_attempts_exhaust_an_identity_until_it_is_reset() {
 }
 
 #[test]
-fn synced_grants_count_attempts_across_power_losses() {
-    let mut cluster = Cluster::start_with_settings(
-        3,
-        Settings {
-            sync_grants_first: true,
-        },
-        0,
-    );
-    for execution_count in [1, 2] {
-        cluster.start_call(Call::Claim, 0, 1);
-        cluster.wait_until(1, |cluster| {
-            cluster.history.count_executions(1) == execution_count
-        });
-        (0..3).for_each(|node| cluster.cut_power(node, 0));
-        (0..3).for_each(|node| cluster.start_node(node));
-        cluster.wait_until_replicated();
+fn attempts_count_across_power_losses_once_their_grants_are_synced() {
+    for (sync_grants_first, age_millis) in [(true, 0), (false, 80)] {
+        let mut cluster = Cluster::start_with_settings(3, Settings { sync_grants_first }, 0);
+        cluster.function.runtime = Duration::from_millis(500);
+        for execution_count in [1, 2] {
+            cluster.start_call(Call::Claim, 0, 1);
+            cluster.wait_until(1, |cluster| {
+                cluster.history.count_executions(1) == execution_count
+            });
+            cluster.run_for_millis(age_millis);
+            (0..3).for_each(|node| cluster.cut_power(node, 0));
+            (0..3).for_each(|node| cluster.start_node(node));
+            cluster.wait_until_replicated();
+        }
+        cluster.expect_failure(0, 1, FailureReason::Exhausted);
     }
-    cluster.expect_failure(0, 1, FailureReason::Exhausted);
 }
 
 #[test]
