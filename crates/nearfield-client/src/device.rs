@@ -302,7 +302,6 @@ impl Endpoint for Device {
         let Some(edge) = self.links.find_edge(face) else {
             return;
         };
-        self.links.record_frame(now, edge);
         self.handle_packet(now, Source { edge, face }, frame, out);
         self.route_calls(now, out);
     }

@@ -317,6 +317,23 @@ fn a_repeated_report_of_a_stalled_execution_is_not_progress() {
 }
 
 #[test]
+fn leaves_an_edge_that_sends_progress_but_answers_no_probe() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    for now_ms in [50, 100, 150, 200] {
+        let report = ProgressReport {
+            token: 1,
+            age_ms: 0,
+            fraction: None,
+        };
+        harness.send_message(first, LinkMessage::Progress(vec![report]));
+        harness.advance_to(now_ms);
+    }
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+}
+
+#[test]
 fn fails_after_3_s_without_any_edge() {
     let (mut harness, first) = Harness::start();
     harness.close_face(first);

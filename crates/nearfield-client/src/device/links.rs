@@ -111,9 +111,13 @@ impl Links {
         self.connections[edge] = None;
     }
 
-    pub fn record_frame(&mut self, now: Time, edge: usize) {
-        if let Some(connection) = &mut self.connections[edge] {
-            (connection.liveness, connection.liveness_changed) = (Liveness::Responsive, now);
+    /// Records that the link worked in both directions at `time`. Frames that the edge sends unasked,
+    /// such as progress, do not show that.
+    pub fn record_round_trip(&mut self, time: Time, edge: usize) {
+        if let Some(connection) = &mut self.connections[edge]
+            && connection.liveness_changed <= time
+        {
+            (connection.liveness, connection.liveness_changed) = (Liveness::Responsive, time);
         }
     }
 
@@ -129,7 +133,7 @@ impl Links {
             return false;
         };
         self.active = edge;
-        self.record_frame(now, edge);
+        self.record_round_trip(now, edge);
         true
     }
 
@@ -146,7 +150,7 @@ impl Links {
                 out.disconnect(&edge.name);
             }
             self.connections.truncate(self.active + 1);
-            self.record_frame(now, self.active);
+            self.record_round_trip(now, self.active);
         }
     }
 

@@ -8,11 +8,15 @@ use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, decode_token};
 use nearfield_wire::{Channel, Content, Data, ErrorCode, FaceId, Failure, Outbox, Packet, Time};
 
-use super::{Device, Download, Event, ReplyOrigin};
+use super::{Call, Device, Download, Event, ReplyOrigin};
 use crate::{CallResult, Progress};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
 const REPORT_JITTER: Duration = Duration::from_millis(20);
+
+/// A reply shows that the uplink works only this long after its Interest was sent. The allowance
+/// keeps a device on an edge router that answers steadily but has a backlog ahead of the probe.
+const MAX_REPLY_EVIDENCE_AGE: Duration = Duration::from_secs(1);
 
 /// The connection on which a packet arrived.
 #[derive(Clone, Copy)]
@@ -31,12 +35,12 @@ impl Device {
     ) {
         match Packet::parse(frame) {
             Ok(Packet::Data(data)) => {
-                if let Some(id) = self.match_reply(source, data.token) {
+                if let Some(id) = self.match_reply(now, source, data.token) {
                     self.handle_data(now, source, id, &data, out);
                 }
             }
             Ok(Packet::Nack(nack)) => {
-                if let Some(id) = self.match_reply(source, nack.token) {
+                if let Some(id) = self.match_reply(now, source, nack.token) {
                     self.handle_failure(source.edge, id, nack.parse_failure(), out);
                 }
             }
@@ -53,15 +57,18 @@ impl Device {
     }
 
     /// Returns the call that awaits a reply with `token` from `source`.
-    fn match_reply(&mut self, source: Source, token: &[u8]) -> Option<u64> {
+    fn match_reply(&mut self, now: Time, source: Source, token: &[u8]) -> Option<u64> {
         let id = decode_token(token)?;
-        let is_awaited = self.calls.get(&id).is_some_and(|call| {
-            call.is_asked(source.edge) && !call.is_downloading_from(source.edge)
-        });
-        if !is_awaited {
+        let is_awaited =
+            |call: &&Call| call.is_asked(source.edge) && !call.is_downloading_from(source.edge);
+        let Some(call) = self.calls.get(&id).filter(is_awaited) else {
             self.events.push_back(Event::ExtraReply { id });
-        }
-        is_awaited.then_some(id)
+            return None;
+        };
+        let submitted = call.deadline - call.request.get_deadline();
+        self.links
+            .record_round_trip(now.min(submitted + MAX_REPLY_EVIDENCE_AGE), source.edge);
+        Some(id)
     }
 
     fn handle_data(
@@ -134,6 +141,13 @@ impl Device {
         message: LinkMessage,
         out: &mut impl Outbox,
     ) {
+        // A transfer advances only by round trips, and on a slow link a probe queues behind it.
+        if matches!(
+            message,
+            LinkMessage::ProbeReply(_) | LinkMessage::Transfer(_)
+        ) {
+            self.links.record_round_trip(now, source.edge);
+        }
         match message {
             LinkMessage::Announcement(announcement) => {
                 self.links.set_draining(source.edge, announcement.draining);
