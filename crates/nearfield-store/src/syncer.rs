@@ -65,8 +65,10 @@ impl Syncer {
     }
 
     pub fn set_paused(&self, is_paused: bool) {
-        self.lock_state().is_paused = is_paused;
-        self.state_changed.notify_one();
+        let was_paused = std::mem::replace(&mut self.lock_state().is_paused, is_paused);
+        if was_paused && !is_paused {
+            self.state_changed.notify_one();
+        }
     }
 
     pub fn stop(&self) {

@@ -1,5 +1,6 @@
 //! Workers and programs as real processes, written as shell scripts.
 
+mod cluster;
 mod fixture;
 mod programs;
 mod workers;

@@ -1,0 +1,160 @@
+//! Workers on a running cluster.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use nearfield_local::FaultAction;
+use nearfield_local::harness::{HttpReply, LocalCluster, wait_for_value, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+
+use crate::fixture::{START_DAEMON, TIMEOUT, build_worker_script, is_process_alive};
+
+/// A cluster in which only `compute-0` runs the worker `/test/worker`.
+struct Deployment {
+    cluster: LocalCluster,
+    directory: TempDir,
+}
+
+impl Deployment {
+    fn start(script: &str, extra_keys: &str) -> Result<Self> {
+        let directory = TempDir::new()?;
+        fs::write(directory.path().join("worker.sh"), script)?;
+        let functions_path = directory.path().join("functions.toml");
+        let declaration = r#"
+            [[function]]
+            name = "/test/worker"
+            version = "1"
+            kind = "worker"
+            command = ["sh", "worker.sh"]
+            nodes = ["compute-0"]
+        "#;
+        fs::write(&functions_path, [declaration, extra_keys].concat())?;
+        let arguments = [
+            "--compute-nodes",
+            "3",
+            "--functions",
+            functions_path.to_str().unwrap(),
+        ];
+        let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &arguments)?;
+        Ok(Self { cluster, directory })
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn call_worker(&self, edge: &str) -> Result<HttpReply> {
+        self.cluster.call(edge, "/test/worker", "{}")
+    }
+
+    fn wait_for_result(&self) -> Result<String> {
+        wait_for_value("the worker's result arrives", TIMEOUT, || {
+            let reply = self.call_worker("edge-0")?;
+            Ok((reply.status == 200).then(|| reply.get_text()))
+        })
+    }
+
+    fn wait_for_pid(&self, name: &str) -> Result<Pid> {
+        wait_for_value(name, TIMEOUT, || {
+            let text = fs::read_to_string(self.get_path(name))?;
+            Ok(Some(Pid::from_raw(text.trim().parse()?)))
+        })
+    }
+}
+
+#[test]
+fn no_descendant_outlives_its_node() -> Result<()> {
+    let startup = format!("{START_DAEMON} cut -d' ' -f4 /proc/$PPID/stat > node.pid");
+    let deployment = Deployment::start(&build_worker_script(&startup, ":"), "")?;
+    let (cluster, daemon_path) = (&deployment.cluster, deployment.get_path("daemon.pid"));
+    let wait_for_daemon_exit = || {
+        wait_until("the daemon is gone", TIMEOUT, || {
+            Ok(!is_process_alive(&daemon_path))
+        })
+    };
+
+    // The kill timer does this: the node dies while its supervisor and workers are stopped.
+    let node_pid = deployment.wait_for_pid("node.pid")?;
+    cluster.apply_fault(FaultAction::Pause, "compute-0")?;
+    assert!(is_process_alive(&daemon_path));
+    kill(node_pid, Signal::SIGKILL)?;
+    wait_for_daemon_exit()?;
+
+    fs::remove_file(&daemon_path)?;
+    cluster.apply_fault(FaultAction::Resume, "compute-0")?;
+    deployment.wait_for_pid("daemon.pid")?;
+    assert!(is_process_alive(&daemon_path));
+    cluster.apply_fault(FaultAction::Kill, "compute-0")?;
+    wait_for_daemon_exit()
+}
+
+#[test]
+fn a_worker_crash_is_saved_with_its_message() -> Result<()> {
+    let script = build_worker_script("", "echo run >> runs; echo 'model not found'; exit 4");
+    let deployment = Deployment::start(&script, "")?;
+    for edge in ["edge-0", "edge-1", "edge-2"] {
+        let reply = deployment.call_worker(edge)?;
+        assert_eq!(reply.get_error_code().as_deref(), Some("function-error"));
+        assert!(
+            reply
+                .get_text()
+                .contains("exited with code 4: model not found")
+        );
+    }
+    assert_eq!(fs::read_to_string(deployment.get_path("runs"))?, "run\n");
+    Ok(())
+}
+
+#[test]
+fn a_broken_deployment_saves_no_failure() -> Result<()> {
+    let deployment = Deployment::start("echo 'No module named cv2'; exit 1", "")?;
+    wait_until("the node logs the cause", TIMEOUT, || {
+        Ok(deployment
+            .cluster
+            .read_log("compute-0")
+            .contains("function is unavailable"))
+    })?;
+    let error = &deployment.call_worker("edge-0")?.parse_json()?["error"];
+    assert_eq!(error["retryable"], true, "{error}");
+    assert!(error.to_string().contains("No module named cv2"), "{error}");
+    fs::write(
+        deployment.get_path("worker.sh"),
+        build_worker_script("", "send_result repaired"),
+    )?;
+    assert_eq!(deployment.wait_for_result()?, "repaired");
+    Ok(())
+}
+
+#[test]
+fn a_pause_longer_than_max_runtime_is_not_a_timeout() -> Result<()> {
+    let handler =
+        "echo $$ > running.pid; until [ -e released ]; do sleep 0.01; done; send_result done";
+    let deployment = Deployment::start(&build_worker_script("", handler), "max_runtime = '3s'")?;
+    let call = || {
+        deployment.cluster.call_with_deadline(
+            "edge-0",
+            "/test/worker",
+            "{}",
+            Duration::from_millis(300),
+        )
+    };
+    assert_eq!(
+        call()?.get_error_code().as_deref(),
+        Some("deadline-exceeded")
+    );
+    deployment.wait_for_pid("running.pid")?;
+    deployment
+        .cluster
+        .apply_fault(FaultAction::Pause, "compute-0")?;
+    std::thread::sleep(Duration::from_millis(3500));
+    deployment
+        .cluster
+        .apply_fault(FaultAction::Resume, "compute-0")?;
+    fs::write(deployment.get_path("released"), "")?;
+    assert_eq!(deployment.wait_for_result()?, "done");
+    Ok(())
+}

@@ -1,0 +1,95 @@
+"""Runs both examples through a cluster. `.ci/steps/30-examples.sh` sets up the environment."""
+
+import hashlib
+import io
+import itertools
+import json
+import random
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+from generate_photograph import render_photograph
+
+from local_cluster import BINARY, LocalCluster, start_cluster
+
+CHUNK_BYTES = 64 * 1024
+
+
+class CallError(Exception):
+    pass
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[LocalCluster]:
+    functions_path = Path(__file__).with_name("functions.toml")
+    with start_cluster("--set", f"functions_file={json.dumps(str(functions_path))}") as started:
+        yield started
+
+
+def call_function(
+    cluster: LocalCluster, name: str, params: object, blobs: Sequence[bytes] = ()
+) -> Any:
+    command = [BINARY, "call", name, "--params", "@-", "--data-dir", str(cluster.data_directory)]
+    with tempfile.TemporaryDirectory() as directory:
+        for index, blob in enumerate(blobs):
+            Path(directory, str(index)).write_bytes(blob)
+            command += ["--blob", f"{directory}/{index}"]
+        process = subprocess.run(command, input=json.dumps(params), capture_output=True, text=True)
+    if process.returncode != 0:
+        raise CallError(process.stderr)
+    return json.loads(process.stdout)
+
+
+def read_container_id(cluster: LocalCluster, painted_number: str, **params: object) -> Any:
+    file = io.BytesIO()
+    render_photograph(painted_number).save(file, "JPEG", quality=85)
+    file.seek(0)
+    chunks = list(iter(lambda: file.read(CHUNK_BYTES), b""))
+    params["chunks"] = [hashlib.sha256(chunk).hexdigest() for chunk in chunks]
+    return call_function(cluster, "/example/read-container-id", params, chunks)["container_id"]
+
+
+@pytest.mark.parametrize("number", ["CSQU3054383", "MSKU9070323"])
+def test_ocr_reads_the_number(cluster: LocalCluster, number: str) -> None:
+    assert read_container_id(cluster, number) == number
+
+
+def test_ocr_refuses_a_wrong_check_digit(cluster: LocalCluster) -> None:
+    with pytest.raises(CallError, match="CSQU3054387 has check digit 7, expected 3"):
+        read_container_id(cluster, "CSQU3054387")
+
+
+def test_ocr_reads_only_the_crop(cluster: LocalCluster) -> None:
+    crop = {"x": 500, "y": 80, "width": 750, "height": 150}
+    assert read_container_id(cluster, "CSQU3054383", crop=crop) == "CSQU3054383"
+    with pytest.raises(CallError, match="no lettering"):
+        read_container_id(cluster, "CSQU3054383", crop=crop | {"y": 400})
+
+
+def test_the_planner_stacks_a_full_yard(cluster: LocalCluster) -> None:
+    generator = random.Random(1)
+    containers: dict[str, Any] = {
+        f"C{index}": {
+            "id": f"C{index}",
+            "weight_kg": generator.randrange(2000, 30000),
+            "departure": f"2027-02-{generator.randrange(1, 29):02}",
+        }
+        for index in range(30000)
+    }
+    params = {"manifest": {"containers": list(containers.values())}}
+    stacks = call_function(cluster, "/example/plan-stacks", params)["stacks"]
+    assert sorted(itertools.chain(*stacks)) == sorted(containers)
+    assert max(map(len, stacks)) == 5
+    for stack in stacks:
+        for lower, upper in itertools.pairwise(containers[key] for key in stack):
+            assert lower["weight_kg"] >= upper["weight_kg"]
+            assert lower["departure"] >= upper["departure"]
+
+
+def test_the_planner_reports_invalid_input(cluster: LocalCluster) -> None:
+    with pytest.raises(CallError, match="the field 'manifest' is missing"):
+        call_function(cluster, "/example/plan-stacks", {})
