@@ -151,6 +151,12 @@ fn inspect_identity(
         holder_is_alive: !grant.is_holder_dead,
         attempt: grant.attempt.into(),
     });
+    let saved_attempt = report.outcome.as_ref().map_or(0, |outcome| outcome.attempt);
+    let attempts = report
+        .grants
+        .iter()
+        .map(|grant| grant.attempt)
+        .fold(saved_attempt, u8::max);
     let outcome = report.outcome.map(|outcome| OutcomeSummary {
         kind: match outcome.kind {
             OutcomeKind::Result => "result",
@@ -167,12 +173,7 @@ fn inspect_identity(
         shard: key.get_shard(),
         replicas: report.replicas.iter().map(get_name).collect(),
         record: report.is_replica.then(|| ReplicaRecord {
-            attempts: report
-                .grants
-                .iter()
-                .map(|grant| grant.attempt.into())
-                .max()
-                .unwrap_or(0),
+            attempts: attempts.into(),
             grants: grants.collect(),
             outcome,
         }),

@@ -10,7 +10,9 @@ use serde_json::json;
 
 use crate::cluster::{RECOVERY_TIMEOUT, Request, start_cluster, wait_until_idle};
 use crate::load::Load;
-use crate::measurement::{compute_interval, read_unix_us, record_time};
+use crate::measurement::{
+    compute_interval, read_unix_us, record_measurement, record_time, select_scale,
+};
 
 #[test]
 fn crash_under_a_live_supervisor_reruns_once_without_a_failure() -> Result<()> {
@@ -183,6 +185,49 @@ fn request_that_crashes_its_node_gets_two_attempts_until_it_is_reset() -> Result
         cluster.run_command(&["reset", request.function, "--params", &request.params])?;
     }
     load.check_promises()?;
+    wait_until_idle(&cluster)
+}
+
+#[test]
+#[ignore = "repeats the crash to measure a rate"]
+fn request_that_crashes_two_nodes_rarely_exhausts_another_request() -> Result<()> {
+    let round_count = select_scale(3, 10);
+    let cluster = start_cluster(&[])?;
+    let load = Load::start_port(&cluster, round_count + 2)?;
+    let mut failed_plan_count = 0;
+    for round in 0..round_count {
+        let plans = Vec::from_iter((0..4).map(|index| Request::new_plan(round * 4 + index, 1000)));
+        let callers = plans
+            .iter()
+            .map(|plan| plan.spawn_caller(&cluster, "edge-0"))
+            .collect::<Result<Vec<_>>>()?;
+        for plan in &plans {
+            plan.wait_for_execution(&cluster, 0)?;
+        }
+        let request = Request::new_fault(&json!({"run_ms": 10, "then": "crash", "round": round}));
+        let replies = request
+            .spawn_caller(&cluster, "edge-0")?
+            .wait_for_replies()?;
+        assert_eq!(
+            replies.last.get_error_code().as_deref(),
+            Some("attempts-exhausted")
+        );
+        assert_eq!(request.count_executions(&cluster)?, 2);
+        for caller in callers {
+            failed_plan_count += usize::from(caller.wait_for_replies()?.last.status != 200);
+        }
+    }
+    let errors = load
+        .check_promises()?
+        .select_requests(|request| !request.is_repeat)
+        .count_errors();
+    record_measurement(
+        &format!(
+            "{failed_plan_count} of {} other plans failed; OCR: {errors:?}",
+            round_count * 4
+        ),
+        failed_plan_count == 0,
+    );
     wait_until_idle(&cluster)
 }
 

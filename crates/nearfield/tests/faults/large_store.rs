@@ -1,0 +1,74 @@
+//! The time of a restart follows what the node missed, not what it stores.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use nearfield_client::{Client, ClientConfig, Request};
+use nearfield_local::FaultAction;
+use nearfield_local::harness::LocalCluster;
+use nearfield_wire::Role;
+
+use crate::cluster::{get_compute_status, start_cluster, wait_until_idle};
+use crate::disks::restart_node;
+use crate::load::Load;
+use crate::measurement::{read_unix_us, record_time, select_scale};
+
+const PENDING_REQUEST_COUNT: usize = 512;
+
+/// Requests one instant execution for each of `numbers`, spread over the zones.
+fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let edges = cluster.list_nodes(Role::Edge)?.into_iter();
+        let clients = &edges
+            .map(|edge| Client::new(ClientConfig::from_addresses([edge.ndn_address])))
+            .collect::<Result<Vec<_>, _>>()?;
+        let requests = stream::iter(numbers).map(anyhow::Ok);
+        requests
+            .try_for_each_concurrent(PENDING_REQUEST_COUNT, |number| async move {
+                let request = Request::new("/test/fault", format!(r#"{{"number": {number}}}"#))?;
+                clients[number % clients.len()].call(request).await?;
+                Ok(())
+            })
+            .await
+    })
+}
+
+#[test]
+#[ignore = "stores ten million results at full scale"]
+fn node_with_a_large_intact_store_rejoins_after_an_outage() -> Result<()> {
+    let (result_count, outage_s) = select_scale((20_000, 2), (10_000_000, 30));
+    let cluster = start_cluster(&[
+        "--compute-nodes",
+        "3",
+        "--slots",
+        &PENDING_REQUEST_COUNT.to_string(),
+    ])?;
+    let started_at = Instant::now();
+    request_results(&cluster, 0..result_count)?;
+    let fill_time = started_at.elapsed();
+    let store_mib = get_compute_status(&cluster, "compute-0")?.store_bytes >> 20;
+
+    let load = Load::start_port(&cluster, outage_s + select_scale(2, 10))?;
+    cluster.apply_fault(FaultAction::Kill, "compute-0")?;
+    let fault_us = read_unix_us();
+    std::thread::sleep(Duration::from_secs(outage_s));
+    let restart_time = restart_node(&cluster, FaultAction::Restart, "compute-0")?;
+    let description =
+        format!("restart with {result_count} results ({store_mib} MiB, stored in {fill_time:.0?})");
+    record_time(&description, restart_time, 5000);
+    load.check_promises()?
+        .select_unclaimed(fault_us)
+        .expect_only_results();
+
+    wait_until_idle(&cluster)?;
+    let count_executions =
+        || cluster.sum_metric(&[Role::Compute], "nearfield_executions_started_total");
+    let execution_count = count_executions()?;
+    request_results(&cluster, (0..result_count).step_by(97))?;
+    assert_eq!(count_executions()?, execution_count);
+    Ok(())
+}
