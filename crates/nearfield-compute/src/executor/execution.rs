@@ -48,6 +48,27 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
     }
 
+    /// The node could not start execution `id`, for the reason in `message`. The function never
+    /// received the request, so nothing is saved and no attempt is used.
+    pub fn handle_execution_not_started(
+        &mut self,
+        now: Time,
+        id: u64,
+        message: String,
+        out: &mut impl Outbox,
+    ) {
+        if let Some(key) = self.executions.remove(&id) {
+            self.engine.cancel_operation(now, key);
+            self.finish_job(
+                now,
+                key,
+                Reply::Failure(Failure::new(ErrorCode::Unavailable, message)),
+                out,
+            );
+            self.process_events(now, out);
+        }
+    }
+
     /// Starts to clear the saved failure or the exhaustion of `identity`; [`Action::FinishReset`]
     /// follows. Returns false, and does nothing, while the identity is pending on this node.
     pub fn start_reset(&mut self, now: Time, identity: &Identity) -> bool {

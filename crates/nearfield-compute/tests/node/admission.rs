@@ -154,3 +154,26 @@ fn job_table_is_bounded_while_the_replicas_are_silent() {
     assert_eq!(cluster.count_executions(), 0);
     cluster.assert_idle();
 }
+
+#[test]
+fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
+    let mut cluster = Cluster::new();
+    let token = cluster.send_interest(0, &create_plain_identity(1));
+    let host = &mut cluster.hosts[0];
+    let executor = host.node.get_executor_mut().unwrap();
+    executor.handle_execution_not_started(
+        cluster.now,
+        host.executions[0].id,
+        "too many open files".into(),
+        &mut host.out,
+    );
+    cluster.advance_time(10);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::Unavailable))
+    );
+    cluster.assert_idle();
+
+    cluster.send_interest(1, &create_plain_identity(1));
+    assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
+}
