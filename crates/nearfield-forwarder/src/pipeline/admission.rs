@@ -157,17 +157,22 @@ impl<O: Observer> Forwarder<O> {
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
-        let Some(name_digest) = interest.digest.filter(|_| interest.has_valid_digest()) else {
-            let message =
-                "the Interest needs ApplicationParameters, and a name that ends in their digest";
-            return Err((ErrorCode::InvalidParams, message.into()));
-        };
         let params = match BlobReference::decode(interest.params).filter(|_| native_token.is_some())
         {
             Some(reference) => {
                 validate_reference(reference).map(|()| Cow::Borrowed(interest.params))?
             }
             None => canonicalize(interest.params)?,
+        };
+        // The content store's cache miss overlaps the SHA-256 of the digest check.
+        if params.len() <= MAX_INLINE_PARAMS_BYTES {
+            self.content_store
+                .prefetch_bucket(self.compute_short_hash(target.to_identity(&params)));
+        }
+        let Some(name_digest) = interest.digest.filter(|_| interest.has_valid_digest()) else {
+            let message =
+                "the Interest needs ApplicationParameters, and a name that ends in their digest";
+            return Err((ErrorCode::InvalidParams, message.into()));
         };
         let is_canonical_name = interest.is_unsigned() && std::ptr::eq(&*params, interest.params);
         let waiter = match native_token

@@ -30,6 +30,9 @@ impl<O: Observer> Forwarder<O> {
         let Some(id) = self.match_reply(now, hop, data.token, data.load) else {
             return;
         };
+        if let Some(short_hash) = self.pit.prefetch_successors(id) {
+            self.content_store.prefetch_bucket(short_hash);
+        }
         if data.identity != self.pit.get(id).get_identity() {
             return self.reject_reply(now, id, hop, "the result of a different request", out);
         }

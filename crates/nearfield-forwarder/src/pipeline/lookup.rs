@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_wire::{
-    ErrorCode, InterestFlags, Outbox, Sha256Digest, Time, compute_parameters_digest,
+    ErrorCode, IdentityRef, InterestFlags, Outbox, Sha256Digest, Time, compute_parameters_digest,
 };
 
 use super::Forwarder;
@@ -40,7 +40,7 @@ impl<O: Observer> Forwarder<O> {
             mut uploads,
         } = arrival;
         let identity = request.get_identity();
-        let short_hash = self.hasher.hash_one(identity) as u32 & self.config.short_hash_mask;
+        let short_hash = self.compute_short_hash(identity);
         if self.fib.has_version_lease(now)
             && let Some(content) = self.content_store.find(now, short_hash, identity)
         {
@@ -84,6 +84,11 @@ impl<O: Observer> Forwarder<O> {
         if pending.is_none() {
             self.forward_or_fail(now, id, out);
         }
+    }
+
+    #[inline]
+    pub(super) fn compute_short_hash(&self, identity: IdentityRef<'_>) -> u32 {
+        self.hasher.hash_one(identity) as u32 & self.config.short_hash_mask
     }
 
     fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use nearfield_wire::{IdentityRef, Sha256Digest, Time};
 
+use super::prefetch::prefetch_value;
+
 /// An index slot holds a 16-bit tag above a log position, which counts bytes modulo 2^48.
 const POSITION_BITS: u32 = 48;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
@@ -70,6 +72,12 @@ impl ContentStore {
     pub fn get_used_bytes(&self) -> u64 {
         let log_bytes = self.log.len() as u64;
         (self.head - 2 * log_bytes).min(log_bytes) + self.large_bytes as u64
+    }
+
+    /// Starts loading the index bucket that a lookup or insertion of `short_hash` reads.
+    #[inline]
+    pub fn prefetch_bucket(&self, short_hash: u32) {
+        prefetch_value(&self.buckets[self.split_hash(short_hash).0]);
     }
 
     /// The short hash only locates candidates; every byte of the identity decides.
@@ -157,6 +165,8 @@ impl ContentStore {
                 .copy_from_slice(field);
         }
         let (bucket_index, tag) = self.split_hash(short_hash);
+        // The next record is probably of similar length.
+        prefetch_value(&self.log[offset + length..self.log.len().min(offset + 2 * length)]);
         let oldest = self.buckets[bucket_index]
             .0
             .iter_mut()

@@ -70,6 +70,12 @@ impl Lists {
         to_option(*self.heads.get(list as usize)?)
     }
 
+    /// Returns the item that was inserted after `item`.
+    #[inline]
+    pub fn get_newer(&self, item: u32) -> Option<u32> {
+        to_option(self.links[item as usize].previous)
+    }
+
     pub fn iter(&self, list: u32) -> impl Iterator<Item = u32> {
         std::iter::successors(self.get_first(list), |&item| {
             to_option(self.links[item as usize].next)

@@ -7,5 +7,6 @@ pub mod fib;
 mod lists;
 pub mod next_hop;
 pub mod pit;
+mod prefetch;
 mod timer_wheel;
 pub mod waiter;

@@ -6,6 +6,7 @@ use nearfield_wire::{IdentityRef, InterestFlags, Time};
 use super::entry::Entry;
 use super::lists::Lists;
 use super::next_hop::HopIndex;
+use super::prefetch::prefetch_value;
 use super::timer_wheel::TimerWheel;
 
 /// A table that has grown beyond this many slots returns its memory when it empties.
@@ -147,6 +148,17 @@ impl Pit {
     #[inline]
     pub fn has_entries(&self, hop: HopIndex) -> bool {
         self.by_hop.get_first(get_hop_list(Some(hop))).is_some()
+    }
+
+    /// Starts loading the two entries that were forwarded after `id`, because a next hop tends to
+    /// answer in order. Returns the short hash of the first.
+    #[inline]
+    pub fn prefetch_successors(&self, id: EntryId) -> Option<u32> {
+        let index = self.by_hop.get_newer(id.index)?;
+        prefetch_value(&self.slots[self.by_hop.get_newer(index)? as usize]);
+        let entry = get_occupied(&self.slots, index);
+        prefetch_value(&*entry.params);
+        Some(entry.short_hash)
     }
 
     pub fn list_entries(&self, hop: Option<HopIndex>) -> Vec<EntryId> {
