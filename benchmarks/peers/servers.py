@@ -57,16 +57,18 @@ http {{
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + 60
+    deadline = time.monotonic() + 120
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"60 s passed while waiting for {description}")
+            raise TimeoutError(f"120 s passed while waiting for {description}")
         time.sleep(0.02)
 
 
 def allocate_ports(count: int) -> list[int]:
     with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
         return [listener.getsockname()[1] for listener in sockets]
 
 
@@ -89,7 +91,9 @@ class Deployment:
         self.server_pid = 0
         self.backend_pid = 0
 
-    def spawn_process(self, command: list[str], cpus: set[int], stderr: IO[bytes] | None = None) -> "subprocess.Popen[bytes]":
+    def spawn_process(
+        self, command: list[str], cpus: set[int], stderr: IO[bytes] | None = None
+    ) -> "subprocess.Popen[bytes]":
         process = subprocess.Popen(
             ["taskset", "--cpu-list", ",".join(map(str, cpus)), *command],
             cwd=self.directory,

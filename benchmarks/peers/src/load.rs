@@ -14,7 +14,7 @@ use crate::workload::{create_result, format_id};
 
 const THREAD_COUNT: usize = 4;
 /// The time between the starts of connections that each send one burst.
-const BURST_INTERVAL: Duration = Duration::from_millis(50);
+const BURST_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Options {

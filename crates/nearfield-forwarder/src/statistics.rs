@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Failure, Peer, Sha256Digest};
+use nearfield_wire::{Failure, IdentityRef, Peer, Sha256Digest};
 
 /// Table sizes, and counters since the forwarder was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +58,8 @@ pub struct ReplyRecord<'a> {
     pub latency: Duration,
     /// `None` for a result.
     pub failure: Option<&'a Failure>,
+    /// `None` if the request was refused before it had a canonical identity.
+    pub identity: Option<IdentityRef<'a>>,
     /// Set for failures of requests with valid parameters.
     pub params_sha256: Option<Sha256Digest>,
 }

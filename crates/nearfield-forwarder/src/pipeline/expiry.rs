@@ -26,13 +26,21 @@ impl<O: Observer> Forwarder<O> {
     }
 
     pub(super) fn expire_entries(&mut self, now: Time, out: &mut impl Outbox) {
+        // Shared by the entries of one event, which may be thousands.
+        let mut timeout_failure = None;
         for _ in 0..MAX_TIMERS_PER_EVENT {
             let Some(id) = self.pit.pop_expired(now) else {
                 return;
             };
             let entry = self.pit.get(id);
             if self.get_progress_deadline(entry) <= now {
-                self.fail_stalled_entry(now, id, out);
+                let failure = timeout_failure.get_or_insert_with(|| {
+                    Failure::new(
+                        ErrorCode::ProgressTimeout,
+                        "the execution has stopped reporting progress",
+                    )
+                });
+                self.fail_stalled_entry(now, id, failure, out);
                 continue;
             }
             if entry.get_earliest_deadline() <= now {
@@ -51,7 +59,13 @@ impl<O: Observer> Forwarder<O> {
         deadline.max(self.grace_until)
     }
 
-    fn fail_stalled_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+    fn fail_stalled_entry(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        failure: &mut Failure,
+        out: &mut impl Outbox,
+    ) {
         // If the work never began, an earlier `unavailable` explains the wait better than a timeout
         // does.
         let extension = self.pit.get(id).extension.as_ref();
@@ -71,12 +85,8 @@ impl<O: Observer> Forwarder<O> {
             .filter(|attempt| attempt.state == AttemptState::Outstanding)
             .find_map(|attempt| self.faces.get(attempt.face));
         let node = silent_face.map_or_else(|| self.get_hop_name(hop), |face| &face.peer.name);
-        let failure = Failure::new(
-            ErrorCode::ProgressTimeout,
-            "the execution has stopped reporting progress",
-        )
-        .with_node(node);
-        self.finish_entry(now, id, Err(&failure), out);
+        node.clone_into(failure.node.get_or_insert_default());
+        self.finish_entry(now, id, Err(failure), out);
     }
 
     /// The entry outlives its waiters, so that their retries merge into it.

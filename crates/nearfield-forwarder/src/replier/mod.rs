@@ -50,6 +50,8 @@ pub struct Replier<O> {
     paced: PacedReplies,
     node_name: String,
     name_buffer: Vec<u8>,
+    /// The last failure with its JSON body. Equal failures come in bursts.
+    last_failure: Option<(Failure, Vec<u8>)>,
 }
 
 impl<O: Observer> Replier<O> {
@@ -62,6 +64,7 @@ impl<O: Observer> Replier<O> {
             paced: PacedReplies::new(config.limits.max_transfer_bytes),
             node_name: config.name.clone(),
             name_buffer: Vec::new(),
+            last_failure: None,
         }
     }
 
@@ -115,6 +118,7 @@ impl<O: Observer> Replier<O> {
                 class: target.map(|target| target.class),
                 latency: Duration::ZERO,
                 failure: Some(failure),
+                identity: None,
                 params_sha256: None,
             });
         }
@@ -178,6 +182,7 @@ impl<O: Observer> Replier<O> {
                 class: Some(request.target.class),
                 latency: now - waiter.arrived_at,
                 failure: reply.err(),
+                identity: Some(identity),
                 params_sha256: reply.is_err().then(|| identity.compute_params_sha256()),
             });
         }
@@ -238,11 +243,15 @@ impl<O: Observer> Replier<O> {
         };
         let content = match reply {
             Err(failure) => {
+                self.last_failure.take_if(|(last, _)| last != failure);
+                let (_, body) = self
+                    .last_failure
+                    .get_or_insert_with(|| (failure.clone(), failure.to_json()));
                 return Nack {
                     token,
                     load,
                     name,
-                    body: &failure.to_json(),
+                    body,
                 }
                 .encode(buffer, signature);
             }

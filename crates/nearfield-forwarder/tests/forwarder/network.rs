@@ -22,7 +22,9 @@ impl Observer for FailureLog {
             self.0.push((
                 record.peer.name.clone(),
                 record.function.into(),
-                record.params_sha256,
+                record
+                    .identity
+                    .map(|identity| identity.compute_params_sha256()),
                 failure.clone(),
             ));
         }
