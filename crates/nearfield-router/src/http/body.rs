@@ -10,80 +10,51 @@ use nearfield_wire::{ErrorCode, Failure};
 use super::budget::Reservation;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// After a chunk above this size, the router's other connections run first.
-const YIELD_THRESHOLD_BYTES: usize = 32 << 10;
+/// Smaller chunks are copied together, since each would keep one of hyper's buffers allocated.
+const MIN_RETAINED_CHUNK_BYTES: usize = 256 << 10;
 
-pub(super) struct BodyReader<'a, 'budget> {
-    body: &'a mut Incoming,
-    reservation: &'a mut Reservation<'budget>,
+/// Returns the body in chunks, because joining a large body would stall the event loop. It refuses a
+/// `Content-Length` above the limits before it reads anything.
+pub(super) async fn read_body(
+    body: &mut Incoming,
+    reservation: &mut Reservation<'_>,
     max_bytes: usize,
-    byte_count: usize,
-}
-
-impl<'a, 'budget> BodyReader<'a, 'budget> {
-    /// Refuses a `Content-Length` above the limits before any of the body is read.
-    pub fn new(
-        body: &'a mut Incoming,
-        reservation: &'a mut Reservation<'budget>,
-        max_bytes: usize,
-    ) -> Result<Self, Failure> {
-        let mut reader = Self {
-            body,
-            reservation,
-            max_bytes,
-            byte_count: 0,
-        };
-        reader.reserve_bytes(reader.get_declared_remainder())?;
-        Ok(reader)
-    }
-
-    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
-        if self.body.is_end_stream() {
-            return Ok(None);
-        }
-        let frame = self.body.frame().await.transpose().map_err(|error| {
+) -> Result<Vec<Bytes>, Failure> {
+    let mut reserve_bytes = |byte_count| {
+        check_size("the request body", byte_count, max_bytes)?;
+        reservation.grow_to(byte_count)
+    };
+    reserve_bytes(body.size_hint().lower().try_into().unwrap_or(usize::MAX))?;
+    let (mut chunks, mut copied, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    while !body.is_end_stream()
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|error| {
             Failure::new(
                 ErrorCode::InvalidParams,
                 format!("incomplete request body: {error}"),
             )
         })?;
-        let Some(chunk) = frame.and_then(|frame| frame.into_data().ok()) else {
-            return Ok(None);
-        };
-        self.byte_count += chunk.len();
-        self.reserve_bytes(self.byte_count)?;
-        if chunk.len() > YIELD_THRESHOLD_BYTES {
+        let chunk = frame.into_data().unwrap_or_default();
+        byte_count += chunk.len();
+        reserve_bytes(byte_count)?;
+        let is_large = chunk.len() >= MIN_RETAINED_CHUNK_BYTES;
+        if is_large || body.is_end_stream() {
+            chunks.extend(take_chunk(&mut copied).into_iter().chain([chunk]));
+        } else {
+            copied.extend_from_slice(&chunk);
+        }
+        if is_large || copied.len() >= MIN_RETAINED_CHUNK_BYTES {
+            chunks.extend(take_chunk(&mut copied));
             tokio::task::yield_now().await;
         }
-        Ok(Some(chunk))
     }
+    chunks.extend(take_chunk(&mut copied));
+    Ok(chunks)
+}
 
-    /// A body that arrives in one chunk is not copied.
-    pub async fn read_to_end(mut self) -> Result<Bytes, Failure> {
-        let first_chunk = self.read_chunk().await?.unwrap_or_default();
-        if self.body.is_end_stream() {
-            return Ok(first_chunk);
-        }
-        let mut content = Vec::with_capacity(first_chunk.len() + self.get_declared_remainder());
-        content.extend_from_slice(&first_chunk);
-        while let Some(chunk) = self.read_chunk().await? {
-            content.extend_from_slice(&chunk);
-        }
-        Ok(content.into())
-    }
-
-    fn get_declared_remainder(&self) -> usize {
-        self.body
-            .size_hint()
-            .lower()
-            .try_into()
-            .unwrap_or(usize::MAX)
-    }
-
-    fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), Failure> {
-        check_size("the request body", byte_count, self.max_bytes)?;
-        self.reservation.grow_to(byte_count)
-    }
+fn take_chunk(buffer: &mut Vec<u8>) -> Option<Bytes> {
+    (!buffer.is_empty()).then(|| std::mem::take(buffer).into_boxed_slice().into())
 }
 
 pub(super) fn check_size(

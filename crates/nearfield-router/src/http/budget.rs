@@ -1,7 +1,7 @@
 //! Bounds the memory of requests that are still arriving. The forwarder bounds them from then on.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::Mutex;
 
 use nearfield_forwarder::Limits;
 use nearfield_wire::Failure;
@@ -10,11 +10,10 @@ use nearfield_wire::Failure;
 const UNCOUNTED_BYTES: usize = 16 << 10;
 const RETRY_AFTER_MS: u32 = 500;
 
-/// It has a lock only because the multipart parser requires a `Send` stream.
 pub(crate) struct UploadBudget {
     max_total_bytes: usize,
     max_device_bytes: usize,
-    usage: Mutex<Usage>,
+    usage: RefCell<Usage>,
 }
 
 #[derive(Default)]
@@ -28,7 +27,7 @@ impl UploadBudget {
         Self {
             max_total_bytes: limits.max_pending_bytes,
             max_device_bytes: limits.max_device_bytes,
-            usage: Mutex::default(),
+            usage: RefCell::default(),
         }
     }
 
@@ -53,11 +52,7 @@ impl Reservation<'_> {
         if byte_count <= self.byte_count.max(UNCOUNTED_BYTES) {
             return Ok(());
         }
-        let mut usage = self
-            .budget
-            .usage
-            .lock()
-            .expect("a panic aborts the process");
+        let mut usage = self.budget.usage.borrow_mut();
         let added_bytes = byte_count - self.byte_count;
         let device_bytes = usage.device_bytes.get(self.device).unwrap_or(&0) + added_bytes;
         let total_bytes = usage.total_bytes + added_bytes;
@@ -91,11 +86,7 @@ impl Drop for Reservation<'_> {
         if self.byte_count == 0 {
             return;
         }
-        let mut usage = self
-            .budget
-            .usage
-            .lock()
-            .expect("a panic aborts the process");
+        let mut usage = self.budget.usage.borrow_mut();
         usage.total_bytes -= self.byte_count;
         match usage.device_bytes.get_mut(self.device) {
             Some(device_bytes) if *device_bytes > self.byte_count => {
@@ -139,6 +130,6 @@ mod tests {
         assert_eq!(try_reserve("camera", 300), Ok(()));
         drop(reservation);
         assert_eq!(try_reserve("camera", 2 << 20), Ok(()));
-        assert!(budget.usage.lock().unwrap().device_bytes.is_empty());
+        assert!(budget.usage.borrow_mut().device_bytes.is_empty());
     }
 }

@@ -1,18 +1,17 @@
 //! Reads the parameters and blobs of a call from a plain or multipart body.
 
-use std::borrow::Cow;
+use std::convert::Infallible;
 
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{FutureExt, stream};
 use hyper::body::Incoming;
 use hyper::{HeaderMap, header};
-use multer::{Field, Multipart};
+use multer::Multipart;
 use nearfield_forwarder::Params;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
-use nearfield_wire::{ErrorCode, Failure, Sha256Digest};
-use sha2::{Digest, Sha256};
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
-use super::body::{BodyReader, check_size};
+use super::body::{check_size, read_body};
 use super::budget::Reservation;
 use super::run_blocking;
 
@@ -20,8 +19,8 @@ const PARAMS_PART_NAME: &str = "params";
 const MAX_BLOB_PARTS: usize = 4096;
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
-/// Larger parameters are canonicalized on another thread, so that they delay no other request.
-const MAX_EVENT_LOOP_PARAMS_BYTES: usize = 32 << 10;
+/// A larger body is parsed and hashed on another thread, so that it delays no other request.
+const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
 
 pub(super) struct Input {
     pub params: InputParams,
@@ -34,19 +33,15 @@ pub(super) enum InputParams {
 }
 
 impl InputParams {
-    async fn new(encoded: Bytes) -> Result<Self, Failure> {
-        if encoded.len() <= MAX_EVENT_LOOP_PARAMS_BYTES {
+    fn new(encoded: Bytes) -> Result<Self, Failure> {
+        if encoded.len() <= MAX_EVENT_LOOP_BYTES {
             return Ok(Self::Encoded(encoded));
         }
-        let canonicalize = move || match nearfield_canonical::canonicalize(&encoded) {
-            Ok(Cow::Borrowed(canonical)) => Ok(Self::Canonical(encoded.slice_ref(canonical))),
-            Ok(Cow::Owned(canonical)) => Ok(Self::Canonical(canonical.into_boxed_slice().into())),
-            Err(error @ nearfield_canonical::Error::TooLarge { .. }) => {
-                Err(Failure::new(ErrorCode::TooLarge, error.to_string()))
-            }
-            Err(error) => Err(Failure::new(ErrorCode::InvalidParams, error.to_string())),
-        };
-        Box::pin(run_blocking(canonicalize)).await
+        check_size("the parameter map", encoded.len(), MAX_PARAMS_BYTES)?;
+        let canonical = nearfield_canonical::canonicalize(&encoded)
+            .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))?;
+        // The forwarder's limits count length, so spare capacity is returned.
+        Ok(Self::Canonical(Box::<[u8]>::from(canonical).into()))
     }
 
     pub fn as_params(&self) -> Params<'_> {
@@ -62,90 +57,96 @@ pub(super) async fn read_input(
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
 ) -> Result<Input, Failure> {
-    let content_type = headers
-        .get(header::CONTENT_TYPE)
-        .and_then(|value| value.to_str().ok())
-        .unwrap_or_default();
-    if content_type
-        .split_once('/')
-        .is_some_and(|(main_type, _)| main_type.eq_ignore_ascii_case("multipart"))
-    {
-        let reader = BodyReader::new(body, reservation, MAX_MULTIPART_BYTES)?;
-        return Box::pin(read_multipart(content_type, reader)).await;
+    let boundary = find_boundary(headers)?;
+    let max_bytes = if boundary.is_some() {
+        MAX_MULTIPART_BYTES
+    } else {
+        MAX_PARAMS_BYTES
+    };
+    let chunks = read_body(body, reservation, max_bytes).await?;
+    let is_small = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_EVENT_LOOP_BYTES;
+    let parse_content = move || match boundary {
+        Some(boundary) => parse_multipart(chunks, boundary)
+            .now_or_never()
+            .expect("the whole body is in memory"),
+        None => Ok(Input {
+            params: InputParams::new(join_chunks(chunks))?,
+            blobs: Vec::new(),
+        }),
+    };
+    if is_small {
+        parse_content()
+    } else {
+        Box::pin(run_blocking(parse_content)).await
     }
-    let encoded = BodyReader::new(body, reservation, MAX_PARAMS_BYTES)?
-        .read_to_end()
-        .await?;
-    Ok(Input {
-        params: InputParams::new(encoded).await?,
-        blobs: Vec::new(),
-    })
 }
 
-async fn read_multipart(content_type: &str, reader: BodyReader<'_, '_>) -> Result<Input, Failure> {
-    let chunks = stream::try_unfold(reader, |mut reader| async move {
-        Ok::<_, Failure>(reader.read_chunk().await?.map(|chunk| (chunk, reader)))
-    });
+fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(chunks).map_or_else(|chunks| chunks.concat().into(), |[chunk]| chunk)
+}
+
+fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+    let content_type = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    content_type
+        .filter(|text| {
+            text.split_once('/')
+                .is_some_and(|(main_type, _)| main_type.eq_ignore_ascii_case("multipart"))
+        })
+        .map(|text| multer::parse_boundary(text).map_err(convert_error))
+        .transpose()
+}
+
+async fn parse_multipart(chunks: Vec<Bytes>, boundary: String) -> Result<Input, Failure> {
+    let body_bytes: usize = chunks.iter().map(Bytes::len).sum();
     let mut multipart = Multipart::new(
-        chunks,
-        multer::parse_boundary(content_type).map_err(convert_error)?,
+        stream::iter(chunks.into_iter().map(Ok::<_, Infallible>)),
+        boundary,
     );
-    let create_params_failure = || {
-        Failure::new(
-            ErrorCode::InvalidParams,
-            format!("a multipart body needs exactly one part named {PARAMS_PART_NAME:?}"),
-        )
-    };
-    let (mut params, mut blobs, mut blob_bytes) = (None, Vec::new(), 0);
-    while let Some(part) = multipart.next_field().await.map_err(convert_error)? {
-        if part.name() == Some(PARAMS_PART_NAME) {
-            let mut params_bytes = 0;
-            let content = read_part(part, |chunk| {
-                params_bytes += chunk.len();
-                check_size("the params part", params_bytes, MAX_PARAMS_BYTES)
-            });
-            if params.replace(content.await?).is_some() {
-                return Err(create_params_failure());
-            }
-        } else if blobs.len() < MAX_BLOB_PARTS {
-            let mut hasher = Sha256::new();
-            let content = read_part(part, |chunk| {
-                hasher.update(chunk);
-                blob_bytes += chunk.len();
-                check_size("the total of the blobs", blob_bytes, MAX_BLOB_BYTES)
-            })
-            .await?;
-            blobs.push((hasher.finalize().into(), content));
-        } else {
+    let (mut params, mut blobs) = (Vec::new(), Vec::new());
+    while let Some(mut part) = multipart.next_field().await.map_err(convert_error)? {
+        if part.index() > MAX_BLOB_PARTS {
             return Err(Failure::new(
                 ErrorCode::TooLarge,
                 format!("the request has more than {MAX_BLOB_PARTS} blobs"),
             ));
         }
+        // The parser has the whole body, so a part is one slice of its buffer.
+        let content = part
+            .chunk()
+            .await
+            .map_err(convert_error)?
+            .unwrap_or_default();
+        match part.name() {
+            Some(PARAMS_PART_NAME) => params.push(content),
+            _ => blobs.push(content),
+        }
     }
-    let params = InputParams::new(params.ok_or_else(create_params_failure)?).await?;
-    Ok(Input { params, blobs })
-}
-
-async fn read_part(
-    mut part: Field<'_>,
-    mut accept_chunk: impl FnMut(&[u8]) -> Result<(), Failure>,
-) -> Result<Bytes, Failure> {
-    let mut content = Vec::new();
-    while let Some(chunk) = part.chunk().await.map_err(convert_error)? {
-        accept_chunk(&chunk)?;
-        content.extend_from_slice(&chunk);
+    let blob_bytes = blobs.iter().map(Bytes::len).sum();
+    check_size("the total of the blobs", blob_bytes, MAX_BLOB_BYTES)?;
+    let [params] = <[Bytes; 1]>::try_from(params).map_err(|_| {
+        Failure::new(
+            ErrorCode::InvalidParams,
+            format!("a multipart body needs exactly one part named {PARAMS_PART_NAME:?}"),
+        )
+    })?;
+    if body_bytes - blob_bytes > blob_bytes / 8 {
+        // Slices would keep the whole body allocated, and the forwarder's limits count only them.
+        blobs
+            .iter_mut()
+            .for_each(|blob| *blob = Bytes::copy_from_slice(blob));
     }
-    // The limits count length, so spare capacity is returned.
-    Ok(content.into_boxed_slice().into())
+    Ok(Input {
+        params: InputParams::new(params)?,
+        blobs: blobs
+            .into_iter()
+            .map(|blob| (compute_sha256(&blob), blob))
+            .collect(),
+    })
 }
 
 fn convert_error(error: multer::Error) -> Failure {
-    if let multer::Error::StreamReadFailed(source) = &error
-        && let Some(failure) = source.downcast_ref::<Failure>()
-    {
-        return failure.clone();
-    }
     Failure::new(
         ErrorCode::InvalidParams,
         format!("invalid multipart body: {error}"),

@@ -122,3 +122,27 @@ fn uploads_past_the_memory_limit_are_busy_until_space_returns() -> Result<()> {
         Ok(upload()?.body == blob)
     })
 }
+
+#[test]
+fn a_body_may_be_split_at_any_byte() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let (params, blob) = create_input(20);
+    let body = encode_parts(&[("params", &params), ("blob", &blob)]);
+    for chunk_bytes in 1..=body.len() {
+        let head = format!(
+            "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nTransfer-Encoding: chunked\r\n\r\n"
+        );
+        let mut request = head.into_bytes();
+        for chunk in body.chunks(chunk_bytes).chain([&[][..]]) {
+            request.extend([format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
+        }
+        let mut stream = connect_to_edge(&cluster)?;
+        stream.write_all(&request)?;
+        assert_eq!(
+            read_reply(stream)?.body,
+            blob,
+            "chunks of {chunk_bytes} bytes"
+        );
+    }
+    Ok(())
+}
