@@ -1,18 +1,22 @@
 //! Serves the dashboard's files and its data. Nodes are polled only on a browser's request.
 
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::body::Bytes;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
-use nearfield_server::http::{Request, Response, create_response};
-use nearfield_server::{AdminClient, NodeContext};
+use nearfield_config::NodeConfig;
+use nearfield_server::http::{Request, Response, create_failure_response, create_response};
+use nearfield_server::{AdminClient, NodeContext, create_runtime};
+use nearfield_wire::{ErrorCode, Failure};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
 use crate::interval::Interval;
 use crate::overview::Overview;
-use crate::poll_nodes;
+use crate::polling::poll_nodes_with_time;
 use crate::status::{NodeStatus, STATUS_PATH};
 
 const OVERVIEW_PATH: &str = "/v1/overview";
@@ -26,11 +30,11 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-
 #[derive(Default)]
 pub struct Dashboard {
     /// Locked during a poll, so that concurrent viewers wait for it.
-    last_poll: Mutex<Option<ClusterPoll>>,
+    last_poll: Arc<Mutex<Option<ClusterPoll>>>,
 }
 
 struct ClusterPoll {
-    start_time: Instant,
+    sample_time: Instant,
     end_time: Instant,
     statuses: Vec<Option<NodeStatus>>,
     json: Bytes,
@@ -54,11 +58,13 @@ impl Dashboard {
             return None;
         }
         let mut response = match request.uri().path() {
-            OVERVIEW_PATH => create_response(
-                StatusCode::OK,
-                "application/json",
-                self.get_overview(request, context).await,
-            ),
+            OVERVIEW_PATH => match self.get_overview(request, context).await {
+                Ok(json) => create_response(StatusCode::OK, "application/json", json),
+                Err(error) => create_failure_response(&Failure::new(
+                    ErrorCode::Unavailable,
+                    format!("cannot poll the nodes: {error}"),
+                )),
+            },
             path => {
                 let (content_type, content) = find_asset(path)?;
                 create_response(StatusCode::OK, content_type, content)
@@ -74,36 +80,48 @@ impl Dashboard {
         Some(response)
     }
 
-    async fn get_overview(&self, request: &Request, context: &NodeContext) -> Bytes {
-        let mut last_poll = self.last_poll.lock().await;
+    async fn get_overview(&self, request: &Request, context: &NodeContext) -> io::Result<Bytes> {
+        let mut last_poll = self.last_poll.clone().lock_owned().await;
         if let Some(poll) = &*last_poll
             && poll.end_time.elapsed() < CACHE_LIFETIME
         {
-            return poll.json.clone();
+            return Ok(poll.json.clone());
         }
-        let start_time = Instant::now();
         let client = AdminClient::for_caller(context, request).with_timeout(NODE_TIMEOUT);
-        let responses = poll_nodes(&client, &context.config.nodes, STATUS_PATH).await;
-        let interval = last_poll
-            .as_ref()
-            .filter(|poll| start_time - poll.start_time < MAX_INTERVAL)
-            .map(|poll| Interval::new(start_time - poll.start_time, &poll.statuses, &responses));
-        let body = OverviewBody {
-            overview: Overview::new(&responses),
-            interval,
-        };
-        let json = Bytes::from(serde_json::to_vec(&body).expect("an overview has only text keys"));
-        let statuses = responses
+        let nodes = context.config.nodes.clone();
+        // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
+        let task = tokio::task::spawn_blocking(move || {
+            let poll =
+                create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.as_ref()));
+            Ok(last_poll.insert(poll).json.clone())
+        });
+        task.await?
+    }
+}
+
+async fn poll_cluster(
+    client: &AdminClient,
+    nodes: &[NodeConfig],
+    previous: Option<&ClusterPoll>,
+) -> ClusterPoll {
+    let (responses, sample_time) = poll_nodes_with_time(client, nodes, STATUS_PATH).await;
+    let interval = previous
+        .filter(|poll| sample_time - poll.sample_time < MAX_INTERVAL)
+        .map(|poll| Interval::new(sample_time - poll.sample_time, &poll.statuses, &responses));
+    let body = OverviewBody {
+        overview: Overview::new(&responses),
+        interval,
+    };
+    ClusterPoll {
+        sample_time,
+        end_time: Instant::now(),
+        statuses: responses
             .into_iter()
             .map(|(_, response)| response.ok())
-            .collect();
-        *last_poll = Some(ClusterPoll {
-            start_time,
-            end_time: Instant::now(),
-            statuses,
-            json: json.clone(),
-        });
-        json
+            .collect(),
+        json: serde_json::to_vec(&body)
+            .expect("an overview has only text keys")
+            .into(),
     }
 }
 
