@@ -20,6 +20,9 @@ pub enum Params<'a> {
     /// The output of `nearfield_canonical`, for a caller that converts large parameters on another
     /// thread.
     Canonical(Bytes),
+    /// The output of `nearfield_canonical` and its SHA-256, for a caller that converts large
+    /// parameters on another thread.
+    Hashed(Bytes, Sha256Digest),
 }
 
 /// One request on a [`LocalFace`].

@@ -9,7 +9,7 @@ use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
     BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
-    PacketError, Role, Sha256Digest, Signature, Time, format_name,
+    PacketError, Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
 };
 
 use super::Forwarder;
@@ -134,10 +134,18 @@ impl<O: Observer> Forwarder<O> {
             Params::Encoded(input) => {
                 self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
             }
-            Params::Canonical(params) if params.len() > MAX_INLINE_PARAMS_BYTES => {
-                self.admit_large_params(now, arrival, &target, params, out)
+            Params::Canonical(params) if params.len() > MAX_INLINE_PARAMS_BYTES => self
+                .admit_large_params(
+                    now,
+                    arrival,
+                    &target,
+                    (compute_sha256(&params), params),
+                    out,
+                ),
+            Params::Hashed(params, sha256) if params.len() > MAX_INLINE_PARAMS_BYTES => {
+                self.admit_large_params(now, arrival, &target, (sha256, params), out)
             }
-            Params::Canonical(params) => {
+            Params::Canonical(params) | Params::Hashed(params, _) => {
                 self.admit_params(now, arrival, &target, Cow::Borrowed(&params), None, out)
             }
         }
@@ -302,7 +310,13 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         if params.len() > MAX_INLINE_PARAMS_BYTES {
-            self.admit_large_params(now, arrival, target, params.into_owned().into(), out);
+            self.admit_large_params(
+                now,
+                arrival,
+                target,
+                (compute_sha256(&params), params.into_owned().into()),
+                out,
+            );
         } else {
             self.look_up_request(
                 now,
@@ -323,11 +337,14 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         mut arrival: Arrival,
         target: &Rc<Target>,
-        params: Bytes,
+        (sha256, params): (Sha256Digest, Bytes),
         out: &mut impl Outbox,
     ) {
-        let reference = BlobReference::from_content(&params);
-        arrival.uploads.push((reference.sha256, params));
+        let reference = BlobReference {
+            sha256,
+            length: params.len() as u32,
+        };
+        arrival.uploads.push((sha256, params));
         self.look_up_request(
             now,
             arrival,

@@ -1,6 +1,7 @@
 //! Checks the replies of next hops, and ends entries.
 
 use nearfield_transfer::send_to;
+use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{Content, Data, ErrorCode, Failure, Nack, Outbox, Time};
 
@@ -70,10 +71,15 @@ impl<O: Observer> Forwarder<O> {
             hop,
             is_final: entry.is_final_attempt,
         };
+        let is_current_hop = self.pit.get_hop(id) == Some(hop);
+        let has_recent_progress =
+            entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - PROGRESS_INTERVAL;
         match failure.code {
-            ErrorCode::MissingBlob
-                if self.pit.get_hop(id) == Some(hop) && self.reopen_blob_searches(id) =>
-            {
+            ErrorCode::MissingBlob if is_current_hop && self.reopen_blob_searches(id) => {
+                self.send_interest(now, id, retry, out);
+            }
+            // Progress has arrived on another path, so only this one has stalled.
+            ErrorCode::ProgressTimeout if is_current_hop && has_recent_progress => {
                 self.send_interest(now, id, retry, out);
             }
             code if code.is_retryable() || code == ErrorCode::UnknownFunction => {

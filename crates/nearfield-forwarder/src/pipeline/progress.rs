@@ -38,8 +38,8 @@ impl<O: Observer> Forwarder<O> {
         // The timer is left alone: it is set again when it fires, which is cheaper than on every
         // report.
         let entry = self.pit.get_mut(id);
+        entry.has_progress |= advanced_at >= entry.last_progress;
         entry.last_progress = entry.last_progress.max(advanced_at);
-        entry.has_progress = true;
         let age_ms = (now - advanced_at).as_millis() as u32;
         for waiter in entry
             .iter_waiters()

@@ -94,11 +94,13 @@ impl Fib {
     }
 
     pub fn remove_hop(&mut self, index: HopIndex) {
+        self.replace_shards(index, &[]);
         self.hops[index.0 as usize] = None;
         self.rebuild();
     }
 
     pub fn set_announcement(&mut self, index: HopIndex, announcement: Announcement) {
+        self.replace_shards(index, &announcement.shards);
         self.get_hop_mut(index).set_announcement(announcement);
         self.rebuild();
     }
@@ -201,11 +203,24 @@ impl Fib {
         now < self.confirmed_at + VERSION_LEASE
     }
 
+    /// Replaces the shards of the hop's current announcement by `shards`.
+    fn replace_shards(&mut self, index: HopIndex, shards: &[Shard]) {
+        if self.get_hop(index).announcement.shards == shards {
+            return;
+        }
+        self.replicas.resize_with(SHARD_COUNT, SmallVec::new);
+        for shard in std::mem::take(&mut self.get_hop_mut(index).announcement.shards) {
+            self.replicas[usize::from(shard) % SHARD_COUNT].retain(|hop| *hop != index);
+        }
+        for &shard in shards {
+            self.replicas[usize::from(shard) % SHARD_COUNT].push(index);
+        }
+    }
+
     fn rebuild(&mut self) {
         for route in &mut self.routes {
             route.costs.clear();
         }
-        self.replicas.iter_mut().for_each(SmallVec::clear);
         let was_listed: Vec<bool> = self
             .routes
             .iter_mut()
@@ -224,12 +239,6 @@ impl Fib {
                 route.is_listed_directly |= hop.locality == Locality::Direct;
                 route.costs.resize(hops.len(), None);
                 route.costs[hop_index.0 as usize] = description.cost;
-            }
-            for &shard in &hop.announcement.shards {
-                self.replicas.resize_with(SHARD_COUNT, SmallVec::new);
-                if let Some(replicas) = self.replicas.get_mut(usize::from(shard)) {
-                    replicas.push(hop_index);
-                }
             }
         }
         self.hops = hops;

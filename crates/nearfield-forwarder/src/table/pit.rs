@@ -92,6 +92,9 @@ impl Pit {
             self.generations.push(0);
             self.slots.len() as u32 - 1
         });
+        if let Some(&next_index) = self.free_indexes.last() {
+            prefetch_value(&self.slots[next_index as usize]);
+        }
         let hash = widen_hash(entry.short_hash);
         self.last_generation = self.last_generation.wrapping_add(1);
         self.generations[index as usize] = self.last_generation;

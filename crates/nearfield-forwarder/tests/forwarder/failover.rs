@@ -222,3 +222,14 @@ fn timeout_after_unavailable_reports_it_only_if_the_work_never_began() {
         network.assert_failure(zone.devices[0], code);
     }
 }
+
+#[test]
+fn timeout_on_one_path_is_ignored_while_another_reports_progress() {
+    let (mut network, zone) = create_zone(1, 2);
+    let (job, retry) = fail_over_compute(&mut network, &zone);
+    network.run_with_progress(&job, 3000);
+    network.send_failure(&retry, ErrorCode::ProgressTimeout);
+    network.run_with_progress(&job, 3000);
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+}
