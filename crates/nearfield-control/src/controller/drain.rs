@@ -56,8 +56,8 @@ fn may_exit(
         let is_changing =
             copyset.next.is_some() || draft.get_base().get_copyset(copyset.id) != Some(copyset);
         let keeps_quorum = members.iter().filter(is_staying).count() >= QUORUM;
-        !is_changing
-            && balancer.find_candidate(members, Some(id)).is_none()
-            && (keeps_quorum || may_break_quorum || members.len() <= QUORUM)
+        let can_move = draft.count_live_members(copyset) >= QUORUM
+            && balancer.find_candidate(members, Some(id)).is_some();
+        !is_changing && !can_move && (keeps_quorum || may_break_quorum || members.len() <= QUORUM)
     })
 }

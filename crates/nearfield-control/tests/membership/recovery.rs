@@ -215,3 +215,14 @@ fn a_new_leader_completes_a_pending_reconfiguration() {
     cluster.controller.handle_leadership(cluster.now, true);
     cluster.run_until_healthy(seconds(3));
 }
+
+#[test]
+fn a_drain_ends_although_a_shard_is_waiting_for_lost_disks() {
+    let (mut cluster, [first, second, survivor]) = start_cluster();
+    cluster.hosts[survivor].is_incomplete_survivor = true;
+    cluster.stop_hosts(&[first, second]);
+    cluster.hosts[survivor].agent.start_drain(cluster.now);
+    cluster.run_until(seconds(35), |cluster| {
+        cluster.hosts[survivor].exit_reason == Some(ExitReason::Left)
+    });
+}
