@@ -5,6 +5,7 @@ mod budget;
 mod call;
 mod event_stream;
 mod input;
+mod offload;
 mod websocket;
 
 use std::rc::Rc;
@@ -73,7 +74,7 @@ fn create_method_refusal(method: &Method) -> Response {
 async fn serve_failures(router: &Router, request: &Request) -> Result<Response, Failure> {
     let query: FailureQuery = parse_query(request.uri())?;
     let directory = router.context.directory.clone();
-    let records = run_blocking(move || search_log(&directory, &query))
+    let records = offload::offload_work(usize::MAX, move || search_log(&directory, &query))
         .await
         .map_err(|error| {
             Failure::new(
@@ -91,15 +92,4 @@ fn parse_query<T: DeserializeOwned>(uri: &hyper::Uri) -> Result<T, Failure> {
             format!("invalid query string: {error}"),
         )
     })
-}
-
-/// Runs `work` off the event loop, on one of a few threads.
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static THREAD_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(4);
-    let permit = THREAD_PERMITS.acquire().await;
-    let task = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        work()
-    });
-    task.await.expect("a panic aborts the process")
 }

@@ -8,24 +8,23 @@ use hyper::body::{Body, Incoming};
 use nearfield_wire::{ErrorCode, Failure};
 
 use super::budget::Reservation;
+use super::offload::{LARGE_BUFFER_BYTES, offload_work};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Smaller chunks are copied together, since each would keep one of hyper's buffers allocated.
-const MIN_RETAINED_CHUNK_BYTES: usize = 256 << 10;
 
-/// Returns the body in chunks, because joining a large body would stall the event loop. It refuses a
-/// `Content-Length` above the limits before it reads anything.
+/// Refuses a `Content-Length` above the limits before it reads anything.
 pub(super) async fn read_body(
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
     max_bytes: usize,
-) -> Result<Vec<Bytes>, Failure> {
+) -> Result<Bytes, Failure> {
     let mut reserve_bytes = |byte_count| {
         check_size("the request body", byte_count, max_bytes)?;
         reservation.grow_to(byte_count)
     };
-    reserve_bytes(body.size_hint().lower().try_into().unwrap_or(usize::MAX))?;
-    let (mut chunks, mut copied, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    let declared_bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
+    reserve_bytes(declared_bytes)?;
+    let mut content = Vec::new();
     while !body.is_end_stream()
         && let Some(frame) = body.frame().await
     {
@@ -36,25 +35,23 @@ pub(super) async fn read_body(
             )
         })?;
         let chunk = frame.into_data().unwrap_or_default();
-        byte_count += chunk.len();
+        let byte_count = content.len() + chunk.len();
         reserve_bytes(byte_count)?;
-        let is_large = chunk.len() >= MIN_RETAINED_CHUNK_BYTES;
-        if is_large || body.is_end_stream() {
-            chunks.extend(take_chunk(&mut copied).into_iter().chain([chunk]));
+        if content.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        let append_chunk = move || {
+            content.reserve_exact(declared_bytes.saturating_sub(content.len()));
+            content.extend_from_slice(&chunk);
+            content
+        };
+        content = if byte_count <= LARGE_BUFFER_BYTES {
+            append_chunk()
         } else {
-            copied.extend_from_slice(&chunk);
-        }
-        if is_large || copied.len() >= MIN_RETAINED_CHUNK_BYTES {
-            chunks.extend(take_chunk(&mut copied));
-            tokio::task::yield_now().await;
-        }
+            offload_work(byte_count, append_chunk).await
+        };
     }
-    chunks.extend(take_chunk(&mut copied));
-    Ok(chunks)
-}
-
-fn take_chunk(buffer: &mut Vec<u8>) -> Option<Bytes> {
-    (!buffer.is_empty()).then(|| std::mem::take(buffer).into_boxed_slice().into())
+    Ok(content.into())
 }
 
 pub(super) fn check_size(

@@ -13,7 +13,7 @@ use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::{check_size, read_body};
 use super::budget::Reservation;
-use super::run_blocking;
+use super::offload::{offload_drop, offload_work};
 
 const PARAMS_PART_NAME: &str = "params";
 const MAX_BLOB_PARTS: usize = 4096;
@@ -29,7 +29,7 @@ pub(super) struct Input {
 
 pub(super) enum InputParams {
     Encoded(Bytes),
-    Canonical(Bytes),
+    Hashed(Bytes, Sha256Digest),
 }
 
 impl InputParams {
@@ -40,14 +40,18 @@ impl InputParams {
         check_size("the parameter map", encoded.len(), MAX_PARAMS_BYTES)?;
         let canonical = nearfield_canonical::canonicalize(&encoded)
             .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))?;
+        let sha256 = compute_sha256(&canonical);
         // The forwarder's limits count length, so spare capacity is returned.
-        Ok(Self::Canonical(Box::<[u8]>::from(canonical).into()))
+        Ok(Self::Hashed(
+            offload_drop(Box::<[u8]>::from(canonical).into()),
+            sha256,
+        ))
     }
 
     pub fn as_params(&self) -> Params<'_> {
         match self {
             Self::Encoded(encoded) => Params::Encoded(encoded),
-            Self::Canonical(canonical) => Params::Canonical(canonical.clone()),
+            Self::Hashed(canonical, sha256) => Params::Hashed(canonical.clone(), *sha256),
         }
     }
 }
@@ -63,26 +67,22 @@ pub(super) async fn read_input(
     } else {
         MAX_PARAMS_BYTES
     };
-    let chunks = read_body(body, reservation, max_bytes).await?;
-    let is_small = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_EVENT_LOOP_BYTES;
+    let content = read_body(body, reservation, max_bytes).await?;
+    let byte_count = content.len();
     let parse_content = move || match boundary {
-        Some(boundary) => parse_multipart(chunks, boundary)
+        Some(boundary) => parse_multipart(content, boundary)
             .now_or_never()
             .expect("the whole body is in memory"),
         None => Ok(Input {
-            params: InputParams::new(join_chunks(chunks))?,
+            params: InputParams::new(content)?,
             blobs: Vec::new(),
         }),
     };
-    if is_small {
+    if byte_count <= MAX_EVENT_LOOP_BYTES {
         parse_content()
     } else {
-        Box::pin(run_blocking(parse_content)).await
+        offload_work(byte_count, parse_content).await
     }
-}
-
-fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
-    <[Bytes; 1]>::try_from(chunks).map_or_else(|chunks| chunks.concat().into(), |[chunk]| chunk)
 }
 
 fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
@@ -98,12 +98,9 @@ fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
         .transpose()
 }
 
-async fn parse_multipart(chunks: Vec<Bytes>, boundary: String) -> Result<Input, Failure> {
-    let body_bytes: usize = chunks.iter().map(Bytes::len).sum();
-    let mut multipart = Multipart::new(
-        stream::iter(chunks.into_iter().map(Ok::<_, Infallible>)),
-        boundary,
-    );
+async fn parse_multipart(body: Bytes, boundary: String) -> Result<Input, Failure> {
+    let body_bytes = body.len();
+    let mut multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
     let (mut params, mut blobs) = (Vec::new(), Vec::new());
     while let Some(mut part) = multipart.next_field().await.map_err(convert_error)? {
         if part.index() > MAX_BLOB_PARTS {
@@ -141,7 +138,7 @@ async fn parse_multipart(chunks: Vec<Bytes>, boundary: String) -> Result<Input, 
         params: InputParams::new(params)?,
         blobs: blobs
             .into_iter()
-            .map(|blob| (compute_sha256(&blob), blob))
+            .map(|blob| (compute_sha256(&blob), offload_drop(blob)))
             .collect(),
     })
 }
