@@ -1,34 +1,52 @@
-//! An edge router's failure log: JSON Lines in a fixed number of rotating segments.
+//! An edge router's failure log, bounded in space and in the event loop's time.
 //!
 //! A separate thread writes it, so that a slow or full disk delays no reply.
 
-use std::collections::{HashMap, VecDeque};
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+mod segments;
+
+use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use nearfield_monitor::failures::{FailureQuery, FailureRecord};
+use foldhash::quality::FixedState;
+use nearfield_monitor::failures::FailureRecord;
 use tokio::sync::mpsc;
 
-const SEGMENT_COUNT: usize = 4;
-const SEGMENT_BYTES: u64 = 8 << 20;
-/// Past this much of a segment, a device gets one record per code and [`SAMPLE_INTERVAL_MS`], so
-/// that it cannot quickly displace the records of other devices.
-const DEVICE_QUOTA_BYTES: u64 = SEGMENT_BYTES / 4;
-const SAMPLE_INTERVAL_MS: u64 = 1000;
-const MAX_QUEUED_RECORDS: usize = 32_768;
+use segments::SegmentWriter;
+pub(crate) use segments::search_log;
 
-fn get_segment_path(directory: &Path, age: usize) -> PathBuf {
-    directory.join(format!("failures-v1.{age}.jsonl"))
-}
+/// Past this many records in a second, only each device's first further failure gets one.
+const MAX_RECORDS_PER_SECOND: usize = 10_000;
+/// Devices are told apart by a hash with this many values.
+const DEVICE_BUCKET_COUNT: usize = 1024;
+const MAX_QUEUED_RECORDS: usize = 3 * MAX_RECORDS_PER_SECOND;
+/// The writer's sleep after a batch, so that a record rarely costs a wake-up.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct FailureLog {
     directory: PathBuf,
-    /// The first failure starts the writer.
-    sender: Option<mpsc::Sender<FailureRecord>>,
+    /// The first record starts the writer.
+    sender: Option<mpsc::Sender<Arc<FailureRecord>>>,
     lost_count: Arc<AtomicU64>,
+    window: RateWindow,
+}
+
+struct RateWindow {
+    unix_seconds: i64,
+    failure_count: usize,
+    used_buckets: [bool; DEVICE_BUCKET_COUNT],
+}
+
+impl RateWindow {
+    fn new(unix_seconds: i64) -> Self {
+        Self {
+            unix_seconds,
+            failure_count: 0,
+            used_buckets: [false; DEVICE_BUCKET_COUNT],
+        }
+    }
 }
 
 impl FailureLog {
@@ -37,16 +55,33 @@ impl FailureLog {
             directory: directory.into(),
             sender: None,
             lost_count: Arc::default(),
+            window: RateWindow::new(0),
         }
     }
 
-    pub fn append(&mut self, record: FailureRecord) {
+    /// Returns whether a failure of `device` should get a record, or else counts it as lost.
+    pub fn admit_record(&mut self, device: &str, unix_ms: i64) -> bool {
+        if self.window.unix_seconds != unix_ms / 1000 {
+            self.window = RateWindow::new(unix_ms / 1000);
+        }
+        self.window.failure_count += 1;
+        if self.window.failure_count <= MAX_RECORDS_PER_SECOND {
+            return true;
+        }
+        let bucket = FixedState::default().hash_one(device) as usize % DEVICE_BUCKET_COUNT;
+        let was_used = std::mem::replace(&mut self.window.used_buckets[bucket], true);
+        self.lost_count
+            .fetch_add(was_used.into(), Ordering::Relaxed);
+        !was_used
+    }
+
+    pub fn append(&mut self, record: Arc<FailureRecord>) {
         let sender = self.sender.get_or_insert_with(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RECORDS);
             let (writer, lost_count) =
                 (SegmentWriter::new(&self.directory), self.lost_count.clone());
-            if let Err(error) =
-                std::thread::Builder::new().spawn(move || writer.run(receiver, &lost_count))
+            if let Err(error) = std::thread::Builder::new()
+                .spawn(move || write_batches(writer, receiver, &lost_count))
             {
                 tracing::error!(%error, "cannot start the failure log's thread");
             }
@@ -62,130 +97,24 @@ impl FailureLog {
     }
 }
 
-/// Returns the records in `directory` that `query` selects. It blocks while it reads every segment.
-pub(crate) fn search_log(
-    directory: &Path,
-    query: &FailureQuery,
-) -> io::Result<VecDeque<FailureRecord>> {
-    // All segments are opened first, so that a rotation during the search skips none.
-    let segments =
-        Vec::from_iter((0..SEGMENT_COUNT).map(|age| File::open(get_segment_path(directory, age))));
-    let mut records = VecDeque::new();
-    for segment in segments.into_iter().rev() {
-        let Some(file) = ignore_not_found(segment)? else {
-            continue;
-        };
-        for line in BufReader::new(file).split(b'\n') {
-            // A crash or a full disk can leave a partial line.
-            records.extend(
-                serde_json::from_slice(&line?)
-                    .ok()
-                    .filter(|record| query.matches_record(record)),
-            );
-            if records.len() > query.get_limit() {
-                records.pop_front();
+fn write_batches(
+    mut writer: SegmentWriter,
+    mut receiver: mpsc::Receiver<Arc<FailureRecord>>,
+    lost_count: &AtomicU64,
+) {
+    let (mut batch, mut error_count) = (Vec::new(), 0_u64);
+    while receiver.blocking_recv_many(&mut batch, MAX_QUEUED_RECORDS) > 0 {
+        for record in batch.drain(..) {
+            let Err(error) = writer.write_record(Arc::unwrap_or_clone(record)) else {
+                continue;
+            };
+            lost_count.fetch_add(1, Ordering::Relaxed);
+            error_count += 1;
+            if error_count.is_power_of_two() {
+                tracing::warn!(%error, error_count, "cannot write the failure log");
             }
         }
-    }
-    Ok(records)
-}
-
-fn ignore_not_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some),
-    }
-}
-
-#[derive(Default)]
-struct SegmentWriter {
-    directory: PathBuf,
-    file: Option<File>,
-    segment_bytes: u64,
-    /// The devices with a record in the current segment.
-    devices: HashMap<String, DeviceUsage>,
-}
-
-#[derive(Default)]
-struct DeviceUsage {
-    byte_count: u64,
-    last_unix_ms_by_code: HashMap<String, i64>,
-    omitted_count: u64,
-}
-
-impl SegmentWriter {
-    fn new(directory: &Path) -> Self {
-        Self {
-            directory: directory.into(),
-            ..Self::default()
-        }
-    }
-
-    fn run(mut self, mut receiver: mpsc::Receiver<FailureRecord>, lost_count: &AtomicU64) {
-        while let Some(record) = receiver.blocking_recv() {
-            if let Err(error) = self.write_record(record) {
-                let lost_count = lost_count.fetch_add(1, Ordering::Relaxed) + 1;
-                if lost_count.is_power_of_two() {
-                    tracing::warn!(%error, lost_count, "cannot write the failure log");
-                }
-            }
-        }
-    }
-
-    fn write_record(&mut self, mut record: FailureRecord) -> io::Result<()> {
-        let usage = self.devices.entry(record.device.clone()).or_default();
-        let last_unix_ms = usage
-            .last_unix_ms_by_code
-            .entry(record.code.clone())
-            .or_default();
-        if usage.byte_count >= DEVICE_QUOTA_BYTES
-            && record.unix_ms.abs_diff(*last_unix_ms) < SAMPLE_INTERVAL_MS
-        {
-            usage.omitted_count += 1;
-            return Ok(());
-        }
-        *last_unix_ms = record.unix_ms;
-        record.omitted_count = std::mem::take(&mut usage.omitted_count);
-        let line = serde_json::to_string(&record)? + "\n";
-        usage.byte_count += line.len() as u64;
-        // Only rotation bounds the device table, and a failing disk never rotates.
-        self.write_line(&line).inspect_err(|_| self.devices.clear())
-    }
-
-    fn write_line(&mut self, line: &str) -> io::Result<()> {
-        let mut file = self.file.take().map_or_else(|| self.open_segment(), Ok)?;
-        if self.segment_bytes + line.len() as u64 >= SEGMENT_BYTES {
-            self.rotate_segments()?;
-            file = self.open_segment()?;
-        }
-        file.write_all(line.as_bytes())?;
-        self.segment_bytes += line.len() as u64;
-        self.file = Some(file);
-        Ok(())
-    }
-
-    fn open_segment(&mut self) -> io::Result<File> {
-        let mut file = File::options()
-            .create(true)
-            .append(true)
-            .open(get_segment_path(&self.directory, 0))?;
-        self.segment_bytes = file.metadata()?.len();
-        if self.segment_bytes > 0 {
-            // The last line may be partial.
-            file.write_all(b"\n")?;
-        }
-        Ok(file)
-    }
-
-    fn rotate_segments(&mut self) -> io::Result<()> {
-        for age in (1..SEGMENT_COUNT).rev() {
-            let [newer, older] = [age - 1, age].map(|age| get_segment_path(&self.directory, age));
-            ignore_not_found(std::fs::rename(newer, older))?;
-        }
-        self.devices.retain(|_, usage| {
-            std::mem::take(&mut usage.byte_count) > 0 && usage.omitted_count > 0
-        });
-        Ok(())
+        std::thread::sleep(BATCH_INTERVAL);
     }
 }
 
@@ -193,87 +122,30 @@ impl SegmentWriter {
 mod tests {
     use super::*;
 
-    fn create_record(device: &str, unix_ms: i64) -> FailureRecord {
-        FailureRecord {
-            unix_ms,
-            device: device.into(),
-            code: "busy".into(),
-            message: "x".repeat(2000),
-            ..FailureRecord::default()
-        }
-    }
+    #[test]
+    fn a_flood_is_counted_and_does_not_exclude_another_device() {
+        let mut log = FailureLog::new(Path::new("unused"));
+        let admitted_count = (0..50_000)
+            .filter(|_| log.admit_record("camera-3", 1000))
+            .count();
 
-    fn search_device(directory: &Path, device: &str) -> VecDeque<FailureRecord> {
-        let query = FailureQuery {
-            device: Some(device.into()),
-            limit: Some(u16::MAX),
-            ..FailureQuery::default()
-        };
-        search_log(directory, &query).unwrap()
+        assert_eq!((admitted_count, log.get_lost_count()), (10_001, 39_999));
+        assert!(log.admit_record("crane-17", 1999));
+        assert!(log.admit_record("camera-3", 2000));
     }
 
     #[test]
-    fn rotation_bounds_the_size_and_keeps_the_newest_records() {
+    fn write_errors_are_counted() {
         let directory = tempfile::tempdir().unwrap();
-        let mut writer = SegmentWriter::new(directory.path());
-        for index in 1..=25_000 {
-            writer
-                .write_record(create_record(&format!("10.0.0.1:{index}"), index))
-                .unwrap();
-        }
-
-        let files = std::fs::read_dir(&directory).unwrap();
-        let total_bytes: u64 = files
-            .map(|file| file.unwrap().metadata().unwrap().len())
-            .sum();
-        assert!(
-            (3 * SEGMENT_BYTES..=4 * SEGMENT_BYTES).contains(&total_bytes),
-            "{total_bytes}"
+        let (sender, receiver) = mpsc::channel(1);
+        sender.try_send(Arc::default()).unwrap();
+        drop(sender);
+        let lost_count = AtomicU64::new(0);
+        write_batches(
+            SegmentWriter::new(&directory.path().join("absent")),
+            receiver,
+            &lost_count,
         );
-        let records = search_device(directory.path(), "10.0.0.1");
-        assert!(
-            records
-                .iter()
-                .map(|record| record.unix_ms)
-                .eq(records[0].unix_ms..=25_000)
-        );
-    }
-
-    #[test]
-    fn one_device_cannot_displace_another_and_its_omissions_are_counted() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut writer = SegmentWriter::new(directory.path());
-        writer.write_record(create_record("crane-17", 0)).unwrap();
-        for unix_ms in (0..50_000).chain([60_000]) {
-            writer
-                .write_record(create_record("camera-3", unix_ms))
-                .unwrap();
-        }
-
-        assert_eq!(search_device(directory.path(), "crane-17").len(), 1);
-        let records = search_device(directory.path(), "camera-3");
-        assert_eq!(
-            records
-                .iter()
-                .map(|record| 1 + record.omitted_count)
-                .sum::<u64>(),
-            50_001
-        );
-    }
-
-    #[test]
-    fn a_partial_line_loses_no_other_record() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut writer = SegmentWriter::new(directory.path());
-        writer.write_record(create_record("crane-17", 1)).unwrap();
-        writer.write_line("{\"unix_ms\":2,\"dev").unwrap();
-        SegmentWriter::new(directory.path())
-            .write_record(create_record("crane-17", 3))
-            .unwrap();
-
-        assert_eq!(
-            search_device(directory.path(), "crane-17"),
-            [1, 3].map(|time| create_record("crane-17", time))
-        );
+        assert_eq!(lost_count.into_inner(), 1);
     }
 }

@@ -1,12 +1,13 @@
 //! Records the replies to devices: latency for results, and a log record for everything else.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
 use nearfield_monitor::status::RouterStatus;
-use nearfield_wire::{ErrorCode, Failure, Peer, Sha256Digest};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Peer};
 
 use crate::failure_log::FailureLog;
 
@@ -20,7 +21,7 @@ pub(crate) struct ReplyRecorder {
     /// The HTTP requests that were refused before they reached the forwarder and its counters.
     early_busy_count: u64,
     early_failure_count: u64,
-    recent_failures: VecDeque<FailureRecord>,
+    recent_failures: VecDeque<Arc<FailureRecord>>,
     log: FailureLog,
 }
 
@@ -60,30 +61,39 @@ impl ReplyRecorder {
             .map(|(code, count)| (code.to_string(), *count))
             .collect();
         status.latency = self.latency.clone();
-        status.recent_failures = self.recent_failures.clone().into();
+        status.recent_failures = self
+            .recent_failures
+            .iter()
+            .map(|record| (**record).clone())
+            .collect();
     }
 
     fn record_failure(
         &mut self,
         peer: &Peer,
         function: &str,
-        params_sha256: Option<Sha256Digest>,
+        identity: Option<IdentityRef<'_>>,
         failure: &Failure,
     ) {
         *self.failure_counts.entry(failure.code).or_default() += 1;
+        let unix_ms = read_unix_ms();
+        if !self.log.admit_record(&peer.name, unix_ms) {
+            return;
+        }
         let truncate =
             |text: &str| text[..text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)].to_owned();
         let record = FailureRecord {
-            unix_ms: read_unix_ms(),
+            unix_ms,
             device: peer.name.clone(),
             function: truncate(function),
-            params_sha256: params_sha256.map(hex::encode),
+            params_sha256: identity.map(|identity| hex::encode(identity.compute_params_sha256())),
             code: failure.code.to_string(),
             message: truncate(&failure.message),
             node: truncate(failure.node.as_ref().unwrap_or(&self.edge_name)),
             edge: self.edge_name.clone(),
             omitted_count: 0,
         };
+        let record = Arc::new(record);
         self.recent_failures.truncate(RECENT_FAILURE_COUNT - 1);
         self.recent_failures.push_front(record.clone());
         self.log.append(record);
@@ -94,7 +104,7 @@ impl Observer for ReplyRecorder {
     #[inline]
     fn observe_reply(&mut self, record: &ReplyRecord<'_>) {
         if let Some(failure) = record.failure {
-            self.record_failure(record.peer, record.function, record.params_sha256, failure);
+            self.record_failure(record.peer, record.function, record.identity, failure);
         } else if let Some(histogram) = self.latency.get_mut(record.function) {
             histogram.record(record.latency);
         } else {

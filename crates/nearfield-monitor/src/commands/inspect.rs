@@ -36,8 +36,7 @@ struct Report {
     shard: u16,
     /// The live node that has a grant on two replicas.
     holder: Option<String>,
-    /// `None` once the replicas have saved an outcome and discarded its claims.
-    attempts: Option<u32>,
+    attempts: u32,
     /// The outcome that two replicas stored under one ballot.
     outcome: Option<OutcomeSummary>,
     replicas: Vec<Replica>,
@@ -78,10 +77,7 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
         params_sha256: hex::encode(identity.get_params_sha256()),
         shard: location.shard,
         holder: find_repeated(live_grants.map(|grant| &grant.holder)).cloned(),
-        attempts: records()
-            .map(|record| record.attempts)
-            .max()
-            .filter(|&attempts| attempts > 0 || records().all(|record| record.outcome.is_none())),
+        attempts: records().map(|record| record.attempts).max().unwrap_or(0),
         outcome: find_repeated(records().filter_map(|record| record.outcome.as_ref())).cloned(),
         replicas,
     };
@@ -142,9 +138,6 @@ fn format_identity(report: &Report) -> String {
         replicas,
         ..
     } = report;
-    let attempts = attempts.map_or("not kept after an outcome is saved".into(), |count| {
-        count.to_string()
-    });
     let is_partial = replicas
         .iter()
         .any(|replica| replica.error.is_some() || replica.record.outcome.is_some());

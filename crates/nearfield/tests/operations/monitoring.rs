@@ -110,6 +110,7 @@ fn inspect_follows_an_identity_through_a_crash_to_its_outcome() -> Result<()> {
         }
         caller.join().unwrap()
     })?;
+    assert_eq!(inspect(&plan)?["attempts"], 2);
     let outcome = &inspect(&plan)?["outcome"];
     assert_eq!(
         json!([outcome["kind"], outcome["size_bytes"]]),
