@@ -126,8 +126,14 @@ impl<S: Storage> Executor<S> {
             }
             _ => self.scheduler.release_slot(job.slot.take()),
         }
-        // A saved outcome needs neither a slot nor an upload, so every other path looks it up first.
-        if lookup == Lookup::Needed {
+        // A saved outcome needs neither a slot nor an upload, so it is looked up first. Only a
+        // refusal that the router will follow with another Interest skips that.
+        let has_later_attempt = job.slot.is_none()
+            && job.queue_policy == QueuePolicy::Never
+            && job
+                .function_index
+                .is_some_and(|index| self.catalog.get_start_error(index).is_none());
+        if lookup == Lookup::Needed && !has_later_attempt {
             job.set_phase(now, Phase::LookingUp);
             let has_started = self.engine.start_lookup(now, key, job.identity.clone());
             return assert!(has_started, "a job has one operation at a time");

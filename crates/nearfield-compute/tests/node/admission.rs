@@ -43,7 +43,13 @@ fn node_without_a_slot_serves_saved_results_and_joins_other_executions() {
     cluster.send_interest(0, &local);
     cluster.send_interest(1, &remote);
 
-    let tokens = [saved, remote, new].map(|identity| cluster.send_interest(0, &identity));
+    let last_attempt = InterestFlags::MAY_QUEUE;
+    let tokens = [
+        (saved, last_attempt),
+        (remote, last_attempt),
+        (new, InterestFlags::empty()),
+    ]
+    .map(|(identity, flags)| cluster.send_flagged_interest(0, &identity, flags));
     cluster.finish_execution(1, Ok(b"remote"));
     assert_eq!(
         tokens.map(|token| cluster.get_reply(token)),
@@ -139,8 +145,9 @@ fn job_table_is_bounded_while_the_replicas_are_silent() {
     let mut cluster = Cluster::new();
     cluster.hosts[1].is_paused = true;
     cluster.hosts[2].is_paused = true;
-    let tokens =
-        [1, 2, 3, 4, 5].map(|number| cluster.send_interest(0, &create_plain_identity(number)));
+    let tokens = [1, 2, 3, 4, 5].map(|number| {
+        cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE)
+    });
     assert_eq!(
         tokens.map(|token| cluster.get_reply(token)),
         [None, None, None, None, BUSY]
