@@ -20,6 +20,8 @@ use crate::topology::VoterSet;
 pub(crate) enum Message {
     /// The claim protocol of one identity.
     Claim(Key, ClaimMessage),
+    /// The store of a saved outcome, for the replica that was not asked. It has no reply.
+    ThirdCopy(Key, Request),
     /// From a holder to the coordinators that are attached to it.
     Progress {
         key: Key,

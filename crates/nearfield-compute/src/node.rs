@@ -210,6 +210,7 @@ impl<S: Storage> ComputeNode<S> {
         {
             let settings = nearfield_claims::Settings {
                 sync_grants_first: self.config.settings.sync_grants_first,
+                hedge_delay: self.config.settings.hedge_delay,
             };
             let mut engine = Engine::new(
                 now,

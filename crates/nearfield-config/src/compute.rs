@@ -1,6 +1,8 @@
 //! The `[compute]` table of the cluster file.
 
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{InvalidKey, require};
@@ -29,6 +31,10 @@ pub struct ComputeSettings {
     /// No power loss can then forget an attempt. It is off because it adds a disk sync to every new
     /// request; turn it on when short functions have side effects. See journal/claims.md.
     pub sync_grants_first: bool,
+    /// How long a short function's claim and store wait for two replicas before they ask the third.
+    /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
+    #[serde(with = "humantime_serde")]
+    pub hedge_delay: Duration,
 }
 
 impl Default for ComputeSettings {
@@ -43,6 +49,7 @@ impl Default for ComputeSettings {
             result_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
             sync_grants_first: false,
+            hedge_delay: Duration::from_millis(4),
         }
     }
 }

@@ -153,7 +153,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             let Some(deadline) = endpoint
                 .poll_timeout()
                 .into_iter()
-                .chain(links.lazy_deadline)
+                .chain(links.get_lazy_deadline())
                 .min()
             else {
                 break;

@@ -85,7 +85,7 @@ pub trait Outbox {
     /// Queues the whole frames that `write` appends to the buffer.
     fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>));
 
-    /// Like [`send`](Self::send) and in order with it, but the frames may wait a few milliseconds
+    /// Like [`send`](Self::send) and in order with it, but the frames may wait up to 50 ms
     /// to share a later write.
     fn send_lazy(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
         self.send(face, write);

@@ -42,7 +42,7 @@ pub(crate) struct Database<S> {
     has_unlogged_writes: bool,
     /// Whether the log has writes that no requested sync covers.
     pub has_uncovered_writes: bool,
-    needs_sync: bool,
+    pub needs_sync: bool,
     requested_sync: SyncId,
     completed_sync: SyncId,
 }
@@ -99,6 +99,11 @@ impl<S: Storage> Database<S> {
     pub fn schedule_sync(&mut self) -> SyncId {
         self.needs_sync = true;
         SyncId(self.requested_sync.0 + 1)
+    }
+
+    /// Makes the next flush request the sync `id`, unless an earlier one has.
+    pub fn require_sync(&mut self, id: SyncId) {
+        self.needs_sync |= id > self.requested_sync;
     }
 
     pub fn is_synced(&self, id: SyncId) -> bool {

@@ -78,6 +78,14 @@ impl Links {
         self.loopback.extend(self.bulk_loopback.drain(..));
     }
 
+    /// Returns whether `node` is connected and not suspected.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.links
+            .get(&node)
+            .is_some_and(|link| !link.faces.is_empty())
+            && !self.is_suspected(node)
+    }
+
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.get_suspicion_start(node).is_some()
     }
@@ -216,6 +224,8 @@ impl Links {
             };
             if message.is_bulk() {
                 out.send_bulk(face, write)
+            } else if matches!(message, Message::ThirdCopy(..)) {
+                out.send_lazy(face, write)
             } else {
                 out.send(face, write)
             }

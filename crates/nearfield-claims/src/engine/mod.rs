@@ -3,6 +3,7 @@
 mod catch_up;
 mod downloads;
 mod gaps;
+mod hedging;
 mod links;
 mod maintenance;
 mod operations;
@@ -39,6 +40,9 @@ pub struct Settings {
     /// request and adds one to the latency; turn it on if short functions must never exceed two
     /// attempts. See `journal/claims.md`.
     pub sync_grants_first: bool,
+    /// How long a short execution's claim and store wait for two replicas before they ask the third.
+    /// Zero asks all three at once.
+    pub hedge_delay: Duration,
 }
 
 /// The earliest time at which any part of the engine may have work.
@@ -80,6 +84,7 @@ pub struct Engine<S> {
     claim_deadline: Time,
     /// Reused by every operation, and empty between calls.
     actions: Vec<Action>,
+    hedges: hedging::HedgeQueue,
     /// Messages that wait for a sync.
     unsynced_messages: Vec<(SyncId, NodeId, Message)>,
     /// When to sync the writes that nothing waits for.
@@ -123,6 +128,7 @@ impl<S: Storage> Engine<S> {
             claiming_count: 0,
             claim_deadline: Time::ZERO,
             actions: Vec::new(),
+            hedges: VecDeque::new(),
             unsynced_messages: Vec::new(),
             sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),
@@ -227,6 +233,7 @@ impl<S: Storage> Engine<S> {
     /// Writes the log, then sends the messages of the batch.
     pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.process_input(now, |engine| {
+            engine.send_overdue_requests();
             engine.replica.database.flush()?;
             engine.sync_deadline = if engine.replica.database.has_uncovered_writes {
                 let deadline = (now + MAX_SYNC_DELAY).round_up(TIMER_GRANULARITY);
@@ -286,6 +293,10 @@ impl<S: Storage> Engine<S> {
     fn dispatch_message(&mut self, sender: Incarnation, message: Message) -> StorageResult {
         match message {
             Message::Claim(key, message) => self.handle_claim_message(sender, key, message),
+            Message::ThirdCopy(key, request) => {
+                self.replica
+                    .store_third_copy(&mut self.topology, key, &request)
+            }
             Message::Progress { key, fraction } => {
                 self.handle_progress(sender.node, key, fraction);
                 Ok(())
@@ -358,6 +369,7 @@ impl<S: Storage> Engine<S> {
         if self.replica.database.is_synced(sync) {
             self.links.send(node, message);
         } else {
+            self.replica.database.require_sync(sync);
             self.unsynced_messages.push((sync, node, message));
         }
     }

@@ -10,12 +10,13 @@ use rand::Rng;
 
 use super::Engine;
 use super::downloads::Consumer;
+use super::hedging::Hedge;
 use crate::database::StorageResult;
 use crate::limits::{
-    HOLDER_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL,
-    TIMER_GRANULARITY,
+    HOLDER_TIMEOUT, MAX_BACKOFF, MAX_INLINE_BYTES, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT,
+    RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
-use crate::message::{ClaimMessage, HolderStatus, Message, Request};
+use crate::message::{ClaimMessage, HolderStatus, Message, Request, Vote};
 use crate::operation::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Timer};
 use crate::outcome::{Body, SegmentedBody};
 use crate::topology::VoterSet;
@@ -31,6 +32,7 @@ pub(super) struct Entry {
     /// count a pause of this process.
     quorum_wait: Duration,
     is_attached: bool,
+    pub hedge: Hedge,
     next_transfer_report: Time,
 }
 
@@ -83,11 +85,17 @@ impl<S: Storage> Engine<S> {
         let (kind, content) = outcome.into_parts();
         let expires_at =
             retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
+        let mut spare = None;
         if let Some(entry) = self.operations.get_mut(&key) {
             entry.content.get_or_insert_with(|| content.clone());
+            if let Hedge::Omitted(node) = entry.hedge
+                && content.len() <= MAX_INLINE_BYTES
+            {
+                spare = self.select_spare_replica(key, Some(node));
+            }
         }
         self.process_input(now, |engine| {
-            engine.drive_operation(key, |operation, context| {
+            engine.drive_hedged_operation(key, spare, |operation, context| {
                 operation.save_outcome(context, kind, &content, expires_at)
             })
         });
@@ -158,9 +166,14 @@ impl<S: Storage> Engine<S> {
     ) -> StorageResult {
         match message {
             ClaimMessage::Request(request) => self.handle_request(sender.node, key, request),
-            ClaimMessage::Reply(reply) => self.drive_operation(key, |operation, context| {
-                operation.handle_reply(context, sender, reply)
-            }),
+            ClaimMessage::Reply(reply) => {
+                if reply.vote != Vote::Accepted {
+                    self.send_withheld_request(key, Time::MAX);
+                }
+                self.drive_operation(key, |operation, context| {
+                    operation.handle_reply(context, sender, reply)
+                })
+            }
             ClaimMessage::Withdraw(ballot) => self
                 .replica
                 .update_record(key, |record| record.withdraw_claim(ballot)),
@@ -262,6 +275,16 @@ impl<S: Storage> Engine<S> {
         key: Key,
         drive: impl FnOnce(&mut Operation, &mut Context),
     ) -> StorageResult {
+        self.drive_hedged_operation(key, None, drive)
+    }
+
+    /// Like [`drive_operation`](Self::drive_operation), but withholds a request for `spare`.
+    fn drive_hedged_operation(
+        &mut self,
+        key: Key,
+        spare: Option<NodeId>,
+        drive: impl FnOnce(&mut Operation, &mut Context),
+    ) -> StorageResult {
         let Some(entry) = self.operations.get_mut(&key) else {
             return Ok(());
         };
@@ -279,9 +302,17 @@ impl<S: Storage> Engine<S> {
         self.claiming_count += usize::from(entry.operation.is_claiming());
 
         let mut conclusion = None;
+        let mut withheld_request = None;
         for action in self.actions.drain(..) {
             match action {
-                Action::Send(node, message) => self.links.send(node, Message::Claim(key, message)),
+                Action::Send(node, ClaimMessage::Request(request)) if Some(node) == spare => {
+                    withheld_request = Some((node, request))
+                }
+                Action::Send(node, message) => {
+                    // The round of a withheld request has been abandoned, or is being repeated.
+                    entry.hedge = Hedge::Off;
+                    self.links.send(node, Message::Claim(key, message));
+                }
                 Action::Suspect(node) => self.links.suspect_node(self.now, node),
                 Action::ReportGap(replica) => self.gaps.report_gap(
                     self.now,
@@ -298,6 +329,9 @@ impl<S: Storage> Engine<S> {
                     }
                 }
                 Action::Run { attempt } => {
+                    if let Hedge::Withheld { node, .. } = entry.hedge {
+                        entry.hedge = Hedge::Omitted(node);
+                    }
                     self.counters.claims_granted += 1;
                     self.events.push_back(Event::Granted { key, attempt });
                 }
@@ -308,6 +342,20 @@ impl<S: Storage> Engine<S> {
                 }
                 Action::Conclude(value) => conclusion = Some(value),
             }
+        }
+        if let Some((node, request)) = withheld_request {
+            let deadline = self.now + self.settings.hedge_delay;
+            entry.hedge = Hedge::Withheld {
+                node,
+                request,
+                deadline,
+            };
+            self.hedges.push_back((deadline, key));
+        } else if conclusion.is_some()
+            && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
+            && request.is_store()
+        {
+            self.links.send(node, Message::ThirdCopy(key, request));
         }
         self.wakeup.schedule(entry.deadline);
         conclusion.map_or(Ok(()), |conclusion| self.handle_conclusion(key, conclusion))
@@ -331,6 +379,13 @@ impl<S: Storage> Engine<S> {
         let std::collections::btree_map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };
+        let is_short_claim = matches!(
+            goal,
+            Goal::Claim {
+                sync_first: false,
+                ..
+            }
+        );
         let operation = Operation::new(key, identity, goal);
         self.claiming_count += usize::from(operation.is_claiming());
         slot.insert(Box::new(Entry {
@@ -340,10 +395,14 @@ impl<S: Storage> Engine<S> {
             timer_duration: Duration::ZERO,
             quorum_wait: Duration::ZERO,
             is_attached: false,
+            hedge: Hedge::Off,
             next_transfer_report: now,
         }));
         self.process_input(now, |engine| {
-            engine.drive_operation(key, Operation::start_round)
+            let spare = is_short_claim
+                .then(|| engine.select_spare_replica(key, None))
+                .flatten();
+            engine.drive_hedged_operation(key, spare, Operation::start_round)
         });
         true
     }

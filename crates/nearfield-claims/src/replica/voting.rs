@@ -21,6 +21,19 @@ struct Conditions<'a> {
 }
 
 impl<S: Storage> Replica<S> {
+    /// Handles a store that nobody waits for. A later sync covers it.
+    pub fn store_third_copy(
+        &mut self,
+        topology: &mut Topology,
+        key: Key,
+        request: &Request,
+    ) -> StorageResult {
+        let needs_sync = self.database.needs_sync;
+        self.handle_request(topology, key, request)?;
+        self.database.needs_sync = needs_sync;
+        Ok(())
+    }
+
     /// Returns the reply to `request`, and the sync that must complete before it is sent.
     /// Returns `None` for a store whose segments must be downloaded first.
     pub fn handle_request(

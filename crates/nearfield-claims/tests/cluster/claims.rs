@@ -40,17 +40,39 @@ fn simultaneous_claims_on_every_node_run_once() {
     }
 }
 
-#[test]
-fn new_request_on_a_replica_takes_eight_messages() {
-    let mut cluster = Cluster::start(3);
-    let count_messages = |cluster: &mut Cluster| {
-        (0..3)
-            .map(|node| cluster.get_engine(node).get_statistics().messages_sent)
-            .sum::<u64>()
+fn start_hedging_cluster(hedge_delay_ms: u64) -> Cluster {
+    let settings = Settings {
+        hedge_delay: Duration::from_millis(hedge_delay_ms),
+        ..Settings::default()
     };
-    let initial_count = count_messages(&mut cluster);
-    cluster.expect_outcomes(Call::Claim, 0, 0..1000);
-    assert_eq!((count_messages(&mut cluster) - initial_count) / 1000, 8);
+    Cluster::start_with_settings(3, settings, 0)
+}
+
+#[test]
+fn new_request_on_a_replica_takes_eight_messages_or_five_with_hedging() {
+    for (hedge_delay_ms, expected_count) in [(0, 8), (20, 5)] {
+        let mut cluster = start_hedging_cluster(hedge_delay_ms);
+        let count_messages = |cluster: &mut Cluster| {
+            (0..3)
+                .map(|node| cluster.get_engine(node).get_statistics().messages_sent)
+                .sum::<u64>()
+        };
+        let initial_count = count_messages(&mut cluster);
+        cluster.expect_outcomes(Call::Claim, 0, 0..1000);
+        assert_eq!(
+            (count_messages(&mut cluster) - initial_count) / 1000,
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn hedged_store_turns_to_the_third_replica_when_a_disk_stalls() {
+    let mut cluster = start_hedging_cluster(20);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1);
+    cluster.nodes[1].is_sync_stalled = true;
+    cluster.expect_outcomes(Call::Claim, 0, 1..50);
+    assert!((0..50).all(|request| cluster.history.count_executions(request) == 1));
 }
 
 #[test]
@@ -150,7 +172,14 @@ fn two_crashed_attempts_exhaust_an_identity_until_it_is_reset() {
 #[test]
 fn attempts_count_across_power_losses_once_their_grants_are_synced() {
     for (sync_grants_first, age_millis) in [(true, 0), (false, 80)] {
-        let mut cluster = Cluster::start_with_settings(3, Settings { sync_grants_first }, 0);
+        let mut cluster = Cluster::start_with_settings(
+            3,
+            Settings {
+                sync_grants_first,
+                ..Settings::default()
+            },
+            0,
+        );
         cluster.function.runtime = Duration::from_millis(500);
         for execution_count in [1, 2] {
             cluster.start_call(Call::Claim, 0, 1);

@@ -12,8 +12,8 @@ use tokio::io::AsyncWrite;
 
 use crate::Stream;
 
-/// The longest that a frame from [`Outbox::send_lazy`] waits for another frame.
-const LAZY_DELAY: Duration = Duration::from_millis(5);
+/// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
+const LAZY_PERIOD: Duration = Duration::from_millis(25);
 /// A face whose peer leaves this much unread is closed. Endpoints apply lower limits first.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// Written buffers up to this capacity are reused.
@@ -26,9 +26,8 @@ pub struct Links {
     links: SlotMap<FaceId, Link>,
     /// The faces to write at the end of this batch.
     dirty: Vec<FaceId>,
-    /// The faces to write at `lazy_deadline`.
-    lazy: Vec<FaceId>,
-    pub(super) lazy_deadline: Option<Time>,
+    /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
+    lazy: Vec<(FaceId, Option<Time>)>,
     /// Shared by all faces, so that an idle face holds no buffer and a busy one gets a cached one.
     spare_buffers: Vec<Vec<u8>>,
     pub(super) dial_requests: Vec<(String, Option<String>)>,
@@ -163,10 +162,20 @@ impl Links {
         link.mark_dirty(face, &mut self.dirty);
     }
 
+    pub(super) fn get_lazy_deadline(&self) -> Option<Time> {
+        self.lazy.first()?.1
+    }
+
     pub(super) fn flush(&mut self, now: Time) {
-        if self.lazy_deadline.is_some_and(|deadline| deadline <= now) {
-            self.dirty.append(&mut self.lazy);
-        }
+        self.lazy.retain_mut(|(face, deadline)| {
+            let Some(link) = self.links.get_mut(*face) else {
+                return false;
+            };
+            if *deadline.get_or_insert((now + LAZY_PERIOD).round_up(LAZY_PERIOD)) <= now {
+                link.mark_dirty(*face, &mut self.dirty);
+            }
+            !link.is_dirty
+        });
         for face in self.dirty.drain(..) {
             let Some(link) = self.links.get_mut(face) else {
                 continue;
@@ -182,15 +191,6 @@ impl Links {
                 link.begin_close();
             }
         }
-        self.lazy.retain(|&face| {
-            self.links
-                .get(face)
-                .is_some_and(|link| !link.queued.is_empty())
-        });
-        self.lazy_deadline = self
-            .lazy
-            .first()
-            .map(|_| self.lazy_deadline.unwrap_or(now + LAZY_DELAY));
     }
 }
 
@@ -209,7 +209,7 @@ impl Outbox for Links {
             return;
         };
         if link.queued.is_empty() {
-            self.lazy.push(face);
+            self.lazy.push((face, None));
         }
         write(link.get_queue(&mut self.spare_buffers));
     }

@@ -8,7 +8,7 @@ use super::{Network, NetworkEvent, Priority, Segment, SocketId};
 use crate::host::HostId;
 use crate::timeline::{Event, Timeline};
 
-const LAZY_DELAY: Duration = Duration::from_millis(5);
+const LAZY_DELAY: Duration = Duration::from_millis(50);
 /// Lets later frames of normal priority overtake bulk frames.
 const BULK_DELAY: Duration = Duration::from_micros(500);
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
