@@ -18,13 +18,16 @@ use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request};
 /// Calls expire this much early, so that the reply precedes the deadline.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
 
+/// How long a device waits for a healthy edge's progress timeout, which names the silent node.
+const NOTICE_MARGIN: Duration = Duration::from_millis(150);
+
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
     /// In order of preference. The device connects to a later one only while the earlier ones fail.
     pub edges: Vec<Edge>,
     /// Pending calls move to another edge router when theirs is silent this long despite a probe.
     pub silence_timeout: Duration,
-    /// How long past a deadline to wait for an edge router that is healthy. Only a checker sets it,
+    /// How much longer to wait for an overdue reply from a healthy edge. Only a checker sets it,
     /// because the device's own timely failure would hide a late or missing reply.
     pub deadline_grace: Duration,
 }
@@ -125,11 +128,17 @@ impl Call {
         self.asked_edges &= !(1 << edge);
     }
 
+    fn get_submit_time(&self) -> Time {
+        self.deadline - self.request.get_deadline()
+    }
+
     fn get_expiry(&self, deadline_grace: Duration) -> Time {
         if self.is_displaced {
             self.deadline.min(self.last_progress + PROGRESS_TIMEOUT)
         } else {
-            self.deadline + deadline_grace
+            self.deadline
+                .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
+                + deadline_grace
         }
     }
 
@@ -267,13 +276,20 @@ impl Device {
         for (&id, call) in &self.calls {
             match call.get_expiry(self.deadline_grace) {
                 expiry if expiry > horizon => self.next_expiry = self.next_expiry.min(expiry),
-                _ => expired.push((id, call.deadline <= horizon, call.is_displaced)),
+                _ => expired.push(id),
             }
         }
-        for (id, is_past_deadline, is_displaced) in expired {
+        for id in expired {
+            let Call {
+                deadline,
+                is_displaced,
+                was_sent,
+                ..
+            } = self.calls[&id];
+            let is_past_deadline = deadline <= horizon && was_sent;
             let (code, message) = match (self.is_routed, is_past_deadline) {
-                (false, _) => (ErrorCode::Unavailable, "no edge router is reachable"),
-                (true, true) => (
+                (false, false) => (ErrorCode::Unavailable, "no edge router is reachable"),
+                (_, true) => (
                     ErrorCode::DeadlineExceeded,
                     "no reply arrived before the deadline",
                 ),

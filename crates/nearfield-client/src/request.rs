@@ -10,6 +10,9 @@ use nearfield_wire::{
     Sha256Digest, compute_parameters_digest, compute_sha256,
 };
 
+/// About 49 days. It keeps deadline arithmetic from saturating.
+const MAX_DEADLINE: Duration = Duration::from_millis(u32::MAX as u64);
+
 /// Bytes that a request's parameters name by SHA-256. The executor pulls them only if it needs them.
 #[derive(Clone, Debug)]
 pub struct Blob {
@@ -99,7 +102,10 @@ impl Request {
 
     /// Sets how long after its submission the request must have a reply.
     pub fn with_deadline(self, deadline: Duration) -> Self {
-        Self { deadline, ..self }
+        Self {
+            deadline: deadline.min(MAX_DEADLINE),
+            ..self
+        }
     }
 
     /// Attaches `blob`. Fails with `too-large` if the request's blobs exceed 64 MiB in total.

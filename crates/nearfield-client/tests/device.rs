@@ -334,6 +334,39 @@ fn leaves_an_edge_that_sends_progress_but_answers_no_probe() {
 }
 
 #[test]
+fn asks_again_when_one_edge_times_out_a_call_that_advances_through_another() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_to(200);
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    harness.advance_responsively_to(second, 2_900);
+    let report = ProgressReport {
+        token: 1,
+        age_ms: 0,
+        fraction: None,
+    };
+    harness.send_message(first, LinkMessage::Progress(vec![report]));
+    harness.advance_responsively_to(second, 3_200);
+    harness.send_nack(second, &interest, ErrorCode::ProgressTimeout);
+    assert_eq!(harness.take_reply(), None);
+    harness.take_interest(second);
+}
+
+#[test]
+fn reports_a_progress_timeout_that_a_healthy_edge_omits() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_responsively_to(face, 3_100);
+    assert_eq!(harness.take_reply(), None);
+    harness.advance_responsively_to(face, 3_150);
+    assert_eq!(
+        harness.take_reply(),
+        Some((Err(ErrorCode::ProgressTimeout), ReplyOrigin::EdgeOverdue))
+    );
+}
+
+#[test]
 fn fails_after_3_s_without_any_edge() {
     let (mut harness, first) = Harness::start();
     harness.close_face(first);

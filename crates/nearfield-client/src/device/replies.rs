@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_transfer::{FetchEvent, send_to, serve_range};
-use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
+use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, decode_token};
 use nearfield_wire::{Channel, Content, Data, ErrorCode, FaceId, Failure, Outbox, Packet, Time};
 
-use super::{Call, Device, Download, Event, ReplyOrigin};
+use super::{Call, Device, Download, Event, NOTICE_MARGIN, ReplyOrigin};
 use crate::{CallResult, Progress};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
@@ -41,7 +41,7 @@ impl Device {
             }
             Ok(Packet::Nack(nack)) => {
                 if let Some(id) = self.match_reply(now, source, nack.token) {
-                    self.handle_failure(source.edge, id, nack.parse_failure(), out);
+                    self.handle_nack(now, source.edge, id, nack.parse_failure(), out);
                 }
             }
             Ok(Packet::Message(Channel::Link, payload)) => {
@@ -65,7 +65,7 @@ impl Device {
             self.events.push_back(Event::ExtraReply { id });
             return None;
         };
-        let submitted = call.deadline - call.request.get_deadline();
+        let submitted = call.get_submit_time();
         self.links
             .record_round_trip(now.min(submitted + MAX_REPLY_EVIDENCE_AGE), source.edge);
         Some(id)
@@ -115,6 +115,30 @@ impl Device {
             params_sha256: request.get_params_sha256(),
         };
         self.finish_call(id, Ok(result), ReplyOrigin::Network, out);
+    }
+
+    /// A progress timeout on one path is not final while another path has reported recent progress.
+    fn handle_nack(
+        &mut self,
+        now: Time,
+        edge: usize,
+        id: u64,
+        failure: Failure,
+        out: &mut impl Outbox,
+    ) {
+        if failure.code == ErrorCode::ProgressTimeout
+            && let Some(call) = self.calls.get_mut(&id)
+            && call.is_displaced
+            && call.last_progress > call.get_submit_time()
+            && now + NOTICE_MARGIN < call.last_progress + PROGRESS_TIMEOUT
+        {
+            call.forget_edge(edge);
+            if call.send_interest(now, id, &self.links, out) {
+                self.events.push_back(Event::Resent { id });
+            }
+        } else {
+            self.handle_failure(edge, id, failure, out);
+        }
     }
 
     fn handle_edge_error(&mut self, edge: usize, id: u64, message: String, out: &mut impl Outbox) {
