@@ -17,9 +17,6 @@ slotmap::new_key_type! {
 pub enum Params<'a> {
     /// JSON or CBOR as the device sent it.
     Encoded(&'a [u8]),
-    /// The output of `nearfield_canonical`, for a caller that converts large parameters on another
-    /// thread.
-    Canonical(Bytes),
     /// The output of `nearfield_canonical` and its SHA-256, for a caller that converts large
     /// parameters on another thread.
     Hashed(Bytes, Sha256Digest),

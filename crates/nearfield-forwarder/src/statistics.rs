@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Failure, IdentityRef, Peer, Sha256Digest};
+use nearfield_wire::{Failure, IdentityRef, Peer};
 
 /// Table sizes, and counters since the forwarder was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,8 +60,6 @@ pub struct ReplyRecord<'a> {
     pub failure: Option<&'a Failure>,
     /// `None` if the request was refused before it had a canonical identity.
     pub identity: Option<IdentityRef<'a>>,
-    /// Set for failures of requests with valid parameters.
-    pub params_sha256: Option<Sha256Digest>,
 }
 
 /// Receives every reply to a device, for latency metrics and the failure log.

@@ -134,18 +134,10 @@ impl<O: Observer> Forwarder<O> {
             Params::Encoded(input) => {
                 self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
             }
-            Params::Canonical(params) if params.len() > MAX_INLINE_PARAMS_BYTES => self
-                .admit_large_params(
-                    now,
-                    arrival,
-                    &target,
-                    (compute_sha256(&params), params),
-                    out,
-                ),
             Params::Hashed(params, sha256) if params.len() > MAX_INLINE_PARAMS_BYTES => {
                 self.admit_large_params(now, arrival, &target, (sha256, params), out)
             }
-            Params::Canonical(params) | Params::Hashed(params, _) => {
+            Params::Hashed(params, _) => {
                 self.admit_params(now, arrival, &target, Cow::Borrowed(&params), None, out)
             }
         }

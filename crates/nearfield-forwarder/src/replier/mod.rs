@@ -119,7 +119,6 @@ impl<O: Observer> Replier<O> {
                 latency: Duration::ZERO,
                 failure: Some(failure),
                 identity: None,
-                params_sha256: None,
             });
         }
     }
@@ -183,7 +182,6 @@ impl<O: Observer> Replier<O> {
                 latency: now - waiter.arrived_at,
                 failure: reply.err(),
                 identity: Some(identity),
-                params_sha256: reply.is_err().then(|| identity.compute_params_sha256()),
             });
         }
         match waiter.face.id {
