@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_checker::ExecutionRecord;
-use nearfield_claims::{StorageError, SyncId};
+use nearfield_claims::{ResetResult, StorageError, SyncId};
 use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, ExitReason};
-use nearfield_wire::{Outbox, Time};
+use nearfield_wire::{Identity, Outbox, Time};
 
 use crate::disk::Disk;
 use crate::function::{RunningFunction, Step};
@@ -33,6 +33,12 @@ impl ComputeProcess {
             next_steps: Vec::new(),
             has_crashed: false,
             kill_time: None,
+        }
+    }
+
+    pub fn start_reset(&mut self, now: Time, identity: &Identity) {
+        if let Some(executor) = self.node.get_executor_mut() {
+            executor.start_reset(now, identity);
         }
     }
 
@@ -92,6 +98,10 @@ impl Simulation {
                 Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {
                     return self.exit_process(host, "write error");
                 }
+                Action::FinishReset {
+                    result: Ok(ResetResult::HasResult | ResetResult::Running) | Err(_),
+                    ..
+                } => {}
                 action => panic!("unexpected action of {}: {action:?}", self.peers[host].name),
             }
         }

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use nearfield_checker::{Tolerances, check_history};
 use nearfield_control::NodeState;
 use nearfield_wire::{Key, Role};
 
-use crate::function::FUNCTION_NAMES;
 use crate::host::{HostId, Process};
 use crate::simulation::Simulation;
 use crate::trace::trace;
@@ -86,11 +84,7 @@ impl Simulation {
         });
         self.wait_until("every outcome is replicated", Self::check_replication);
 
-        let history = &mut self.recorder.history;
-        history.functions = FUNCTION_NAMES.map(String::from).into();
-        history.executions.get_or_insert_default();
-        let verdict = check_history(history, &Tolerances::default());
-        assert!(verdict.is_clean(), "{verdict}");
+        self.recorder.check_promises();
     }
 
     pub fn wait_until(&mut self, description: &str, check_condition: impl Fn(&Self) -> Condition) {

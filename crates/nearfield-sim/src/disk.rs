@@ -107,6 +107,10 @@ impl Disk {
         self.0.borrow_mut().writes_until_error = write_count;
     }
 
+    pub fn read_claim_record(&self, key: &Key) -> Option<Bytes> {
+        self.get(Table::Claims, &key.0).expect("reads do not fail")
+    }
+
     pub fn has_outcome(&self, key: &Key) -> bool {
         contains_outcome(&self.0.borrow().content, key)
     }

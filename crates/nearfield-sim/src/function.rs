@@ -17,6 +17,7 @@ use crate::scenario::choose_value;
 use crate::timeline::Timeline;
 
 pub const FUNCTION_NAMES: [&str; 2] = ["/simulated/short", "/simulated/long"];
+pub const SHORT_FUNCTION_INDEX: u16 = 0;
 pub const FUNCTION_VERSION: &str = "1";
 const PROGRESS_PERIOD: Duration = Duration::from_millis(400);
 /// A result starts with the parameters' digest, the function's index and the execution ID.
@@ -84,6 +85,10 @@ fn get_number(params: &[u8], name: &str) -> u64 {
 /// Whether the function stops reporting progress for longer than the progress timeout.
 pub fn has_stall(request: &Request) -> bool {
     get_number(request.get_canonical_params(), "stall_us") > 0
+}
+
+pub fn ends_in_result(request: &Request) -> bool {
+    get_field(request.get_canonical_params(), "ending").as_str() == Some("result")
 }
 
 pub enum Step {

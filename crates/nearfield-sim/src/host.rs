@@ -4,7 +4,7 @@ use nearfield_claims::SyncId;
 use nearfield_client::{Device, Request};
 use nearfield_control::{Command, HostLockId, Operation};
 use nearfield_forwarder::Forwarder;
-use nearfield_wire::{FaceId, Peer, Role, Time};
+use nearfield_wire::{FaceId, Identity, Peer, Role, Time};
 
 use crate::clock::Clock;
 use crate::compute::ComputeProcess;
@@ -43,7 +43,8 @@ pub(crate) use with_endpoint;
 /// An event that waits for the process's next batch.
 pub enum Input {
     Open(FaceId),
-    Frames(FaceId, Vec<u8>),
+    /// Whole frames, and the time at which they would have arrived without a fault.
+    Frames(FaceId, Vec<u8>, Time),
     Close(FaceId),
     /// SIGTERM.
     Drain,
@@ -51,6 +52,7 @@ pub enum Input {
         id: u64,
         request: Box<Request>,
     },
+    Reset(Identity),
     SyncCompleted(SyncId),
     AdvanceExecution(u64),
     Consensus(ConsensusInput),
@@ -67,7 +69,7 @@ pub enum ConsensusInput {
 impl Input {
     pub fn get_face(&self) -> Option<FaceId> {
         match self {
-            Self::Open(face) | Self::Frames(face, _) | Self::Close(face) => Some(*face),
+            Self::Open(face) | Self::Frames(face, ..) | Self::Close(face) => Some(*face),
             _ => None,
         }
     }

@@ -202,7 +202,7 @@ impl Simulation {
                 with_endpoint!(process, |endpoint| endpoint
                     .handle_open(now, face, peer, out));
             }
-            (Some(Input::Frames(face, frames)), process) => {
+            (Some(Input::Frames(face, frames, due_time)), process) => {
                 self.recorder.fingerprint =
                     compute_hash((self.recorder.fingerprint, time, &frames));
                 let mut remaining = frames.as_slice();
@@ -211,6 +211,7 @@ impl Simulation {
                         .and_then(|length| remaining.split_off(..length))
                         .expect("endpoints send whole frames");
                     trace!(self at time, "{} -> {name}: {}", self.peers[sender].name, describe_frame(frame));
+                    self.recorder.record_delay(frame, time - due_time);
                     self.hosts[host].traffic.record_frame(frame);
                     self.hosts[sender].traffic.record_frame(frame);
                     with_endpoint!(&mut *process, |endpoint| endpoint
@@ -229,6 +230,9 @@ impl Simulation {
             }
             (Some(Input::Drain), Process::Router(router)) => router.start_drain(now, out),
             (Some(Input::Drain), Process::Compute(process)) => process.node.start_drain(now, out),
+            (Some(Input::Reset(identity)), Process::Compute(process)) => {
+                process.start_reset(now, &identity)
+            }
             (Some(Input::SyncCompleted(id)), Process::Compute(process)) => {
                 process.complete_sync(now, id)
             }

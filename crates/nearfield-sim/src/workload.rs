@@ -5,7 +5,7 @@ use std::time::Duration;
 use nearfield_checker::IdentityId;
 use nearfield_client::Request;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
-use nearfield_wire::{BlobReference, Failure, IdentityRef, Key, Role};
+use nearfield_wire::{BlobReference, Failure, Identity, IdentityRef, Key, Role};
 use rand::Rng;
 
 use crate::function::{FUNCTION_VERSION, draw_request};
@@ -19,6 +19,7 @@ pub const LONG_DEADLINE: Duration = Duration::from_secs(120);
 pub struct Subject {
     pub request: Request,
     pub identity: IdentityId,
+    pub wire_identity: Identity,
     pub key: Key,
     /// A device has received a saved outcome.
     pub is_saved: bool,
@@ -81,7 +82,8 @@ impl Simulation {
             } else {
                 params
             },
-        };
+        }
+        .to_identity();
         let key = wire_identity.compute_key();
         trace!(
             self,
@@ -91,6 +93,7 @@ impl Simulation {
         self.workload.subjects.push(Subject {
             request,
             identity,
+            wire_identity,
             key,
             is_saved: false,
             final_reply: None,

@@ -261,15 +261,17 @@ impl Network {
         }
         let segment = self.get_socket(id).in_flight.pop_front_if(|_| !is_stalled);
         self.schedule_delivery(timeline, id);
-        match (segment.map(|(_, segment)| segment), face) {
+        match (segment, face) {
             (None, _) => {}
-            (Some(Segment::Close), _) => self.close_socket(timeline, id.get_remote()),
+            (Some((_, Segment::Close)), _) => self.close_socket(timeline, id.get_remote()),
             // The receiving kernel answers with a reset.
             (Some(_), None) => self.send_segment(timeline, id.get_remote(), Segment::Close),
-            (Some(Segment::Hello), Some(face)) => self.arrivals.push_back((to, Input::Open(face))),
-            (Some(Segment::Frames(frames)), Some(face)) => {
-                self.arrivals.push_back((to, Input::Frames(face, frames)))
+            (Some((_, Segment::Hello)), Some(face)) => {
+                self.arrivals.push_back((to, Input::Open(face)))
             }
+            (Some((due_time, Segment::Frames(frames))), Some(face)) => self
+                .arrivals
+                .push_back((to, Input::Frames(face, frames, due_time))),
         }
     }
 

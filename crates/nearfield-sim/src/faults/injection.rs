@@ -1,140 +1,21 @@
-//! Fault injection. Every fault undoes itself after a random duration.
+//! What each fault does. Every fault undoes itself after a random duration.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_claims::MemoryStorage;
 use nearfield_control::Operation;
 use nearfield_wire::{Key, Role};
 use rand::Rng;
-use rand::seq::IteratorRandom;
 
+use super::FaultKind;
+use crate::function::{SHORT_FUNCTION_INDEX, ends_in_result};
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]
-#[strum(serialize_all = "kebab-case")]
-pub enum FaultKind {
-    /// The process dies and its supervisor survives.
-    Crash,
-    /// The process and its supervisor die.
-    Kill,
-    /// The host falls silent, loses unsynced writes and reboots.
-    PowerLoss,
-    Pause,
-    /// SIGTERM, followed by a restart.
-    Drain,
-    /// A request crashes every node that runs it.
-    CrashingRequest,
-    /// The targets lose both directions to all other hosts.
-    Partition,
-    /// The targets lose one direction to all other hosts.
-    OneWayPartition,
-    /// The targets lose a random subset of their directed paths.
-    PartialPartition,
-    /// Connections stall, and some reconnect before their delayed frames arrive.
-    Reconnection,
-    ClockStep,
-    SlowDisk,
-    FullDisk,
-    WriteError,
-    /// The node is restored from a backup on another host.
-    OldDisk,
-    /// The node is replaced by a new host with the same name.
-    EmptyDisk,
-    LeaderChange,
-    Join,
-    Remove,
-}
-
-impl FaultKind {
-    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
-}
-
-#[derive(Default)]
-pub struct FaultState {
-    /// Faults that are scheduled, or not yet undone.
-    pub unfinished_count: usize,
-    /// Set once the faults have healed. Only a crashing request can cause a later exit.
-    pub exit_count_at_recovery: Option<usize>,
-    pub spare_hosts: Vec<HostId>,
-    /// The hosts that have lost a disk since the cluster was last fully replicated.
-    pub lost_disks: BTreeSet<HostId>,
-}
-
 impl Simulation {
-    /// Faults at random times seldom fall between two messages of one request. Each fault therefore
-    /// follows a burst of calls closely, and often hits the replicas of that burst's identity.
-    pub fn schedule_faults(&mut self) {
-        let (mut subject_index, mut delay) = (0, Duration::ZERO);
-        for index in 0..self.scenario.fault_count {
-            let kind = choose_value(&mut self.timeline.rng, &self.scenario.fault_kinds);
-            if index == 0
-                || kind == FaultKind::CrashingRequest
-                || self.timeline.rng.random_ratio(2, 5)
-            {
-                subject_index = self.create_subject(kind == FaultKind::CrashingRequest);
-                delay = self
-                    .timeline
-                    .rng
-                    .random_range(Duration::ZERO..=self.scenario.duration);
-            }
-            self.schedule_burst(subject_index, delay);
-            let scale_seconds = choose_value(
-                &mut self.timeline.rng,
-                &[10.0 * self.scenario.network.max_latency_seconds, 0.3, 3.0],
-            );
-            delay += self.timeline.draw_duration(0.0..=scale_seconds);
-            let key = self.workload.subjects[subject_index].key;
-            self.schedule_fault_step(delay, move |simulation| simulation.inject_fault(kind, key));
-        }
-    }
-
-    fn schedule_fault_step(&mut self, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
-        self.faults.unfinished_count += 1;
-        self.timeline.schedule_callback(delay, |simulation| {
-            simulation.faults.unfinished_count -= 1;
-            step(simulation);
-        });
-    }
-
-    fn draw_targets(&mut self, key: Key) -> Vec<HostId> {
-        let nodes = 0..self.list_hosts(Role::Device).start;
-        let zone = &self.peers[self.timeline.rng.random_range(nodes.clone())].zone;
-        let latest_executor = self
-            .recorder
-            .history
-            .executions
-            .iter()
-            .flatten()
-            .next_back();
-        let mut count = choose_value(&mut self.timeline.rng, &[1, 1, 1, 1, 2, 2, nodes.len()]);
-        let candidates: Vec<HostId> = match self.timeline.rng.random_range(0..16) {
-            0..5 => self.list_replicas(key),
-            5..9 => latest_executor
-                .iter()
-                .map(|execution| execution.process.node as HostId)
-                .collect(),
-            9..11 => self.list_hosts(Role::Compute).collect(),
-            11 => self.list_hosts(Role::Controller).collect(),
-            12 => self.list_hosts(Role::ZoneRouter).collect(),
-            13 => self.list_hosts(Role::Edge).collect(),
-            14 => {
-                count = nodes.len();
-                nodes
-                    .filter(|&host| self.peers[host].zone == *zone)
-                    .collect()
-            }
-            _ => nodes.collect(),
-        };
-        candidates
-            .into_iter()
-            .choose_multiple(&mut self.timeline.rng, count)
-    }
-
-    fn inject_fault(&mut self, kind: FaultKind, key: Key) {
+    pub(super) fn inject_fault(&mut self, kind: FaultKind, key: Key) {
         let targets = self.draw_targets(key);
         // The bounds lie around the probe timeout, the progress timeout, the lease and the repair delay.
         let (minimum, maximum) = choose_value(
@@ -203,7 +84,7 @@ impl Simulation {
                 self.schedule_fault_step(duration, move |_| disk.set_writes_until_error(None));
             }
             (FaultKind::EmptyDisk, Role::Compute) => {
-                self.replace_host(host, MemoryStorage::new(), duration)
+                self.replace_disk(host, MemoryStorage::new(), duration);
             }
             (FaultKind::OldDisk, Role::Compute) => {
                 let (backup, age) = (
@@ -211,15 +92,33 @@ impl Simulation {
                     self.timeline.draw_duration(0.02..=20.0),
                 );
                 self.schedule_fault_step(age, move |simulation| {
-                    simulation.replace_host(host, backup, duration)
+                    simulation.replace_disk(host, backup, duration);
                 });
+            }
+            (FaultKind::ForcedRemoval, Role::Compute) => {
+                if self.replace_disk(host, MemoryStorage::new(), duration) {
+                    let delay = self.timeline.rng.random_range(Duration::ZERO..duration);
+                    self.schedule_fault_step(delay, move |simulation| {
+                        simulation.remove_node(host, true)
+                    });
+                }
+            }
+            (FaultKind::Reset, Role::Compute) => {
+                let saved = self
+                    .workload
+                    .subjects
+                    .iter()
+                    .filter(|subject| subject.is_saved && ends_in_result(&subject.request));
+                for identity in Vec::from_iter(saved.map(|subject| subject.wire_identity.clone())) {
+                    self.push_input(host, Input::Reset(identity));
+                }
             }
             (FaultKind::Remove, Role::Compute) => self.remove_node(host, false),
             _ => {}
         }
     }
 
-    pub fn remove_node(&mut self, host: HostId, force: bool) {
+    fn remove_node(&mut self, host: HostId, force: bool) {
         let operation = Operation::Remove {
             node: self.peers[host].name.clone(),
             force,
@@ -244,28 +143,45 @@ impl Simulation {
 
     fn cut_power(&mut self, host: HostId, duration: Duration) {
         self.end_process(host, "power loss", false);
-        self.hosts[host].disk.lose_power(&mut self.timeline.rng);
+        let (disk, subjects) = (&self.hosts[host].disk, &self.workload.subjects);
+        let claim_records = Vec::from_iter(
+            subjects
+                .iter()
+                .map(|subject| disk.read_claim_record(&subject.key)),
+        );
+        disk.lose_power(&mut self.timeline.rng);
+        for (subject, record) in subjects.iter().zip(claim_records) {
+            let overlaps_sync = subject.identity.function == SHORT_FUNCTION_INDEX
+                && !self.scenario.compute.sync_grants_first;
+            if overlaps_sync && disk.read_claim_record(&subject.key) != record {
+                self.recorder.record_lost_grant(subject.identity);
+            }
+        }
         self.hosts[host].reboot(&mut self.timeline);
         let boot_time = self.timeline.draw_duration(0.0..=2.0);
         self.start_outage(host, duration + boot_time);
     }
 
     /// Two copies of an outcome survive one lost disk, so a second loss must wait for the repair.
-    fn replace_host(&mut self, host: HostId, content: MemoryStorage, duration: Duration) {
+    /// Returns whether the disk was replaced.
+    fn replace_disk(&mut self, host: HostId, content: MemoryStorage, duration: Duration) -> bool {
         if self.check_membership().is_ok() {
             self.faults.lost_disks.clear();
         }
         if self.faults.lost_disks.iter().any(|&other| other != host) {
-            return;
+            return false;
         }
         trace!(self, "fault replaces the disk of {}", self.peers[host].name);
         self.faults.lost_disks.insert(host);
         self.recorder.coverage.increment("disk", "replaced");
-        // The new host cannot prove that the old one is dead.
-        self.hosts[host].host_locks.clear();
+        if self.timeline.rng.random() {
+            // The whole host is new, so it cannot prove that the old process is dead.
+            self.hosts[host].host_locks.clear();
+        }
         self.cut_power(host, duration);
         self.hosts[host].disk.replace_content(content);
         self.hosts[host].disk.set_full(false);
+        true
     }
 
     fn pause_host(&mut self, host: HostId, duration: Duration) {

@@ -1,0 +1,71 @@
+//! Fixed seeds. `cargo run -p nearfield-sim -- replay SEED` prints the events of a failing one.
+
+use nearfield_sim::scale::measure_control_traffic;
+use nearfield_sim::{Coverage, run_seed};
+use nearfield_wire::Role;
+use rayon::prelude::*;
+
+const SEED_COUNT: u64 = 400;
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
+    let reports: Vec<_> = (0..SEED_COUNT)
+        .into_par_iter()
+        .map(|seed| run_seed(seed, false))
+        .collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.failure, None, "seed {seed}");
+    }
+    let coverage: Coverage = reports.iter().map(|report| &report.coverage).sum();
+    for (category, name) in [
+        ("compute exit", "drained"),
+        ("compute exit", "evicted"),
+        ("compute exit", "kill timer"),
+        ("compute exit", "removed"),
+        ("compute exit", "write error"),
+        ("disk", "replaced"),
+        ("execution", "rerun"),
+        ("reconfiguration", "from a quorum"),
+        ("reconfiguration", "from a survivor"),
+        ("reconfiguration", "from disks"),
+        ("reply", "attempts-exhausted"),
+        ("reply", "busy"),
+        ("reply", "progress-timeout"),
+    ] {
+        assert!(
+            coverage.get_count(category, name) >= 10,
+            "{category}: {name} is rare in\n{coverage}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_replays_every_frame_at_the_same_time() {
+    (0..24).into_par_iter().for_each(|seed| {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false), "seed {seed}");
+    });
+    assert_ne!(
+        run_seed(0, false).fingerprint,
+        run_seed(1, false).fingerprint
+    );
+}
+
+#[test]
+fn control_traffic_per_node_does_not_grow_with_the_cluster() {
+    let (small, large) = rayon::join(
+        || measure_control_traffic(30),
+        || measure_control_traffic(75),
+    );
+    // A controller serves every compute node, so its traffic is proportional to their number.
+    for (small, large) in small
+        .steady
+        .iter()
+        .zip(large.steady)
+        .filter(|(small, _)| small.role != Role::Controller)
+    {
+        assert!(
+            large.mean.byte_count <= 1.2 * small.mean.byte_count,
+            "{small:?} grew to {large:?}"
+        );
+    }
+}
