@@ -108,9 +108,15 @@ impl Simulation {
             .collect()
     }
 
+    /// Whether `node remove` has finished, after which the operator stops starting the node.
     pub fn is_removed(&self, host: HostId) -> bool {
-        let node = self.consensus.get_map().find_node(&self.peers[host].name);
-        node.is_some_and(|node| node.state != NodeState::Member)
+        let map = self.consensus.get_map();
+        map.find_node(&self.peers[host].name)
+            .is_some_and(|node| match node.state {
+                NodeState::Member => false,
+                NodeState::Removed => map.count_shards(|copyset| copyset.depends_on(node.id)) == 0,
+                NodeState::ForceRemoved => true,
+            })
     }
 
     /// Whether the only copies of the outcome of `key` may be on disks that have not returned.

@@ -223,6 +223,11 @@ impl Network {
         let face = self.get_socket(dialer).face;
         self.interfaces[from].dial_targets.insert(to, face);
         self.send_segment(timeline, dialer, Segment::Hello);
+        // Only nodes wait for the other end's Hello.
+        if self.interfaces[from].is_device {
+            self.arrivals
+                .extend(face.map(|face| (from, Input::Open(face))));
+        }
     }
 
     fn flush_buffer(&mut self, timeline: &mut Timeline, id: SocketId, priority: Priority) {

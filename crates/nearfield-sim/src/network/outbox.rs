@@ -22,12 +22,16 @@ pub struct HostOutbox<'a> {
 impl HostOutbox<'_> {
     /// Returns the remote host of a face whose Hello has arrived.
     pub fn complete_handshake(&mut self, face: FaceId) -> HostId {
-        if let Some(id) = self.find_open_socket(face).filter(|id| id.side == 1) {
-            self.network.send_segment(self.timeline, id, Segment::Hello);
-        }
+        let socket = self.find_open_socket(face);
         let face = &mut self.network.interfaces[self.host].faces[face];
         face.has_opened = true;
-        face.remote
+        let remote = face.remote;
+        if let Some(id) =
+            socket.filter(|id| id.side == 1 && !self.network.interfaces[remote].is_device)
+        {
+            self.network.send_segment(self.timeline, id, Segment::Hello);
+        }
+        remote
     }
 
     /// Returns the remote host of `face`, unless the process has closed it.
