@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use nearfield_claims::{Engine, Event, Outcome, Settings, StorageError, SyncId};
@@ -27,6 +27,8 @@ struct Process {
 pub struct Cluster {
     pub message_count: u64,
     pub message_bytes: usize,
+    /// The wall time of each node's event batches.
+    pub busy_times: [Duration; REPLICA_COUNT],
     directory: PathBuf,
     now: Time,
     map: Arc<ClusterMap>,
@@ -62,6 +64,7 @@ impl Cluster {
         let mut cluster = Self {
             message_count: 0,
             message_bytes: 0,
+            busy_times: Default::default(),
             directory: directory.into(),
             now: Time::ZERO,
             map: Arc::new(ClusterMap::new_running(
@@ -221,7 +224,10 @@ impl Cluster {
     fn exchange_messages(&mut self, step: Duration) -> Result<()> {
         self.now += step;
         for index in 0..self.processes.len() {
-            for (face, frame) in self.run_batch(index)?.frames {
+            let start = Instant::now();
+            let out = self.run_batch(index)?;
+            self.busy_times[index] += start.elapsed();
+            for (face, frame) in out.frames {
                 self.message_count += 1;
                 self.message_bytes += frame.len();
                 if let Some((receiver, _)) = self

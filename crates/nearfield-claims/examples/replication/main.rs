@@ -24,11 +24,9 @@ struct Arguments {
     /// New requests per simulated second, over all three nodes.
     #[arg(long, default_value_t = 6000)]
     rate: u32,
-    /// The length of the outage, in simulated seconds.
-    #[arg(long, default_value_t = 30)]
-    outage_seconds: u64,
-    #[arg(long, default_value_t = 3)]
-    outage_count: u32,
+    /// For each outage in turn, the number of results that the stopped node misses.
+    #[arg(long, value_delimiter = ',', default_value = "18000,180000")]
+    missed_counts: Vec<u64>,
 }
 
 fn read_thread_cpu_time() -> anyhow::Result<Duration> {
@@ -52,20 +50,18 @@ fn main() -> anyhow::Result<()> {
         cluster.message_bytes as f64 / request_count,
     );
 
-    for _ in 0..arguments.outage_count {
+    for missed_count in arguments.missed_counts {
         cluster.stop_last_node()?;
-        let missed_requests = cluster.save_results(
-            arguments.outage_seconds * u64::from(arguments.rate),
-            interval,
-        )?;
-        let (start, start_cpu_time) = (Instant::now(), read_thread_cpu_time()?);
+        let missed_requests = cluster.save_results(missed_count, interval)?;
+        let start = Instant::now();
+        cluster.busy_times = Default::default();
         (cluster.message_count, cluster.message_bytes) = (0, 0);
         cluster.restart_last_node()?;
         println!(
-            "catch-up of {} results: {:.2?} ({:.2?} of CPU), {} messages, {} bytes",
+            "catch-up of {} results: {:.2?} (by node: {:.2?}), {} messages, {} bytes",
             missed_requests.end - missed_requests.start,
             start.elapsed(),
-            read_thread_cpu_time()? - start_cpu_time,
+            cluster.busy_times,
             cluster.message_count,
             cluster.message_bytes,
         );
