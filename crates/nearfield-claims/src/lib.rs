@@ -19,14 +19,16 @@ mod operation;
 mod outcome;
 mod replica;
 mod rule;
+mod settings;
 mod storage;
 mod topology;
 
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label};
-pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Settings, Statistics};
+pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use event::{Event, FailureReason, ResetResult};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 pub use outcome::{Outcome, OutcomeKind};
+pub use settings::Settings;
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};

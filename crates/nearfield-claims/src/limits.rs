@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nearfield_wire::limits::{MAX_FRAME_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
+use nearfield_wire::limits::{
+    MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT,
+};
 
 /// An identity is exhausted after this many attempts have crashed.
 pub const MAX_ATTEMPTS: u8 = 2;
@@ -12,6 +14,8 @@ pub const MAX_INLINE_BYTES: usize = 32 << 10;
 pub const SEGMENT_BYTES: usize = 64 << 10;
 /// The number of segments that one download may have in flight.
 pub const SEGMENT_WINDOW: u32 = 8;
+/// The total size of the large outcomes that a node reads into memory at once. Others wait.
+pub const MAX_DELIVERY_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// Messages for a face with more queued bytes are dropped, and retransmitted later.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 

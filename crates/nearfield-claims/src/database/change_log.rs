@@ -137,3 +137,76 @@ impl<S: Storage> Database<S> {
             .collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nearfield_control::{Incarnation, NodeId};
+
+    use super::*;
+    use crate::MemoryStorage;
+    use crate::model::create_initial_map;
+
+    fn open_database(
+        storage: MemoryStorage,
+        generation: u32,
+        append_count: u64,
+    ) -> Database<MemoryStorage> {
+        let mut database = Database::open(
+            storage,
+            &create_initial_map(),
+            Incarnation::new(NodeId(0), generation),
+        )
+        .unwrap();
+        (0..append_count).for_each(|_| database.append_change(Key([0; 32]), Ballot::ZERO).unwrap());
+        database
+    }
+
+    fn count_changes(
+        database: &Database<MemoryStorage>,
+        generation: u32,
+        sequence: u64,
+    ) -> Option<usize> {
+        let listing = database
+            .list_changes(
+                std::slice::from_ref(&(0..1)),
+                LogPosition {
+                    generation,
+                    sequence,
+                },
+            )
+            .unwrap()?;
+        let LogPosition {
+            generation,
+            sequence,
+        } = listing.position;
+        let later_count = if listing.is_complete {
+            0
+        } else {
+            count_changes(database, generation, sequence)?
+        };
+        Some(listing.entries.len() + later_count)
+    }
+
+    #[test]
+    fn ring_lists_across_its_end_and_refuses_overwritten_positions() {
+        let first = open_database(MemoryStorage::new(), 1, CHANGE_LOG_CAPACITY + 100);
+        let second = open_database(first.storage, 2, 5);
+        assert_eq!(
+            count_changes(&second, 1, CHANGE_LOG_CAPACITY - 10),
+            Some(115)
+        );
+        assert_eq!(
+            count_changes(&second, 1, 105),
+            Some(CHANGE_LOG_CAPACITY as usize)
+        );
+        assert_eq!(count_changes(&second, 1, 104), None);
+    }
+
+    #[test]
+    fn old_disk_lists_reused_sequence_numbers_again() {
+        let old_disk = open_database(MemoryStorage::new(), 1, 10).storage;
+        let restored = open_database(old_disk, 3, 50);
+        assert_eq!(count_changes(&restored, 1, 40), Some(50));
+        assert_eq!(count_changes(&restored, 2, 45), None);
+    }
+}

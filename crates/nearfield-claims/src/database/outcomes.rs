@@ -53,7 +53,8 @@ impl<S: Storage> Database<S> {
         replaced_body.map_or(Ok(()), |body| self.collect_body(key, body))
     }
 
-    pub fn delete_outcome(&mut self, key: Key) -> StorageResult {
+    /// Returns whether the outcome had segments, whose deletion is enough work for one batch.
+    pub fn delete_outcome(&mut self, key: Key) -> StorageResult<bool> {
         let body = self
             .read_outcome(key)?
             .and_then(|record| record.get_segmented_body());
@@ -61,7 +62,9 @@ impl<S: Storage> Database<S> {
             self.mark_body(key, body)?;
         }
         self.delete(Table::Outcomes, &key.0)?;
-        body.map_or(Ok(()), |body| self.collect_body(key, body))
+        body.map_or(Ok(false), |body| {
+            self.collect_body(key, body).map(|()| true)
+        })
     }
 
     /// Lists up to `limit` outcomes from `start` up to the first key of `end_shard`.
@@ -102,14 +105,18 @@ impl<S: Storage> Database<S> {
         for (entry, ()) in &entries {
             let expires_at = u64::from_be_bytes(*entry.first_chunk().expect("8 of 40 bytes"));
             let key = Key(*entry.last_chunk().expect("32 of 40 bytes"));
+            let mut had_segments = false;
             if let Some(header) = self.read_outcome_header(key)?
                 && header.expires_at == Some(expires_at)
             {
-                self.delete_outcome(key)?;
+                had_segments = self.delete_outcome(key)?;
                 expired.deleted.push((key, header.ballot));
             }
             self.delete(Table::Expiry, entry)?;
-            expired.resume_seconds = (entries.len() == limit).then_some(expires_at);
+            expired.resume_seconds = (had_segments || entries.len() == limit).then_some(expires_at);
+            if had_segments {
+                break;
+            }
         }
         Ok(expired)
     }

@@ -10,7 +10,7 @@ use nearfield_wire::{Key, Time};
 use super::Engine;
 use super::links::Links;
 use crate::database::StorageResult;
-use crate::limits::{MAX_DOWNLOAD_RETRIES, SEGMENT_WINDOW};
+use crate::limits::{MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, SEGMENT_WINDOW};
 use crate::message::{Message, Request, SegmentMessage};
 use crate::operation::{LocatedOutcome, Operation};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
@@ -91,6 +91,15 @@ impl<S: Storage> Engine<S> {
         }
         if id.is_to_disk {
             self.replica.database.mark_body(key, body)?;
+        } else {
+            let used_bytes: usize = self
+                .downloads
+                .values()
+                .map(|download| download.content.capacity())
+                .sum();
+            if used_bytes + body.length as usize > MAX_DELIVERY_BYTES {
+                return self.drive_operation(key, Operation::back_off);
+            }
         }
         let mut download = Download {
             source: outcome.source,

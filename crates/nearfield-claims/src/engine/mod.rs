@@ -1,6 +1,8 @@
 //! The engine that a compute node embeds: its inputs, its timers and the dispatch of messages.
 
+mod calls;
 mod catch_up;
+mod claim_messages;
 mod downloads;
 mod gaps;
 mod hedging;
@@ -9,6 +11,7 @@ mod maintenance;
 mod operations;
 mod reconfiguration;
 mod report;
+mod wakeup;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,53 +23,19 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use report::{GrantReport, KeyReport, OutcomeReport, Statistics};
+use wakeup::Wakeup;
 
 use crate::ballot::BallotClock;
 use crate::database::{Database, StorageResult};
-use crate::limits::{MAINTENANCE_INTERVAL, MAX_SYNC_DELAY, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
+use crate::limits::{MAINTENANCE_INTERVAL, MAX_SYNC_DELAY, TIMER_GRANULARITY};
 use crate::message::Message;
 use crate::operation::Action;
 use crate::replica::Replica;
 use crate::topology::Topology;
-use crate::{Event, OpenError, Storage, StorageError, SyncId};
+use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
 /// The pause between two windows of segments that a node transfers to or from its own disk.
 const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Settings {
-    /// Syncs the grants of short functions before they run, as for long ones. A simultaneous power
-    /// loss on all replicas then forgets no attempt. It is off because it doubles the syncs per
-    /// request and adds one to the latency; turn it on if short functions must never exceed two
-    /// attempts. See `journal/claims.md`.
-    pub sync_grants_first: bool,
-    /// How long a short execution's claim and store wait for two replicas before they ask the third.
-    /// Zero asks all three at once.
-    pub hedge_delay: Duration,
-}
-
-/// The earliest time at which any part of the engine may have work.
-struct Wakeup(Time);
-
-impl Wakeup {
-    /// Returns `deadline`, after making sure that the engine wakes by then.
-    fn schedule(&mut self, deadline: Time) -> Time {
-        self.0 = self.0.min(deadline);
-        deadline
-    }
-
-    fn schedule_retransmission(&mut self, now: Time) -> Time {
-        self.schedule((now + RETRANSMIT_INTERVAL).round_up(TIMER_GRANULARITY))
-    }
-
-    /// Returns whether `deadline` has passed, and schedules it otherwise.
-    fn check_deadline(&mut self, now: Time, deadline: Time) -> bool {
-        if deadline > now {
-            self.schedule(deadline);
-        }
-        deadline <= now
-    }
-}
 
 /// The coordinator and the replica of one incarnation.
 ///

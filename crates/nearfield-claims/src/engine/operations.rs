@@ -1,10 +1,9 @@
-//! Drives this node's operations, and routes claim messages to them and to the replica.
+//! Drives this node's operations: their timers, their actions and their conclusions.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_control::{Incarnation, NodeId};
-use nearfield_wire::limits::PROGRESS_INTERVAL;
+use nearfield_control::NodeId;
 use nearfield_wire::{Identity, Key, Shard, Time};
 use rand::Rng;
 
@@ -13,11 +12,11 @@ use super::downloads::Consumer;
 use super::hedging::Hedge;
 use crate::database::StorageResult;
 use crate::limits::{
-    HOLDER_TIMEOUT, MAX_BACKOFF, MAX_INLINE_BYTES, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT,
-    RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
+    HOLDER_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL,
+    TIMER_GRANULARITY,
 };
-use crate::message::{ClaimMessage, HolderStatus, Message, Request, Vote};
-use crate::operation::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Timer};
+use crate::message::{ClaimMessage, Message};
+use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
 use crate::outcome::{Body, SegmentedBody};
 use crate::topology::VoterSet;
 use crate::{Event, FailureReason, Outcome, Storage};
@@ -25,15 +24,15 @@ use crate::{Event, FailureReason, Outcome, Storage};
 pub(super) struct Entry {
     pub operation: Operation,
     /// The content of this node's outcome, from which replicas fetch segments.
-    content: Option<Bytes>,
+    pub content: Option<Bytes>,
     deadline: Time,
     timer_duration: Duration,
     /// The sum of the timers that have expired without a quorum. Unlike elapsed time, it does not
     /// count a pause of this process.
-    quorum_wait: Duration,
+    pub quorum_wait: Duration,
     is_attached: bool,
     pub hedge: Hedge,
-    next_transfer_report: Time,
+    pub next_transfer_report: Time,
 }
 
 impl Entry {
@@ -47,195 +46,6 @@ impl Entry {
 }
 
 impl<S: Storage> Engine<S> {
-    /// Looks for a saved outcome or a running holder. It never claims.
-    ///
-    /// Like every `start_` method, it does nothing and returns false if `key` has an operation.
-    pub fn start_lookup(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        self.start_operation(now, key, identity, Goal::Lookup)
-    }
-
-    /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
-    pub fn start_claim(&mut self, now: Time, key: Key, identity: Identity, is_long: bool) -> bool {
-        let sync_first = is_long || self.settings.sync_grants_first;
-        self.start_operation(
-            now,
-            key,
-            identity,
-            Goal::Claim {
-                attempt: 1,
-                sync_first,
-            },
-        )
-    }
-
-    /// Clears a saved error or exhausted attempts.
-    pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        self.start_operation(now, key, identity, Goal::Reset { has_cleared: false })
-    }
-
-    /// Saves the outcome of the execution that [`Event::Granted`] allowed, retrying until it is
-    /// saved. It expires after `retention`, if there is one.
-    pub fn save_outcome(
-        &mut self,
-        now: Time,
-        key: Key,
-        outcome: Outcome,
-        retention: Option<Duration>,
-    ) {
-        let (kind, content) = outcome.into_parts();
-        let expires_at =
-            retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
-        let mut spare = None;
-        if let Some(entry) = self.operations.get_mut(&key) {
-            entry.content.get_or_insert_with(|| content.clone());
-            if let Hedge::Omitted(node) = entry.hedge
-                && content.len() <= MAX_INLINE_BYTES
-            {
-                spare = self.select_spare_replica(key, Some(node));
-            }
-        }
-        self.process_input(now, |engine| {
-            engine.drive_hedged_operation(key, spare, |operation, context| {
-                operation.save_outcome(context, kind, &content, expires_at)
-            })
-        });
-    }
-
-    /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
-    /// may be cancelled only if its execution has not started; it then uses no attempt.
-    pub fn cancel_operation(&mut self, now: Time, key: Key) {
-        self.process_input(now, |engine| {
-            let mut is_cancelled = true;
-            engine.drive_operation(key, |operation, context| {
-                is_cancelled = operation.cancel(context)
-            })?;
-            if is_cancelled {
-                engine.operations.remove(&key);
-                engine.cancel_delivery(key);
-                engine.events.retain(|event| event.get_key() != Some(key));
-            }
-            Ok(())
-        });
-    }
-
-    /// Relays the progress of this node's execution to the nodes that are attached to it.
-    pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
-        let followers = self
-            .operations
-            .get(&key)
-            .map_or(&[][..], |entry| entry.operation.get_followers());
-        for follower in followers
-            .iter()
-            .filter(|follower| **follower != self.topology.local.node)
-        {
-            self.links
-                .send(*follower, Message::Progress { key, fraction });
-        }
-    }
-
-    pub(super) fn handle_progress(&mut self, sender: NodeId, key: Key, fraction: Option<f32>) {
-        if self
-            .operations
-            .get_mut(&key)
-            .is_some_and(|entry| entry.operation.handle_progress(sender))
-        {
-            self.events.push_back(Event::Progress { key, fraction });
-        }
-    }
-
-    /// Reports that segments of the outcome of `key` have been transferred.
-    pub(super) fn report_transfer_progress(&mut self, key: Key) {
-        if let Some(entry) = self.operations.get_mut(&key)
-            && entry.next_transfer_report <= self.now
-        {
-            entry.next_transfer_report = self.now + PROGRESS_INTERVAL;
-            entry.quorum_wait = Duration::ZERO;
-            self.events.push_back(Event::Progress {
-                key,
-                fraction: None,
-            });
-            self.report_progress(key, None);
-        }
-    }
-
-    pub(super) fn handle_claim_message(
-        &mut self,
-        sender: Incarnation,
-        key: Key,
-        message: ClaimMessage,
-    ) -> StorageResult {
-        match message {
-            ClaimMessage::Request(request) => self.handle_request(sender.node, key, request),
-            ClaimMessage::Reply(reply) => {
-                if reply.vote != Vote::Accepted {
-                    self.send_withheld_request(key, Time::MAX);
-                }
-                self.drive_operation(key, |operation, context| {
-                    operation.handle_reply(context, sender, reply)
-                })
-            }
-            ClaimMessage::Withdraw(ballot) => self
-                .replica
-                .update_record(key, |record| record.withdraw_claim(ballot)),
-            ClaimMessage::Release(ballot) => self
-                .replica
-                .update_record(key, |record| record.release_claim(ballot)),
-            ClaimMessage::QueryHolder(ballot) => {
-                if ballot.owner == self.topology.local {
-                    let entry = self.operations.get_mut(&key);
-                    let status = entry.map_or(HolderStatus::Left, |entry| {
-                        entry.operation.handle_query(sender.node, ballot)
-                    });
-                    self.links.send(
-                        sender.node,
-                        Message::Claim(key, ClaimMessage::HolderStatus(ballot, status)),
-                    );
-                }
-                Ok(())
-            }
-            ClaimMessage::HolderStatus(ballot, status) => {
-                if status == HolderStatus::Left && self.replica.get_record(key).is_some() {
-                    self.replica
-                        .update_record(key, |record| record.release_claim(ballot))?;
-                }
-                self.drive_operation(key, |operation, context| {
-                    operation.handle_holder_status(context, ballot, status)
-                })
-            }
-        }
-    }
-
-    pub(super) fn handle_request(
-        &mut self,
-        sender: NodeId,
-        key: Key,
-        request: Request,
-    ) -> StorageResult {
-        self.clock.observe_ballot(request.get_ballot());
-        match (
-            self.replica
-                .handle_request(&mut self.topology, key, &request)?,
-            request,
-        ) {
-            (Some((reply, sync)), _) => self.send_after_sync(
-                sync,
-                sender,
-                Message::Claim(key, ClaimMessage::Reply(reply)),
-            ),
-            (None, Request::Store { record, source }) => {
-                self.start_download(
-                    key,
-                    LocatedOutcome { record, source },
-                    Consumer::Store {
-                        coordinator: sender,
-                    },
-                )?;
-            }
-            (None, _) => unreachable!("only a store has segments"),
-        }
-        Ok(())
-    }
-
     pub(super) fn expire_operation_timers(&mut self) -> StorageResult {
         let mut expired = Vec::new();
         for (key, entry) in &mut self.operations {
@@ -279,7 +89,7 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Like [`drive_operation`](Self::drive_operation), but withholds a request for `spare`.
-    fn drive_hedged_operation(
+    pub(super) fn drive_hedged_operation(
         &mut self,
         key: Key,
         spare: Option<NodeId>,
@@ -313,6 +123,9 @@ impl<S: Storage> Engine<S> {
                     entry.hedge = Hedge::Off;
                     self.links.send(node, Message::Claim(key, message));
                 }
+                // After a stall of this process, the probe timer may fire before the hedge.
+                Action::Suspect(suspect) if matches!(entry.hedge, Hedge::Withheld { node, .. } if node == suspect) =>
+                    {}
                 Action::Suspect(node) => self.links.suspect_node(self.now, node),
                 Action::ReportGap(replica) => self.gaps.report_gap(
                     self.now,
@@ -375,7 +188,13 @@ impl<S: Storage> Engine<S> {
             .is_quorum()
     }
 
-    fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {
+    pub(super) fn start_operation(
+        &mut self,
+        now: Time,
+        key: Key,
+        identity: Identity,
+        goal: Goal,
+    ) -> bool {
         let std::collections::btree_map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };

@@ -12,3 +12,5 @@ mod search;
 mod steps;
 mod system;
 mod tests;
+
+pub(crate) use maps::create_initial_map;

@@ -4,6 +4,7 @@
 
 mod decisions;
 mod holders;
+mod interface;
 mod round;
 
 use std::sync::Arc;
@@ -13,81 +14,18 @@ use nearfield_control::{Incarnation, Members, NodeId};
 use nearfield_wire::{Identity, Key};
 use smallvec::SmallVec;
 
+pub(crate) use interface::{Action, Conclusion, Context, Goal, Timer};
 pub(crate) use round::LocatedOutcome;
 use round::{Holders, Round};
 
-use crate::ballot::BallotClock;
 use crate::message::{ClaimMessage, HeldClaim, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
-use crate::topology::{Topology, VoterSet};
-use crate::{Ballot, FailureReason, OutcomeKind, ResetResult};
+use crate::topology::VoterSet;
+use crate::{Ballot, FailureReason, OutcomeKind};
 
 /// After this many timeouts, a claim without a quorum frees its slot, and a store whose segments
 /// come from another node looks for a new source.
 const STALLED_ROUND_TIMEOUTS: u8 = 3;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Goal {
-    Lookup,
-    Claim {
-        attempt: u8,
-        sync_first: bool,
-    },
-    /// Saves the outcome of this node's execution, whose ballot is that of the claim.
-    Save(Arc<OutcomeRecord>),
-    /// `has_cleared` is set once a round has found an error or a dead attempt.
-    Reset {
-        has_cleared: bool,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Timer {
-    Probe,
-    Retransmit,
-    Holder,
-    Backoff { retry_count: u8 },
-    Never,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Conclusion {
-    /// `is_own` tells whether this operation's execution produced the content.
-    Saved {
-        outcome: LocatedOutcome,
-        is_own: bool,
-    },
-    NotFound,
-    Failed(FailureReason),
-    Reset(ResetResult),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
-    Send(NodeId, ClaimMessage),
-    /// Replaces the operation's timer.
-    SetTimer(Timer),
-    /// The node has missed a probe.
-    Suspect(NodeId),
-    /// The replica is being bypassed, which its observers must record.
-    ReportGap(Incarnation),
-    Run {
-        attempt: u8,
-    },
-    ReportAttached,
-    Conclude(Conclusion),
-}
-
-/// The state that the operations of one node share.
-pub(crate) struct Context<'a> {
-    pub topology: &'a mut Topology,
-    pub clock: &'a mut BallotClock,
-    pub may_claim: bool,
-    pub is_suspected: &'a dyn Fn(NodeId) -> bool,
-    /// Tells whether the observers of a replica have recorded that it may miss outcomes now.
-    pub may_bypass: &'a dyn Fn(Incarnation) -> bool,
-    pub actions: &'a mut Vec<Action>,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {

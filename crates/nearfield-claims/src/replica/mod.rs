@@ -168,7 +168,9 @@ impl<S: Storage> Replica<S> {
             .database
             .list_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
         for (key, _) in &listing.entries {
-            self.database.delete_outcome(*key)?;
+            if self.database.delete_outcome(*key)? {
+                return Ok(Some(*key));
+            }
         }
         Ok(listing.get_resume_key())
     }

@@ -4,6 +4,7 @@ mod catch_up;
 mod claims;
 mod harness;
 mod history;
+mod large_outcomes;
 mod network;
 mod node;
 mod random_faults;

@@ -44,7 +44,7 @@ fn run_seed(seed: u64) {
         node_count,
         Settings {
             sync_grants_first: seed.is_multiple_of(3),
-            hedge_delay: Duration::from_millis(seed % 4 * 2),
+            hedge_delay: Duration::from_millis(seed / 4 % 4 * 2),
         },
         seed,
     );

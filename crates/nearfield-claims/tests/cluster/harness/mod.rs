@@ -46,7 +46,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(node_count: usize) -> Self {
-        Self::start_with_settings(node_count, Settings::default(), 0)
+        Self::start_with_settings(
+            node_count,
+            Settings {
+                hedge_delay: Duration::from_millis(4),
+                ..Settings::default()
+            },
+            0,
+        )
     }
 
     pub fn start_with_settings(node_count: usize, settings: Settings, seed: u64) -> Self {

@@ -1,0 +1,127 @@
+//! The calls that start, continue and cancel this node's operations, and the relay of progress.
+
+use std::time::Duration;
+
+use nearfield_control::NodeId;
+use nearfield_wire::limits::PROGRESS_INTERVAL;
+use nearfield_wire::{Identity, Key, Time};
+
+use super::Engine;
+use super::hedging::Hedge;
+use crate::limits::MAX_INLINE_BYTES;
+use crate::message::Message;
+use crate::operation::Goal;
+use crate::{Event, Outcome, Storage};
+
+impl<S: Storage> Engine<S> {
+    /// Looks for a saved outcome or a running holder. It never claims.
+    ///
+    /// Like every `start_` method, it does nothing and returns false if `key` has an operation.
+    pub fn start_lookup(&mut self, now: Time, key: Key, identity: Identity) -> bool {
+        self.start_operation(now, key, identity, Goal::Lookup)
+    }
+
+    /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
+    pub fn start_claim(&mut self, now: Time, key: Key, identity: Identity, is_long: bool) -> bool {
+        let sync_first = is_long || self.settings.sync_grants_first;
+        self.start_operation(
+            now,
+            key,
+            identity,
+            Goal::Claim {
+                attempt: 1,
+                sync_first,
+            },
+        )
+    }
+
+    /// Clears a saved error or exhausted attempts.
+    pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
+        self.start_operation(now, key, identity, Goal::Reset { has_cleared: false })
+    }
+
+    /// Saves the outcome of the execution that [`Event::Granted`] allowed, retrying until it is
+    /// saved. It expires after `retention`, if there is one.
+    pub fn save_outcome(
+        &mut self,
+        now: Time,
+        key: Key,
+        outcome: Outcome,
+        retention: Option<Duration>,
+    ) {
+        let (kind, content) = outcome.into_parts();
+        let expires_at =
+            retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
+        let mut spare = None;
+        if let Some(entry) = self.operations.get_mut(&key) {
+            entry.content.get_or_insert_with(|| content.clone());
+            if let Hedge::Omitted(node) = entry.hedge
+                && content.len() <= MAX_INLINE_BYTES
+            {
+                spare = self.select_spare_replica(key, Some(node));
+            }
+        }
+        self.process_input(now, |engine| {
+            engine.drive_hedged_operation(key, spare, |operation, context| {
+                operation.save_outcome(context, kind, &content, expires_at)
+            })
+        });
+    }
+
+    /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
+    /// may be cancelled only if its execution has not started; it then uses no attempt.
+    pub fn cancel_operation(&mut self, now: Time, key: Key) {
+        self.process_input(now, |engine| {
+            let mut is_cancelled = true;
+            engine.drive_operation(key, |operation, context| {
+                is_cancelled = operation.cancel(context)
+            })?;
+            if is_cancelled {
+                engine.operations.remove(&key);
+                engine.cancel_delivery(key);
+                engine.events.retain(|event| event.get_key() != Some(key));
+            }
+            Ok(())
+        });
+    }
+
+    /// Relays the progress of this node's execution to the nodes that are attached to it.
+    pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
+        let followers = self
+            .operations
+            .get(&key)
+            .map_or(&[][..], |entry| entry.operation.get_followers());
+        for follower in followers
+            .iter()
+            .filter(|follower| **follower != self.topology.local.node)
+        {
+            self.links
+                .send(*follower, Message::Progress { key, fraction });
+        }
+    }
+
+    pub(super) fn handle_progress(&mut self, sender: NodeId, key: Key, fraction: Option<f32>) {
+        if self
+            .operations
+            .get_mut(&key)
+            .is_some_and(|entry| entry.operation.handle_progress(sender))
+        {
+            self.events.push_back(Event::Progress { key, fraction });
+        }
+    }
+
+    /// Reports that segments of the outcome of `key` have been transferred.
+    pub(super) fn report_transfer_progress(&mut self, key: Key) {
+        if let Some(entry) = self.operations.get_mut(&key)
+            && entry.next_transfer_report <= self.now
+        {
+            entry.next_transfer_report = self.now + PROGRESS_INTERVAL;
+            entry.quorum_wait = Duration::ZERO;
+            self.events.push_back(Event::Progress {
+                key,
+                fraction: None,
+            });
+            self.report_progress(key, None);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What passes between an operation and its driver.
+
+use std::sync::Arc;
+
+use nearfield_control::{Incarnation, NodeId};
+
+use super::LocatedOutcome;
+use crate::ballot::BallotClock;
+use crate::message::ClaimMessage;
+use crate::outcome::OutcomeRecord;
+use crate::topology::Topology;
+use crate::{FailureReason, ResetResult};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Goal {
+    Lookup,
+    Claim {
+        attempt: u8,
+        sync_first: bool,
+    },
+    /// Saves the outcome of this node's execution, whose ballot is that of the claim.
+    Save(Arc<OutcomeRecord>),
+    /// `has_cleared` is set once a round has found an error or a dead attempt.
+    Reset {
+        has_cleared: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timer {
+    Probe,
+    Retransmit,
+    Holder,
+    Backoff { retry_count: u8 },
+    Never,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Conclusion {
+    /// `is_own` tells whether this operation's execution produced the content.
+    Saved {
+        outcome: LocatedOutcome,
+        is_own: bool,
+    },
+    NotFound,
+    Failed(FailureReason),
+    Reset(ResetResult),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Send(NodeId, ClaimMessage),
+    /// Replaces the operation's timer.
+    SetTimer(Timer),
+    /// The node has missed a probe.
+    Suspect(NodeId),
+    /// The replica is being bypassed, which its observers must record.
+    ReportGap(Incarnation),
+    Run {
+        attempt: u8,
+    },
+    ReportAttached,
+    Conclude(Conclusion),
+}
+
+/// The state that the operations of one node share.
+pub(crate) struct Context<'a> {
+    pub topology: &'a mut Topology,
+    pub clock: &'a mut BallotClock,
+    pub may_claim: bool,
+    pub is_suspected: &'a dyn Fn(NodeId) -> bool,
+    /// Tells whether the observers of a replica have recorded that it may miss outcomes now.
+    pub may_bypass: &'a dyn Fn(Incarnation) -> bool,
+    pub actions: &'a mut Vec<Action>,
+}
