@@ -171,6 +171,7 @@ impl Simulation {
                 self.check_fencing(self.network.resolve_address(&node.address));
             }
             for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
+                self.record_undetected_rollback(copyset);
                 self.recorder.coverage.increment(
                     "reconfiguration",
                     match copyset.next.as_ref().map(|next| next.recovery) {

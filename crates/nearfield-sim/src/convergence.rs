@@ -84,7 +84,7 @@ impl Simulation {
         });
         self.wait_until("every outcome is replicated", Self::check_replication);
 
-        self.recorder.check_promises();
+        self.check_promises();
     }
 
     pub fn wait_until(&mut self, description: &str, check_condition: impl Fn(&Self) -> Condition) {

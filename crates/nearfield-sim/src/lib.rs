@@ -18,6 +18,7 @@ mod function;
 mod host;
 mod lifecycle;
 mod network;
+mod promises;
 mod recorder;
 mod report;
 pub mod scale;

@@ -1,17 +1,13 @@
 //! Records what devices see, and checks the properties that need a view of the whole cluster.
 
-use std::time::Duration;
-
-use nearfield_checker::{
-    ExecutionRecord, History, IdentityId, Outcome, RequestRecord, Tolerances, check_history,
-};
-use nearfield_client::{CallResult, Event, Request};
-use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, ErrorCode, Failure, Packet, Role, Time};
+use nearfield_checker::{History, IdentityId, Outcome, RequestRecord};
+use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
+use nearfield_wire::{ErrorCode, Failure, Role, Time};
 
 use crate::Coverage;
-use crate::function::{FUNCTION_NAMES, has_stall, parse_error, parse_result};
+use crate::function::{has_stall, parse_error, parse_result};
 use crate::host::{HostId, Process};
+use crate::promises::Exceptions;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::workload::{Call, LONG_DEADLINE};
@@ -22,11 +18,7 @@ pub struct Recorder {
     pub coverage: Coverage,
     /// A hash of every delivered frame and its time.
     pub fingerprint: u64,
-    /// The longest time for which a fault has delayed a progress report. A report's age leaves that
-    /// time out, so a device can believe that progress is more recent than it is.
-    pub max_progress_delay: Duration,
-    /// Executions of short functions whose grant was lost, unsynced, in a power loss.
-    unsynced_executions: Vec<u64>,
+    pub exceptions: Exceptions,
     /// By call ID, the resends to another edge router that have not been answered.
     resend_counts: Vec<u32>,
 }
@@ -39,65 +31,6 @@ impl Recorder {
             .push(RequestRecord::new(identity, device as u32, 0, 0));
         self.resend_counts.push(0);
         self.resend_counts.len() as u64 - 1
-    }
-
-    pub fn record_lost_grant(&mut self, identity: IdentityId) {
-        let executions = self
-            .history
-            .executions
-            .iter()
-            .flatten()
-            .filter(|execution| execution.identity == identity);
-        self.unsynced_executions
-            .extend(executions.map(|execution| execution.execution_id));
-    }
-
-    pub fn record_delay(&mut self, frame: &[u8], delay: Duration) {
-        if delay > self.max_progress_delay
-            && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
-            && let Ok(LinkMessage::Progress(_)) = LinkMessage::decode(payload)
-        {
-            self.max_progress_delay = delay;
-        }
-    }
-
-    /// Checks P1 to P5, with the one exception that the guarantees state: unless grants are synced
-    /// first, a power loss can forget an attempt. That attempt must still have crashed before the next.
-    pub fn check_promises(&mut self) {
-        let History {
-            executions,
-            exits,
-            requests,
-            functions,
-        } = &mut self.history;
-        *functions = FUNCTION_NAMES.map(String::from).into();
-        let all = executions.take().unwrap_or_default();
-        let is_forgotten = |execution: &ExecutionRecord| {
-            let id = execution.execution_id;
-            let next = all
-                .iter()
-                .find(|next| next.identity == execution.identity && next.execution_id > id);
-            let exit = exits.iter().find(|exit| exit.process == execution.process);
-            self.unsynced_executions.contains(&id)
-                && next
-                    .zip(exit)
-                    .is_some_and(|(next, exit)| exit.last_alive_us <= next.started_us)
-                && requests
-                    .iter()
-                    .filter_map(RequestRecord::get_result)
-                    .all(|(result, _)| result.execution_id != id)
-        };
-        *executions = Some(
-            all.iter()
-                .filter(|execution| !is_forgotten(execution))
-                .copied()
-                .collect(),
-        );
-
-        let mut tolerances = Tolerances::default();
-        tolerances.early_notice_us += self.max_progress_delay.as_micros() as u64;
-        let verdict = check_history(&mut self.history, &tolerances);
-        assert!(verdict.is_clean(), "{verdict}");
     }
 
     pub fn record_send(&mut self, id: u64, time: Time, request: &Request) {
@@ -133,8 +66,7 @@ impl Simulation {
                 }
                 Event::Reply { id, reply, origin } => {
                     // The edge router still owes its own reply to a call that the device ended.
-                    resend_counts[id as usize] +=
-                        u32::from(origin != nearfield_client::ReplyOrigin::Network);
+                    resend_counts[id as usize] += u32::from(origin != ReplyOrigin::Network);
                     self.handle_reply(id as usize, reply);
                 }
             }

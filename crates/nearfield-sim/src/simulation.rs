@@ -211,7 +211,9 @@ impl Simulation {
                         .and_then(|length| remaining.split_off(..length))
                         .expect("endpoints send whole frames");
                     trace!(self at time, "{} -> {name}: {}", self.peers[sender].name, describe_frame(frame));
-                    self.recorder.record_delay(frame, time - due_time);
+                    self.recorder
+                        .exceptions
+                        .record_delay(frame, time - due_time);
                     self.hosts[host].traffic.record_frame(frame);
                     self.hosts[sender].traffic.record_frame(frame);
                     with_endpoint!(&mut *process, |endpoint| endpoint

@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Role};
 use rand::Rng;
 
 use super::FaultKind;
-use crate::function::{SHORT_FUNCTION_INDEX, ends_in_result};
+use crate::function::ends_in_result;
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
@@ -143,20 +143,7 @@ impl Simulation {
 
     fn cut_power(&mut self, host: HostId, duration: Duration) {
         self.end_process(host, "power loss", false);
-        let (disk, subjects) = (&self.hosts[host].disk, &self.workload.subjects);
-        let claim_records = Vec::from_iter(
-            subjects
-                .iter()
-                .map(|subject| disk.read_claim_record(&subject.key)),
-        );
-        disk.lose_power(&mut self.timeline.rng);
-        for (subject, record) in subjects.iter().zip(claim_records) {
-            let overlaps_sync = subject.identity.function == SHORT_FUNCTION_INDEX
-                && !self.scenario.compute.sync_grants_first;
-            if overlaps_sync && disk.read_claim_record(&subject.key) != record {
-                self.recorder.record_lost_grant(subject.identity);
-            }
-        }
+        self.lose_unsynced_writes(host);
         self.hosts[host].reboot(&mut self.timeline);
         let boot_time = self.timeline.draw_duration(0.0..=2.0);
         self.start_outage(host, duration + boot_time);

@@ -1,0 +1,176 @@
+//! Checks the history against P1 to P5. Every exception to those checks is in this file.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nearfield_checker::{
+    ExecutionRecord, History, IdentityId, RequestRecord, Tolerances, ViolationKind, check_history,
+};
+use nearfield_control::{Copyset, Recovery};
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{Channel, Packet};
+
+use crate::function::{FUNCTION_NAMES, SHORT_FUNCTION_INDEX};
+use crate::host::HostId;
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub struct Exceptions {
+    /// The longest time for which a fault has delayed a progress report. A report's age leaves that
+    /// time out, so a device can believe that progress is more recent than it is.
+    max_progress_delay: Duration,
+    /// Executions of short functions whose grant was lost, unsynced, in a power loss. They may not
+    /// count towards the limit of two attempts.
+    unsynced_executions: BTreeSet<u64>,
+    /// Identities that three overlapping faults may have erased. They may be computed again.
+    erasable_identities: BTreeSet<IdentityId>,
+}
+
+impl Exceptions {
+    pub fn record_delay(&mut self, frame: &[u8], delay: Duration) {
+        if delay > self.max_progress_delay
+            && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
+            && let Ok(LinkMessage::Progress(_)) = LinkMessage::decode(payload)
+        {
+            self.max_progress_delay = delay;
+        }
+    }
+
+    /// A forgotten attempt must still have crashed, without a delivered result, before the next.
+    fn is_forgotten_attempt(&self, history: &History, execution: &ExecutionRecord) -> bool {
+        let id = execution.execution_id;
+        let find_next = || {
+            history
+                .executions
+                .iter()
+                .flatten()
+                .find(|next| next.identity == execution.identity && next.execution_id > id)
+        };
+        let exit = history
+            .exits
+            .iter()
+            .find(|exit| exit.process == execution.process);
+        self.unsynced_executions.contains(&id)
+            && find_next()
+                .zip(exit)
+                .is_some_and(|(next, exit)| exit.last_alive_us <= next.started_us)
+            && history
+                .requests
+                .iter()
+                .filter_map(RequestRecord::get_result)
+                .all(|(result, _)| result.execution_id != id)
+    }
+}
+
+impl Simulation {
+    pub fn lose_unsynced_writes(&mut self, host: HostId) {
+        let (disk, subjects) = (&self.hosts[host].disk, &self.workload.subjects);
+        let claim_records = Vec::from_iter(
+            subjects
+                .iter()
+                .map(|subject| disk.read_claim_record(&subject.key)),
+        );
+        disk.lose_power(&mut self.timeline.rng);
+        for (subject, record) in subjects.iter().zip(claim_records) {
+            let overlaps_sync = subject.identity.function == SHORT_FUNCTION_INDEX
+                && !self.scenario.compute.sync_grants_first;
+            if overlaps_sync && disk.read_claim_record(&subject.key) != record {
+                let executions = self
+                    .recorder
+                    .history
+                    .executions
+                    .iter()
+                    .flatten()
+                    .filter(|execution| execution.identity == subject.identity);
+                self.recorder
+                    .exceptions
+                    .unsynced_executions
+                    .extend(executions.map(|execution| execution.execution_id));
+            }
+        }
+    }
+
+    /// Notes a recovery that gives up on one member's disk while it trusts another member's backup.
+    /// Whatever the third member had missed is then on no disk.
+    pub fn record_undetected_rollback(&mut self, copyset: &Copyset) {
+        let Some(next) = copyset
+            .next
+            .as_ref()
+            .filter(|next| next.recovery == Recovery::Disks)
+        else {
+            return;
+        };
+        let map = self.consensus.get_map();
+        let voters = copyset
+            .current
+            .members
+            .iter()
+            .filter(|member| !member.is_placeholder());
+        let (present, missing): (Vec<_>, Vec<_>) = voters
+            .copied()
+            .partition(|voter| next.sources.iter().any(|source| source.node == voter.node));
+        let trusts_backup = present.iter().any(|voter| {
+            let node = &map[voter.node];
+            node.disk_generations.contains(&voter.generation)
+                && self
+                    .faults
+                    .lost_disks
+                    .contains(&self.network.resolve_address(&node.address))
+        });
+        if trusts_backup && !missing.is_empty() {
+            let subjects = self
+                .workload
+                .subjects
+                .iter()
+                .filter(|subject| copyset.shards.contains(&subject.key.get_shard()));
+            self.recorder
+                .exceptions
+                .erasable_identities
+                .extend(subjects.map(|subject| subject.identity));
+        }
+    }
+
+    pub fn check_promises(&mut self) {
+        let (history, exceptions) = (&mut self.recorder.history, &self.recorder.exceptions);
+        history.functions = FUNCTION_NAMES.map(String::from).into();
+        history.executions.get_or_insert_default();
+        let mut tolerances = Tolerances::default();
+        tolerances.early_notice_us += exceptions.max_progress_delay.as_micros() as u64;
+        let verdict = check_history(history, &tolerances);
+        if verdict.is_clean() {
+            return;
+        }
+
+        let recomputation_kinds = [
+            ViolationKind::DuplicateExecution,
+            ViolationKind::ExecutionAfterSave,
+            ViolationKind::ChangedResult,
+        ];
+        for kind in ViolationKind::ALL {
+            assert!(
+                verdict.get_count(kind) == 0 || recomputation_kinds.contains(&kind),
+                "{verdict}"
+            );
+        }
+        let counted = history
+            .executions
+            .iter()
+            .flatten()
+            .filter(|execution| !exceptions.is_forgotten_attempt(history, execution));
+        history.executions = Some(counted.copied().collect());
+        if check_history(history, &tolerances).is_clean() {
+            return self
+                .recorder
+                .coverage
+                .increment("exception", "forgotten attempt");
+        }
+        history
+            .requests
+            .retain(|request| !exceptions.erasable_identities.contains(&request.identity));
+        let verdict = check_history(history, &tolerances);
+        assert!(verdict.is_clean(), "{verdict}");
+        self.recorder
+            .coverage
+            .increment("exception", "undetected rollback");
+    }
+}
