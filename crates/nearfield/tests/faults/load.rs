@@ -1,6 +1,7 @@
 //! Runs `nearfield bench` in the background, and reads its history.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ pub const OCR_RUNTIME: Duration = Duration::from_millis(20);
 
 pub struct Load {
     process: Option<Child>,
-    history_file: NamedTempFile,
+    history_path: PathBuf,
 }
 
 impl Load {
@@ -63,7 +64,8 @@ impl Load {
         rate: u32,
         arguments: &[&str],
     ) -> Result<Self> {
-        let history_file = NamedTempFile::new_in(cluster.get_directory())?;
+        let (_, history_path) =
+            NamedTempFile::with_prefix_in("history-", cluster.get_directory())?.keep()?;
         let process = cluster
             .build_command(&["bench", "--devices", select_scale("60", "600")])
             .args([
@@ -74,13 +76,13 @@ impl Load {
             ])
             .args(arguments)
             .arg("--history")
-            .arg(history_file.path())
+            .arg(&history_path)
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()?;
         Ok(Self {
             process: Some(process),
-            history_file,
+            history_path,
         })
     }
 
@@ -103,7 +105,7 @@ impl Load {
             run: Option<Run>,
             request: Option<RequestRecord>,
         }
-        let text = std::fs::read_to_string(self.history_file.path())?;
+        let text = std::fs::read_to_string(&self.history_path)?;
         let mut lines = text
             .lines()
             .map(serde_json::from_str)

@@ -12,5 +12,6 @@ mod large_store;
 mod load;
 mod measurement;
 mod overload;
+mod random;
 mod replicas;
 mod silence;

@@ -9,7 +9,7 @@ use nearfield_wire::{ErrorCode, Role};
 
 use crate::cluster::{Request, start_cluster, wait_until_idle};
 use crate::load::Load;
-use crate::measurement::{compute_interval, read_unix_us, record_measurement, record_time};
+use crate::measurement::{compute_interval, read_unix_us, record_time};
 
 #[test]
 fn result_waits_for_its_second_copy_and_runs_once() -> Result<()> {
@@ -94,12 +94,16 @@ fn shards_that_lose_two_of_six_nodes_continue_from_the_survivor() -> Result<()> 
         compute_interval(fault_us, recovery_us),
         15_000,
     );
-    record_measurement(
-        &format!(
-            "replies to {} new requests during the outage: {errors:?}",
-            outage.0.len()
-        ),
-        !errors.contains_key(&ErrorCode::DeadlineExceeded),
+    // For the first 2 s requests wait for the replicas, which may only be restarting.
+    let refused = failed.select_requests(|request| request.sent_us > fault_us + 3_000_000);
+    assert_eq!(
+        Vec::from_iter(refused.count_errors().into_keys()),
+        [ErrorCode::Unavailable]
     );
+    let description = format!(
+        "{errors:?} of {} new requests; median `unavailable` reply",
+        outage.0.len()
+    );
+    record_time(&description, refused.compute_latency(0.5), 500);
     wait_until_idle(&cluster)
 }
