@@ -7,7 +7,7 @@ use crate::host::ConsensusInput;
 
 pub struct ControllerProcess {
     controller: Controller,
-    /// The face that opened or received last is last, and carries the messages to its peer.
+    /// In order of opening. A peer's latest face carries the messages to it.
     faces: Vec<(FaceId, String)>,
     /// The term in which this process believes that it leads.
     pub term: Option<u64>,
@@ -43,13 +43,11 @@ impl ControllerProcess {
         }
     }
 
-    fn remove_face(&mut self, face: FaceId) -> String {
-        let index = self
-            .faces
+    fn find_face_index(&self, face: FaceId) -> usize {
+        self.faces
             .iter()
             .position(|(id, _)| *id == face)
-            .expect("the face is open");
-        self.faces.remove(index).1
+            .expect("the face is open")
     }
 
     fn find_face(&self, name: &str) -> Option<FaceId> {
@@ -63,6 +61,7 @@ impl ControllerProcess {
 impl Endpoint for ControllerProcess {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, _out: &mut impl Outbox) {
         self.faces.push((face, peer.name.clone()));
+        self.controller.handle_peer_down(now, &peer.name);
         self.controller.handle_peer_up(now, &peer.name);
     }
 
@@ -70,17 +69,16 @@ impl Endpoint for ControllerProcess {
         let Ok(Packet::Message(Channel::Control, payload)) = Packet::parse(frame) else {
             panic!("a controller received a frame outside the control channel");
         };
-        let name = self.remove_face(face);
+        let (_, name) = &self.faces[self.find_face_index(face)];
         self.controller.handle_message(
             now,
-            &name,
+            name,
             decode_message(payload).expect("the message is valid"),
         );
-        self.faces.push((face, name));
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, _out: &mut impl Outbox) {
-        let name = self.remove_face(face);
+        let (_, name) = self.faces.remove(self.find_face_index(face));
         if self.find_face(&name).is_none() {
             self.controller.handle_peer_down(now, &name);
         }

@@ -96,7 +96,8 @@ impl Simulation {
                 });
             }
             (FaultKind::ForcedRemoval, Role::Compute) => {
-                if self.replace_disk(host, MemoryStorage::new(), duration) {
+                let is_lost = self.replace_disk(host, MemoryStorage::new(), duration);
+                if is_lost {
                     let delay = self.timeline.rng.random_range(Duration::ZERO..duration);
                     self.schedule_fault_step(delay, move |simulation| {
                         simulation.remove_node(host, true)
