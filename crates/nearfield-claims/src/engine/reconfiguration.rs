@@ -195,7 +195,7 @@ impl<S: Storage> Engine<S> {
         };
         match (&mut task.work, reply) {
             (Work::Copy(Some(check)), StepMessage::GapHistory(history)) => {
-                check.record_history(self.now, history)
+                check.record_history(self.now, sender, history)
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {

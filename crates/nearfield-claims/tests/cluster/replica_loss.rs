@@ -19,7 +19,7 @@ struct Scenario {
 impl Scenario {
     fn start() -> Self {
         let mut cluster = Cluster::start(6);
-        cluster.run_for_millis(2000);
+        cluster.run_for_millis(20);
         let replicas = cluster.get_replicas(0);
         let mut requests = (0..).filter(|request| cluster.get_replicas(*request) == replicas);
         let requests = std::array::from_fn(|_| requests.next().unwrap());

@@ -8,7 +8,7 @@ use nearfield_wire::Key;
 use super::{CHANGES, Pull, SCAN, encode_cursors_key};
 use crate::database::StorageResult;
 use crate::engine::downloads::Consumer;
-use crate::limits::{BACKGROUND_PAUSE, FETCH_BYTES, LISTING_SIZE};
+use crate::limits::{BACKGROUND_PAUSE, FETCH_BYTES, LISTING_SIZE, MAINTENANCE_INTERVAL};
 use crate::message::{CatchUpMessage, ListRequest, Message};
 use crate::operation::LocatedOutcome;
 use crate::outcome::OutcomeRecord;
@@ -92,7 +92,7 @@ impl<S: Storage> Engine<S> {
                 },
                 _,
             ) => {
-                pull.is_peer_map_current = map_version >= self.topology.map.get_version();
+                pull.is_peer_map_current = map_version >= self.gaps.last_join.1;
                 for (key, ballot) in &listing.entries {
                     if !self.replica.recent_writes.contains(*key, *ballot)
                         && self
@@ -187,6 +187,14 @@ impl<S: Storage> Engine<S> {
                 (ListRequest::Changes { shards, .. }, true) if pull.is_peer_map_current => self
                     .gaps
                     .record_poll(peer.source.incarnation, shards, pull.start_time),
+                // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
+                (ListRequest::Changes { .. }, true)
+                    if self.now < self.gaps.last_join.0 + MAINTENANCE_INTERVAL =>
+                {
+                    let request = peer.source.create_changes_request();
+                    peer.pulls[CHANGES] = request
+                        .map(|request| Pull::new(request, self.now, self.now + BACKGROUND_PAUSE));
+                }
                 (ListRequest::Changes { .. }, false) => peer.is_poll_due = true,
                 (_, true) => {}
                 (_, false) => peer.next_scan_time = self.now + BACKGROUND_PAUSE,

@@ -64,6 +64,8 @@ pub(super) struct Gaps {
     polls: BTreeMap<Incarnation, ShardTimes>,
     /// When this node became a replica. The continuing members bypassed it until then.
     join_times: ShardTimes,
+    /// The time and map version of the latest join.
+    pub last_join: (Time, u64),
 }
 
 impl Gaps {
@@ -74,6 +76,7 @@ impl Gaps {
             reports: BTreeMap::new(),
             polls: BTreeMap::new(),
             join_times: ShardTimes::new(),
+            last_join: (start_time, 0),
         }
     }
 
@@ -99,6 +102,7 @@ impl Gaps {
                 .has_member(local)
             {
                 self.join_times.insert(copyset.shards.clone(), now);
+                self.last_join = (now, map.get_version());
                 has_joined = true;
             }
         }

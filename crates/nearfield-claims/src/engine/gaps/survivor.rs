@@ -13,6 +13,7 @@ use crate::message::GapHistory;
 
 pub(in crate::engine) struct SurvivorCheck {
     pub shards: Range<Shard>,
+    local_start_time: Time,
     /// This node has every outcome that was saved before this time.
     complete_until: Option<Time>,
     /// How many more observers must deny a later gap.
@@ -54,6 +55,7 @@ impl SurvivorCheck {
         let observers = Observers::choose(map, local.node);
         let check = Self {
             shards: shards.clone(),
+            local_start_time: gaps.start_time,
             complete_until: last_poll
                 .filter(|time| Some(*time) >= find_latest_time(&gaps.join_times, shards)),
             required_count: observers.get_read_quorum(),
@@ -76,13 +78,17 @@ impl SurvivorCheck {
     }
 
     /// Takes an observer's answer. Its delay only makes the times later, which is the safe side.
-    pub fn record_history(&mut self, now: Time, history: GapHistory) {
+    pub fn record_history(&mut self, now: Time, observer: Incarnation, history: GapHistory) {
         self.has_found_gap |= history
             .report_age
             .map(|age| now - age + GAP_REPORT_VALIDITY)
             > self.complete_until;
-        // An observer that has started since then may have forgotten a report.
-        if Some(now - history.uptime + GAP_REPORT_VALIDITY) <= self.complete_until {
+        // The observer's predecessor must not have taken a relevant report with it.
+        let restart_time = now - history.uptime;
+        if observer.generation == 1
+            || restart_time <= self.local_start_time
+            || Some(restart_time + GAP_REPORT_VALIDITY) <= self.complete_until
+        {
             self.required_count = self.required_count.saturating_sub(1);
         }
     }
