@@ -39,23 +39,11 @@ struct NodeCollector {
 impl Collector for NodeCollector {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut writer = MetricWriter(encoder);
-        let NodeConfig {
-            name, role, zone, ..
-        } = &self.node;
-        let labels = [
-            ("node", &**name),
-            ("role", role.as_str()),
-            ("zone", zone),
-            ("version", env!("CARGO_PKG_VERSION")),
-        ];
+        let NodeConfig { name, role, .. } = &self.node;
+        let labels = [("version", env!("CARGO_PKG_VERSION"))];
         writer
             .0
-            .encode_descriptor(
-                "node_info",
-                "This node and its release.",
-                None,
-                MetricType::Gauge,
-            )?
+            .encode_descriptor("node_info", "The node's release.", None, MetricType::Gauge)?
             .encode_family(&labels)?
             .encode_gauge(&1)?;
         writer.write_gauge(
