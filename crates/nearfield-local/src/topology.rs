@@ -45,8 +45,8 @@ pub struct UpArguments {
     /// Number of zone routers in each zone [default: 2]
     #[arg(long, value_name = "N", value_parser = parse_count(1, 20))]
     zone_routers: Option<usize>,
-    /// Number of compute nodes [default: 6]
-    #[arg(long, value_name = "N", value_parser = parse_count(3, MAX_NODES_PER_ROLE))]
+    /// Number of compute nodes; saving a result takes two [default: 6]
+    #[arg(long, value_name = "N", value_parser = parse_count(2, MAX_NODES_PER_ROLE))]
     compute_nodes: Option<usize>,
     /// Concurrent executions of short functions on each compute node [default: 8]
     #[arg(long, value_name = "N")]
