@@ -171,10 +171,12 @@ fn collect_records(
                 LoadMessage::Finished {
                     plan_runtimes,
                     edge_failover_count,
+                    device_timeout_count,
                 },
             ) => {
                 run.plan_runtimes.extend(plan_runtimes);
                 run.edge_failover_count += edge_failover_count;
+                run.device_timeout_count += device_timeout_count;
                 running_count -= 1;
             }
             (_, LoadMessage::Ready { .. } | LoadMessage::Failed(_)) => {}

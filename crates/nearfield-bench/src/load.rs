@@ -66,6 +66,7 @@ async fn run_devices(assignment: Assignment) -> Result<()> {
         &reactor.inspect(|Fleet { recorder, .. }| LoadMessage::Finished {
             plan_runtimes: recorder.plan_runtimes.clone().into_iter().collect(),
             edge_failover_count: recorder.resend_count,
+            device_timeout_count: recorder.device_timeout_count,
         }),
     )
 }

@@ -40,6 +40,8 @@ pub struct Run {
     pub plan_runtimes: Vec<(IdentityId, u64)>,
     /// How many times a request was sent again, to another edge router or on a new connection.
     pub edge_failover_count: u64,
+    /// How many requests the device failed itself, without a reply from the network.
+    pub device_timeout_count: u64,
     /// One per load machine.
     pub hosts: Vec<HostUsage>,
     pub has_execution_logs: bool,
@@ -124,6 +126,7 @@ impl Recording {
         run.plan_runtimes.extend(part.plan_runtimes);
         run.hosts.extend(part.hosts);
         run.edge_failover_count += part.edge_failover_count;
+        run.device_timeout_count += part.device_timeout_count;
         Ok(())
     }
 }

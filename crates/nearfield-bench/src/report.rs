@@ -42,6 +42,7 @@ pub struct Report {
     /// From the scheduled to the actual send. Every latency includes it.
     send_lag_ms: Percentiles,
     edge_failovers: u64,
+    device_timeouts: u64,
     /// The share of first executions that ran in the zone of the first requester.
     same_zone_share: Option<f64>,
     stand_in_cpu_share: Option<f64>,
@@ -146,6 +147,7 @@ impl Report {
             first_seen_latency_ms: summarize_by_function(run, &first_seen),
             send_lag_ms: Percentiles::from_samples(send_lags),
             edge_failovers: run.edge_failover_count,
+            device_timeouts: run.device_timeout_count,
             same_zone_share: placements()
                 .next()
                 .map(|_| same_zone_count as f64 / placements().count() as f64),

@@ -27,8 +27,8 @@ pub struct DeviceConfig {
     pub edges: Vec<Edge>,
     /// Pending calls move to another edge router when theirs is silent this long despite a probe.
     pub silence_timeout: Duration,
-    /// How much longer to wait for an overdue reply from a healthy edge. Only a checker sets it,
-    /// because the device's own timely failure would hide a late or missing reply.
+    /// If not zero, a call that times out on a healthy edge gets [`Event::Overdue`] and stays pending
+    /// this much longer. A checker sets it to see whether the edge's reply is late or missing.
     pub deadline_grace: Duration,
 }
 
@@ -56,6 +56,11 @@ pub enum Event {
         id: u64,
         reply: Result<CallResult, Failure>,
         origin: ReplyOrigin,
+    },
+    /// Without [`DeviceConfig::deadline_grace`], the call would have failed now with `code`.
+    Overdue {
+        id: u64,
+        code: ErrorCode,
     },
     /// The call was sent again, which allows one [`Event::ExtraReply`].
     Resent {
@@ -104,6 +109,8 @@ struct Call {
     was_sent: bool,
     /// The call has been without a healthy edge, so no router has timed it from its start.
     is_displaced: bool,
+    /// Zero until the call is overdue.
+    grace: Duration,
     download: Option<Box<Download>>,
 }
 
@@ -132,13 +139,13 @@ impl Call {
         self.deadline - self.request.get_deadline()
     }
 
-    fn get_expiry(&self, deadline_grace: Duration) -> Time {
+    fn get_expiry(&self) -> Time {
         if self.is_displaced {
             self.deadline.min(self.last_progress + PROGRESS_TIMEOUT)
         } else {
             self.deadline
                 .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
-                + deadline_grace
+                + self.grace
         }
     }
 
@@ -208,10 +215,11 @@ impl Device {
             asked_edges: 0,
             was_sent: false,
             is_displaced: !self.is_routed,
+            grace: Duration::ZERO,
             download: None,
         };
         call.send_interest(now, id, &self.links, out);
-        self.next_expiry = self.next_expiry.min(call.get_expiry(self.deadline_grace));
+        self.next_expiry = self.next_expiry.min(call.get_expiry());
         assert!(
             self.calls.insert(id, call).is_none(),
             "call ID {id} is already pending"
@@ -252,7 +260,7 @@ impl Device {
             self.is_routed = false;
             for call in self.calls.values_mut() {
                 call.is_displaced = true;
-                self.next_expiry = self.next_expiry.min(call.get_expiry(self.deadline_grace));
+                self.next_expiry = self.next_expiry.min(call.get_expiry());
             }
         }
         if !self.is_routed && self.links.activate_healthy_edge(now) {
@@ -274,19 +282,16 @@ impl Device {
         let mut expired = Vec::new();
         self.next_expiry = Time::MAX;
         for (&id, call) in &self.calls {
-            match call.get_expiry(self.deadline_grace) {
+            match call.get_expiry() {
                 expiry if expiry > horizon => self.next_expiry = self.next_expiry.min(expiry),
                 _ => expired.push(id),
             }
         }
         for id in expired {
-            let Call {
-                deadline,
-                is_displaced,
-                was_sent,
-                ..
-            } = self.calls[&id];
-            let is_past_deadline = deadline <= horizon && was_sent;
+            let Some(call) = self.calls.get_mut(&id) else {
+                continue;
+            };
+            let is_past_deadline = call.deadline <= horizon && call.was_sent;
             let (code, message) = match (self.is_routed, is_past_deadline) {
                 (false, false) => (ErrorCode::Unavailable, "no edge router is reachable"),
                 (_, true) => (
@@ -298,8 +303,13 @@ impl Device {
                     "no progress was reported for 3 s",
                 ),
             };
-            let origin = if is_displaced {
+            let origin = if call.is_displaced {
                 ReplyOrigin::EdgeLost
+            } else if call.grace < self.deadline_grace {
+                call.grace = self.deadline_grace;
+                self.next_expiry = self.next_expiry.min(call.get_expiry());
+                self.events.push_back(Event::Overdue { id, code });
+                continue;
             } else {
                 ReplyOrigin::EdgeOverdue
             };

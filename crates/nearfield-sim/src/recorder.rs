@@ -54,6 +54,7 @@ impl Simulation {
             match event {
                 Event::Progress { id, progress } => history.requests[id as usize]
                     .record_progress((self.timeline.now - progress.age).as_nanos() / 1_000),
+                Event::Overdue { .. } => unreachable!("simulated devices have no deadline_grace"),
                 Event::Resent { id } => resend_counts[id as usize] += 1,
                 Event::ExtraReply { id } if resend_counts[id as usize] > 0 => {
                     resend_counts[id as usize] -= 1

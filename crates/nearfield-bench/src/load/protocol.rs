@@ -44,6 +44,7 @@ pub enum LoadMessage {
     Finished {
         plan_runtimes: Vec<(IdentityId, u64)>,
         edge_failover_count: u64,
+        device_timeout_count: u64,
     },
     /// Replaces the rest of the sequence.
     Failed(String),

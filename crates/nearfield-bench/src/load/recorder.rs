@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use nearfield_checker::{IdentityId, Outcome, RequestRecord};
 use nearfield_client::{CallResult, ErrorCode, Event, Failure, ReplyOrigin};
 use nearfield_wire::Time;
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
 
 use super::protocol::{Counters, StartTime};
 use crate::schedule::ScheduledRequest;
@@ -14,6 +15,10 @@ use crate::stand_ins::{ContainerSet, PreparedInput, inspect_result};
 
 /// Results above this size are parsed and hashed on another thread.
 const MAX_INLINE_INSPECTION_BYTES: usize = 4096;
+
+/// An edge router can stall this long before its devices suspect it. If its reply follows a device's
+/// timeout within this time, the timeout stands. Any later, the reply counts as late.
+const UNDETECTED_STALL_US: u64 = 300_000;
 
 pub struct Recorder {
     start: Option<StartTime>,
@@ -26,6 +31,7 @@ pub struct Recorder {
     inspector: Option<Inspector>,
     pub counters: Counters,
     pub resend_count: u64,
+    pub device_timeout_count: u64,
     pub plan_runtimes: HashMap<IdentityId, u64>,
 }
 
@@ -69,6 +75,7 @@ impl Recorder {
             inspector: None,
             counters: Counters::default(),
             resend_count: 0,
+            device_timeout_count: 0,
             plan_runtimes: HashMap::new(),
         }
     }
@@ -118,6 +125,7 @@ impl Recorder {
                 self.records[id as usize].record_progress(now_us - progress.age.as_micros() as u64)
             }
             Event::Reply { id, reply, origin } => self.record_reply(now_us, id, reply, origin),
+            Event::Overdue { id, code } => self.record_device_timeout(now_us, id, code),
             Event::Resent { id } => {
                 self.resend_count += 1;
                 *self.allowed_extra_replies.entry(id).or_default() += 1;
@@ -149,23 +157,30 @@ impl Recorder {
     ) {
         self.counters.replied += 1;
         self.counters.failed += u64::from(reply.is_err());
-        let record = &mut self.records[id as usize];
         let plan = self.pending_plans.remove(&id);
-        match (reply, origin) {
-            // The edge router owed this reply, so the record stays without one.
-            (_, ReplyOrigin::EdgeOverdue) => {}
-            // Without the grace period, the library would have failed the call at its deadline.
-            (Err(failure), ReplyOrigin::EdgeLost) => {
-                record.record_reply(
-                    now_us.min(record.deadline_us),
-                    Outcome::Failure(failure.code),
-                );
+        if let (Err(failure), ReplyOrigin::EdgeLost | ReplyOrigin::EdgeOverdue) = (&reply, origin) {
+            *self.allowed_extra_replies.entry(id).or_default() += 1;
+            match origin {
+                // A healthy edge router never replied, which the device's timeout must not hide.
+                ReplyOrigin::EdgeOverdue => self.records[id as usize].reply = None,
+                _ => self.record_device_timeout(now_us, id, failure.code),
             }
-            (Err(failure), _) => record.record_reply(now_us, Outcome::Failure(failure.code)),
-            (Ok(result), _) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
+            return;
+        }
+        let record = &mut self.records[id as usize];
+        if record
+            .reply
+            .is_some_and(|timeout| now_us <= timeout.received_us + UNDETECTED_STALL_US)
+        {
+            return;
+        }
+        record.reply = None;
+        match reply {
+            Err(failure) => record.record_reply(now_us, Outcome::Failure(failure.code)),
+            Ok(result) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
                 record.record_reply(now_us, inspect_result(&result, plan, self.has_stand_ins));
             }
-            (Ok(result), _) => {
+            Ok(result) => {
                 // `take_records` replaces this outcome with the inspector's.
                 record.record_reply(now_us, Outcome::Failure(ErrorCode::Unavailable));
                 let inspector = self
@@ -176,6 +191,20 @@ impl Recorder {
                     .send((id, result, plan))
                     .expect("the inspector is running");
             }
+        }
+    }
+
+    /// Records the failure that the library gives its caller when the network has not replied. It is
+    /// dated when it was due, because the fleet batches the timers of its devices.
+    fn record_device_timeout(&mut self, now_us: u64, id: u64, code: ErrorCode) {
+        let record = &mut self.records[id as usize];
+        if record.reply.is_none() {
+            self.device_timeout_count += 1;
+            let notice_us = record.last_progress_us + PROGRESS_TIMEOUT.as_micros() as u64;
+            record.record_reply(
+                now_us.min(record.deadline_us).min(notice_us),
+                Outcome::Failure(code),
+            );
         }
     }
 
@@ -191,5 +220,99 @@ impl Recorder {
             }
         }
         std::mem::take(&mut self.records)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nearfield_checker::ViolationKind::{self, DuplicateReply, LateReply, MissingReply};
+    use nearfield_checker::{History, Tolerances, check_history};
+
+    use super::*;
+    use crate::schedule::Input;
+    use crate::stand_ins::InputGenerator;
+
+    const OVERDUE: Event = Event::Overdue {
+        id: 0,
+        code: ErrorCode::DeadlineExceeded,
+    };
+    const EXTRA_REPLY: Event = Event::ExtraReply { id: 0 };
+
+    fn build_reply(origin: ReplyOrigin) -> Event {
+        Event::Reply {
+            id: 0,
+            reply: Err(Failure::new(ErrorCode::DeadlineExceeded, "")),
+            origin,
+        }
+    }
+
+    /// Checks one request with a 1 s deadline. Each event has its time in milliseconds.
+    fn find_violations(events: impl IntoIterator<Item = (u64, Event)>) -> Vec<ViolationKind> {
+        let mut recorder = Recorder::new(1, true);
+        recorder.set_start(StartTime {
+            unix_us: 0,
+            boot_ns: 0,
+        });
+        let scheduled = ScheduledRequest {
+            at_us: 0,
+            device: 0,
+            deadline_ms: 1000,
+            input: Input::Ocr(0),
+            is_repeat: false,
+        };
+        recorder.record_send(
+            Time::ZERO,
+            &scheduled,
+            &InputGenerator::new(0).generate_ocr(0),
+        );
+        for (millis, event) in events {
+            recorder.record_event(Time::from_millis(millis), event);
+        }
+        let mut history = History {
+            requests: recorder.take_records(),
+            ..History::default()
+        };
+        let verdict = check_history(&mut history, &Tolerances::default());
+        verdict
+            .examples
+            .iter()
+            .map(|example| example.kind)
+            .collect()
+    }
+
+    #[test]
+    fn the_devices_timeout_hides_no_late_missing_or_duplicate_reply() {
+        let network_reply = build_reply(ReplyOrigin::Network);
+        assert_eq!(
+            find_violations([(1002, OVERDUE), (1400, network_reply.clone())]),
+            [LateReply]
+        );
+        assert_eq!(
+            find_violations([
+                (1002, OVERDUE),
+                (3002, build_reply(ReplyOrigin::EdgeOverdue))
+            ]),
+            [MissingReply]
+        );
+        assert_eq!(
+            find_violations([(950, network_reply), (951, EXTRA_REPLY)]),
+            [DuplicateReply]
+        );
+    }
+
+    #[test]
+    fn a_paused_edge_causes_no_violation() {
+        assert_eq!(
+            find_violations([(1002, OVERDUE), (1150, build_reply(ReplyOrigin::Network))]),
+            []
+        );
+        assert_eq!(
+            find_violations([
+                (1002, OVERDUE),
+                (1100, build_reply(ReplyOrigin::EdgeLost)),
+                (6000, EXTRA_REPLY)
+            ]),
+            []
+        );
     }
 }

@@ -62,8 +62,8 @@ impl Report {
         }
         writeln!(
             out,
-            "failovers    {} between edge routers",
-            self.edge_failovers
+            "devices      resent {} requests and timed out {} themselves",
+            self.edge_failovers, self.device_timeouts
         )
     }
 

@@ -200,7 +200,7 @@ impl Endpoint for Driver {
                         let _ = waiter.reply.send(reply);
                     }
                 }
-                Event::Resent { .. } | Event::ExtraReply { .. } | Event::RejectedResult { .. } => {}
+                _ => {}
             }
         }
     }

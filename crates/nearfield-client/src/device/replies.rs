@@ -209,6 +209,11 @@ impl Device {
         if advanced <= call.last_progress + REPORT_JITTER && progress.fraction == call.fraction {
             return;
         }
+        if !call.grace.is_zero() && now < call.deadline {
+            // Progress has resumed, so the edge owed no notice. It was only briefly silent.
+            (call.is_displaced, self.next_expiry) = (true, now);
+            return;
+        }
         call.last_progress = call.last_progress.max(advanced);
         call.fraction = progress.fraction;
         self.events.push_back(Event::Progress {
