@@ -81,9 +81,10 @@ impl LoadHistory {
         for report in self.bench_runs.iter().flatten() {
             ensure!(
                 report["results"] == report["requests"],
-                "bench got {} busy replies and the failures {}",
+                "bench got {} busy replies and the failures {}\n{}",
                 report["busy"],
-                report["failures_by_code"]
+                report["failures_by_code"],
+                cluster.run_command(&["failures"])?
             );
         }
         self.check_device_results(cluster)
