@@ -64,9 +64,12 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     };
     let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
     let runner = Runner::new(options, move |event| {
-        if let Event::Finished { result, .. } = event {
-            let _ = sender.send((result, Instant::now()));
-        }
+        let result = match event {
+            Event::Finished { result, .. } => result,
+            Event::NotStarted { error, .. } => Err(error),
+            _ => return,
+        };
+        let _ = sender.send((result, Instant::now()));
     })?;
     let params = json!({"chunks": vec!["ab".repeat(32); 4], "model_version": "2027-01-08"});
     let params = Bytes::from(nearfield_canonical::canonicalize_json(

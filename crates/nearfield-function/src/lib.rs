@@ -16,6 +16,9 @@ pub use stand_in::ocr::derive_container_number;
 /// A function's result, or the message of its error, timeout or crash.
 pub type FunctionResult = Result<bytes::Bytes, String>;
 
+/// Why this node could not hand an execution to its function.
+type StartError = String;
+
 /// Work on more input than this would delay the event loop by over about 0.1 ms.
 const MAX_INLINE_INPUT_BYTES: usize = 8 << 10;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use nearfield_config::{FunctionConfig, ProgressMode};
 use tokio::time::timeout;
 
-use crate::FunctionResult;
 use crate::runner::{Event, EventCallback};
+use crate::{FunctionResult, StartError};
 
 /// Shorter than the interval at which nodes relay progress, so that each relay has a new report.
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,10 +41,11 @@ impl ProgressReporter {
         });
     }
 
-    pub fn report_result(self, result: FunctionResult) {
-        (self.on_event)(Event::Finished {
-            id: self.id,
-            result,
+    pub fn report_result(self, result: Result<FunctionResult, StartError>) {
+        let id = self.id;
+        (self.on_event)(match result {
+            Ok(result) => Event::Finished { id, result },
+            Err(error) => Event::NotStarted { id, error },
         });
     }
 

@@ -39,10 +39,13 @@ pub struct Execution {
 pub enum Event {
     /// `fraction` is from 0 to 1, and is present once the function has reported one.
     Progress { id: u64, fraction: Option<f32> },
-    /// The last event of every execution. The function has stopped working on it.
+    /// The last event of an execution that the function never received, because of a fault on this
+    /// node. It says nothing about the request, so it must not be saved.
+    NotStarted { id: u64, error: String },
+    /// The last event of every other execution. The function has stopped working on it.
     Finished { id: u64, result: FunctionResult },
     /// The function's command cannot start, for the reason in `error`, or can start again if that
-    /// is `None`. Meanwhile the node should not claim its requests: their failures would be saved.
+    /// is `None`. Meanwhile the node should not claim its requests.
     Availability {
         function_index: usize,
         error: Option<String>,
@@ -131,7 +134,7 @@ impl Runner {
             // Boxing the large futures keeps the allocation for a stand-in's task small.
             let result = match &*function {
                 Function::StandIn(stand_in) => {
-                    stand_in.run_execution(execution.params, &progress).await
+                    Ok(stand_in.run_execution(execution.params, &progress).await)
                 }
                 Function::Workers(pool) => Box::pin(pool.run_execution(execution, &progress)).await,
                 Function::Program(program) => {

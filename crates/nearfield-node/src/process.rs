@@ -142,6 +142,11 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
+        Event::NotStarted { id, error } => {
+            update_executor(reactor, |executor, now, links| {
+                executor.handle_execution_not_started(now, id, error, links)
+            });
+        }
         Event::Finished { id, result } => {
             update_executor(reactor, |executor, now, links| {
                 executor.handle_execution_finished(now, id, result, links)

@@ -59,6 +59,10 @@ impl Diagnostics {
         }
     }
 
+    pub fn get_tail(&self) -> String {
+        self.tail.borrow().trim().into()
+    }
+
     /// Forgets earlier output, so that one caller's error cannot quote another caller's request.
     pub fn clear_tail(&self) {
         self.tail.borrow_mut().clear();
@@ -71,7 +75,7 @@ impl Diagnostics {
             Ok((status, None)) => format!("{subject} ended with {status}"),
             Err(error) => format!("{subject} ended with an unknown status ({error})"),
         };
-        match self.tail.borrow().trim() {
+        match self.get_tail().as_str() {
             "" => summary,
             tail => format!("{summary}: {tail}"),
         }

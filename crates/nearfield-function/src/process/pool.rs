@@ -10,7 +10,7 @@ use tokio::task::spawn_local;
 use super::worker::Worker;
 use super::{Launcher, convert_params_to_json};
 use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult};
+use crate::{Execution, FunctionResult, StartError};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ impl WorkerPool {
         &self,
         execution: Execution,
         progress: &ProgressReporter,
-    ) -> FunctionResult {
+    ) -> Result<FunctionResult, StartError> {
         let preparation = async {
             let params_json = convert_params_to_json(execution.params).await?;
             Ok::<_, String>((params_json, self.acquire_lease().await?))
@@ -67,10 +67,8 @@ impl WorkerPool {
             },
         ) = progress.report_during(preparation).await?;
         let request = worker.run_request(&params_json, &execution.blobs, progress);
-        match progress
-            .supervise_execution(&self.state.launcher.config, request)
-            .await
-        {
+        let config = &self.state.launcher.config;
+        Ok(match progress.supervise_execution(config, request).await {
             Ok(Ok(result)) => {
                 let _ = return_channel.send(worker);
                 result
@@ -80,7 +78,7 @@ impl WorkerPool {
                 worker.kill_and_wait().await;
                 Err(timeout_message)
             }
-        }
+        })
     }
 
     async fn acquire_lease(&self) -> Result<Lease, String> {

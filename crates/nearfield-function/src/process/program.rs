@@ -11,9 +11,9 @@ use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::diagnostics::Diagnostics;
-use super::{Launcher, ProcessTree, convert_params_to_json};
+use super::{Launcher, ProcessTree, convert_params_to_json, reaper};
 use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult, offload_work};
+use crate::{Execution, FunctionResult, StartError, offload_work};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
@@ -37,7 +37,7 @@ impl Program {
         &self,
         execution: Execution,
         progress: &ProgressReporter,
-    ) -> FunctionResult {
+    ) -> Result<FunctionResult, StartError> {
         let blob_directory = (!execution.blobs.is_empty()).then(|| {
             self.scratch_directory
                 .join(format!("{:016x}", rand::random::<u64>()))
@@ -50,7 +50,7 @@ impl Program {
                 .supervise_execution(&self.launcher.config, exchange)
                 .await;
             process.kill_and_wait().await;
-            result?
+            result.unwrap_or_else(|timeout_message| Ok(Err(timeout_message)))
         }
         .await;
         if let Some(blob_directory) = blob_directory {
@@ -85,13 +85,13 @@ impl Program {
         process: &mut ProcessTree,
         input: String,
         progress: &ProgressReporter,
-    ) -> FunctionResult {
+    ) -> Result<FunctionResult, StartError> {
         let mut stdin = process.reaper.stdin.take().expect("stdin is a pipe");
         let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
         let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
         let diagnostics = Diagnostics::default();
         let mut output = Vec::new();
-        tokio::try_join!(
+        let transfer = tokio::try_join!(
             async move {
                 // A program may exit without reading its input.
                 let _ = stdin.write_all(input.as_bytes()).await;
@@ -116,10 +116,16 @@ impl Program {
                     .await;
                 Ok(())
             },
-        )?;
+        );
+        if let Err(message) = transfer {
+            return Ok(Err(message));
+        }
         match process.wait_for_exit().await {
-            Ok(status) if status.success() => Ok(output.into()),
-            status => Err(diagnostics.describe_exit("the program", status)),
+            Ok(status) if status.success() => Ok(Ok(output.into())),
+            Ok(status) if reaper::is_start_failure(status, &diagnostics.get_tail()) => {
+                Err(diagnostics.get_tail())
+            }
+            status => Ok(Err(diagnostics.describe_exit("the program", status))),
         }
     }
 }

@@ -7,10 +7,9 @@
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::process::CommandExt;
-use std::process::ExitCode;
+use std::process::{ExitCode, ExitStatus};
 use std::time::Duration;
 
-use anyhow::Context;
 use nix::errno::Errno;
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
 use nix::sys::signal::{SigSet, Signal, kill};
@@ -23,6 +22,8 @@ pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// As in a shell, the exit code for a process killed by a signal is this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: u8 = 128;
+const START_FAILURE_EXIT_CODE: u8 = 127;
+const START_FAILURE_PREFIX: &str = "the node cannot start ";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -53,8 +54,13 @@ impl Command {
         set_pdeathsig(NODE_DEATH_SIGNAL)?;
         let node_pid = Pid::from_raw(node_pid);
         anyhow::ensure!(getppid() == node_pid, "node process {node_pid} has exited");
-        let child_pid = spawn_child(&command, process_group)
-            .with_context(|| format!("cannot start {:?}", command[0]))?;
+        let child_pid = match spawn_child(&command, process_group) {
+            Ok(child_pid) => child_pid,
+            Err(error) => {
+                eprintln!("{START_FAILURE_PREFIX}{:?}: {error}", command[0]);
+                return Ok(ExitCode::from(START_FAILURE_EXIT_CODE));
+            }
+        };
         let status = wait_for_child(child_pid, node_pid, &signals);
         kill_descendants();
         Ok(match status? {
@@ -66,6 +72,12 @@ impl Command {
             _ => ExitCode::FAILURE,
         })
     }
+}
+
+/// Returns whether a reaper that ended with `status` and printed `stderr` never ran its command.
+pub(super) fn is_start_failure(status: ExitStatus, stderr: &str) -> bool {
+    status.code() == Some(START_FAILURE_EXIT_CODE.into())
+        && stderr.starts_with(START_FAILURE_PREFIX)
 }
 
 fn spawn_child(arguments: &[OsString], process_group: i32) -> std::io::Result<Pid> {

@@ -58,6 +58,26 @@ impl Deployment {
         })
     }
 
+    /// Returns once the request has been claimed. Its execution outlives the short deadline.
+    fn start_execution(&self) -> Result<()> {
+        wait_until("the execution starts", TIMEOUT, || {
+            let deadline = Duration::from_millis(300);
+            self.cluster
+                .call_with_deadline("edge-0", "/test/worker", "{}", deadline)?;
+            Ok(self
+                .cluster
+                .get_metric("compute-0", "nearfield_executions_started_total")?
+                > 0.0)
+        })
+    }
+
+    fn wait_until_unavailable(&self) -> Result<()> {
+        wait_until("the node logs the cause", TIMEOUT, || {
+            let log = self.cluster.read_log("compute-0");
+            Ok(log.contains("function is unavailable"))
+        })
+    }
+
     fn wait_for_pid(&self, name: &str) -> Result<Pid> {
         wait_for_value(name, TIMEOUT, || {
             let text = fs::read_to_string(self.get_path(name))?;
@@ -112,15 +132,25 @@ fn a_worker_crash_is_saved_with_its_message() -> Result<()> {
 #[test]
 fn a_broken_deployment_saves_no_failure() -> Result<()> {
     let deployment = Deployment::start("echo 'No module named cv2'; exit 1", "")?;
-    wait_until("the node logs the cause", TIMEOUT, || {
-        Ok(deployment
-            .cluster
-            .read_log("compute-0")
-            .contains("function is unavailable"))
-    })?;
+    deployment.wait_until_unavailable()?;
     let error = &deployment.call_worker("edge-0")?.parse_json()?["error"];
     assert_eq!(error["retryable"], true, "{error}");
     assert!(error.to_string().contains("No module named cv2"), "{error}");
+    fs::write(
+        deployment.get_path("worker.sh"),
+        build_worker_script("", "send_result repaired"),
+    )?;
+    assert_eq!(deployment.wait_for_result()?, "repaired");
+    Ok(())
+}
+
+#[test]
+fn a_startup_failure_after_the_claim_is_not_saved() -> Result<()> {
+    let script = "until [ -e released ]; do sleep 0.01; done; exit 1";
+    let deployment = Deployment::start(script, "")?;
+    deployment.start_execution()?;
+    fs::write(deployment.get_path("released"), "")?;
+    deployment.wait_until_unavailable()?;
     fs::write(
         deployment.get_path("worker.sh"),
         build_worker_script("", "send_result repaired"),
@@ -134,18 +164,7 @@ fn a_pause_longer_than_max_runtime_is_not_a_timeout() -> Result<()> {
     let handler =
         "echo $$ > running.pid; until [ -e released ]; do sleep 0.01; done; send_result done";
     let deployment = Deployment::start(&build_worker_script("", handler), "max_runtime = '3s'")?;
-    let call = || {
-        deployment.cluster.call_with_deadline(
-            "edge-0",
-            "/test/worker",
-            "{}",
-            Duration::from_millis(300),
-        )
-    };
-    assert_eq!(
-        call()?.get_error_code().as_deref(),
-        Some("deadline-exceeded")
-    );
+    deployment.start_execution()?;
     deployment.wait_for_pid("running.pid")?;
     deployment
         .cluster

@@ -123,6 +123,13 @@ impl TestRunner {
             match self.runtime.block_on(event).unwrap().unwrap() {
                 Event::Progress { fraction, .. } => self.fractions.push(fraction),
                 Event::Availability { error, .. } => self.availability_error = error,
+                Event::NotStarted { id, error } => {
+                    assert!(
+                        self.results
+                            .insert(id, Err(format!("not started: {error}")))
+                            .is_none()
+                    );
+                }
                 Event::Finished { id, result } => {
                     let result = result.map(|bytes| String::from_utf8(bytes.into()).unwrap());
                     assert!(self.results.insert(id, result).is_none());

@@ -23,10 +23,10 @@ fn input_larger_than_a_pipe_may_be_streamed_or_ignored() {
 
 #[test]
 fn a_failure_quotes_stderr_and_discards_partial_output() {
-    let result = run_script("echo partial; echo 'no such bay' >&2; exit 3", "{}");
+    let result = run_script("echo partial; echo 'no such bay' >&2; exit 127", "{}");
     assert_eq!(
         result.unwrap_err(),
-        "the program exited with code 3: no such bay"
+        "the program exited with code 127: no such bay"
     );
     assert_error_contains(
         run_script("echo partial; kill -TERM $$", "{}"),
@@ -91,7 +91,10 @@ fn a_program_is_unavailable_until_it_is_installed() {
         function.command[0] = "./sh".into()
     });
     runner.wait_until(|runner| runner.availability_error.is_some());
-    assert_error_contains(runner.run_execution("{}"), r#"cannot start "./sh""#);
+    assert_error_contains(
+        runner.run_execution("{}"),
+        r#"not started: the node cannot start "./sh""#,
+    );
     std::os::unix::fs::symlink("/bin/sh", runner.get_path("sh")).unwrap();
     runner.wait_until(|runner| runner.availability_error.is_none());
     assert_eq!(runner.run_execution("{}").unwrap(), "installed\n");

@@ -114,7 +114,11 @@ fn a_worker_must_become_ready_in_time() {
     let mut runner = TestRunner::new(Worker, "cat", |function| {
         function.startup_timeout = Duration::from_millis(300)
     });
-    assert_error_contains(runner.run_execution("{}"), "startup_timeout of 300ms");
+    assert_error_contains(
+        runner.run_execution("{}"),
+        "not started: no worker became ready: the worker was killed: it was not ready within \
+         its startup_timeout of 300ms",
+    );
 }
 
 #[test]
