@@ -14,12 +14,12 @@ use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use crate::DiskUsage;
 use crate::error::{PathContext, Result};
 use crate::format::{check_format, write_format};
-use crate::log::{Checkpoint, FILE_COUNT, LogFiles, LogWriter, replay_log};
-use crate::maintenance::{Maintenance, SealedBuffer};
+use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
+use crate::maintenance::Maintenance;
 use crate::space::SpaceMonitor;
 use crate::syncer::{SyncRequest, Syncer};
 use crate::tree::Tree;
-use crate::write_buffer::{WriteBuffer, apply_buffer, encode_key};
+use crate::write_buffer::{SealedBuffer, WriteBuffer, apply_buffer, encode_key};
 
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.
@@ -47,24 +47,34 @@ impl DiskStorage {
         on_synced: impl Fn(Result<SyncId>) + Send + Sync + 'static,
     ) -> Result<Self> {
         let directory_lock = lock_directory(directory)?;
-        let (tree, files, checkpoint) = if check_format(directory)? {
-            recover_store(directory, &settings)?
+        let (tree, files) = if check_format(directory)? {
+            let tree = Tree::open(directory, settings.cache_bytes)?;
+            (
+                tree,
+                LogFiles::open(directory, settings.log_segment_bytes, false)?,
+            )
         } else {
             create_store(directory, &settings)?
         };
         let files = Arc::new(files);
+        let checkpoint = tree.read_checkpoint()?;
+        let recovered_log = recover_log(&files, checkpoint)?;
         let is_in_memory = statfs(directory).with_path(directory)?.filesystem_type() == TMPFS_MAGIC;
         let syncer = Arc::new(Syncer::new(
             files.clone(),
+            recovered_log.position,
             is_in_memory,
             Box::new(on_synced),
         ));
         let space = SpaceMonitor::new(directory, settings.clone());
         space.measure_usage(&tree)?;
         let maintenance = Arc::new(Maintenance::new(tree, space, files.clone(), syncer.clone()));
+        if let Some(sealed_buffer) = recovered_log.sealed_buffer {
+            maintenance.start_flush(sealed_buffer);
+        }
         let mut storage = Self {
-            buffer: WriteBuffer::new(),
-            log: LogWriter::new(files, checkpoint),
+            buffer: recovered_log.buffer,
+            log: LogWriter::new(files, checkpoint.salt, recovered_log.position),
             max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
@@ -200,10 +210,7 @@ fn lock_directory(directory: &Path) -> Result<fs::File> {
     Ok(lock)
 }
 
-fn create_store(
-    directory: &Path,
-    settings: &StoreSettings,
-) -> Result<(Tree, LogFiles, Checkpoint)> {
+fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
     let tree = Tree::create(directory, settings.cache_bytes)?;
     let files = LogFiles::open(directory, settings.log_segment_bytes, true)?;
     let checkpoint = Checkpoint {
@@ -212,19 +219,5 @@ fn create_store(
     };
     tree.flush_buffer(&WriteBuffer::new(), checkpoint)?;
     write_format(directory)?;
-    Ok((tree, files, checkpoint))
-}
-
-fn recover_store(
-    directory: &Path,
-    settings: &StoreSettings,
-) -> Result<(Tree, LogFiles, Checkpoint)> {
-    let tree = Tree::open(directory, settings.cache_bytes)?;
-    let files = LogFiles::open(directory, settings.log_segment_bytes, false)?;
-    let mut checkpoint = tree.read_checkpoint()?;
-    let buffer = replay_log(&files, checkpoint)?;
-    // Fresh segment numbers keep intact frames beyond a torn one from ever being replayed.
-    checkpoint.next_segment += FILE_COUNT;
-    tree.flush_buffer(&buffer, checkpoint)?;
-    Ok((tree, files, checkpoint))
+    Ok((tree, files))
 }

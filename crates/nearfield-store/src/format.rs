@@ -33,10 +33,13 @@ pub(crate) fn check_format(directory: &Path) -> Result<bool> {
 pub(crate) fn write_format(directory: &Path) -> Result<()> {
     let path = directory.join(FILE_NAME);
     fs::write(&path, format!("{PREFIX}{FORMAT_VERSION}\n")).with_path(&path)?;
-    for path in [&path, directory, &directory.join("..")] {
-        File::open(path)
-            .and_then(|file| file.sync_all())
-            .with_path(path)?;
-    }
-    Ok(())
+    sync_path(&path)?;
+    sync_path(directory)?;
+    sync_path(&directory.join(".."))
+}
+
+pub(crate) fn sync_path(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .with_path(path)
 }

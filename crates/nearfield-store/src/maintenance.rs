@@ -4,22 +4,15 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::error::Result;
-use crate::log::{Checkpoint, LogFiles};
+use crate::log::LogFiles;
 use crate::space::SpaceMonitor;
 use crate::syncer::Syncer;
 use crate::tree::Tree;
-use crate::write_buffer::WriteBuffer;
+use crate::write_buffer::SealedBuffer;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the thread's nice value, so that a flush does not take a core from an event loop.
 const NICE_INCREMENT: i32 = 10;
-
-/// The writes of a finished log segment.
-pub(crate) struct SealedBuffer {
-    pub entries: WriteBuffer,
-    pub checkpoint: Checkpoint,
-    pub segment_length: u64,
-}
 
 #[derive(Default)]
 struct State {

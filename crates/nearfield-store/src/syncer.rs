@@ -36,12 +36,20 @@ pub(crate) struct Syncer {
 }
 
 impl Syncer {
-    pub fn new(files: Arc<LogFiles>, is_in_memory: bool, on_synced: SyncCallback) -> Self {
+    pub fn new(
+        files: Arc<LogFiles>,
+        synced_position: LogPosition,
+        is_in_memory: bool,
+        on_synced: SyncCallback,
+    ) -> Self {
         Self {
             files,
             is_in_memory,
             on_synced,
-            state: Mutex::default(),
+            state: Mutex::new(State {
+                synced_position,
+                ..State::default()
+            }),
             state_changed: Condvar::new(),
         }
     }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
-    AbstractTree, AnyTree, BlobTree, Cache, Config, Guard, InternalValue, KvSeparationOptions,
-    SeqNo, SequenceNumberCounter, Slice, ValueType,
+    AbstractTree, AnyTree, BlobTree, Cache, CompressionType, Config, Guard, InternalValue,
+    KvSeparationOptions, SeqNo, SequenceNumberCounter, Slice, ValueType,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::error::{PathContext, Result, build_corruption_error};
+use crate::format::sync_path;
 use crate::log::Checkpoint;
 use crate::write_buffer::WriteBuffer;
 
@@ -52,7 +53,10 @@ impl Tree {
     }
 
     pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self> {
-        verify_manifest(&directory.join(DIRECTORY_NAME))?;
+        let path = directory.join(DIRECTORY_NAME);
+        verify_manifest(&path)?;
+        // The previous process may have died between switching to this manifest and syncing that.
+        sync_path(&path)?;
         Self::open_handles(directory, cache_bytes)
     }
 
@@ -63,12 +67,13 @@ impl Tree {
         let writer = open_engine(&path, &cache, &sequence)?;
         sequence.set(writer.get_highest_persisted_seqno().unwrap_or(0) + 1);
 
-        // Opening an empty tree is the only way to get a second lock. Its files are never used.
+        // Opening an empty tree is the only way to get a second lock. It holds no data.
         let empty_path = directory.join("empty-tree");
-        let _ = fs::remove_dir_all(&empty_path);
+        if empty_path.exists() && verify_manifest(&empty_path).is_err() {
+            fs::remove_dir_all(&empty_path).with_path(&empty_path)?;
+        }
         let mut reader = writer.clone();
         reader.index = open_engine(&empty_path, &cache, &sequence)?.index;
-        fs::remove_dir_all(&empty_path).with_path(&empty_path)?;
 
         let tree = Self {
             path,
@@ -171,7 +176,10 @@ fn open_engine(
     // Below level 0, filters and indexes are paged through the cache, so memory stays bounded.
     let only_level_0 = || PinningPolicy::new([true, false]);
     let below_level_0 = || PinningPolicy::new([false, true]);
-    let separation = KvSeparationOptions::default().separation_threshold(SEPARATED_VALUE_LENGTH);
+    // No checksum covers a value's decompressed length, so compression could hide corruption.
+    let separation = KvSeparationOptions::default()
+        .compression(CompressionType::None)
+        .separation_threshold(SEPARATED_VALUE_LENGTH);
     let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
         .use_cache(cache.clone())
         .filter_block_pinning_policy(only_level_0())

@@ -8,13 +8,30 @@ use lsm_tree::Slice;
 use nearfield_claims::Table;
 
 use crate::error::Result;
+use crate::log::Checkpoint;
 
 /// Maps each key to its newest value, or to `None` for a deletion.
 pub(crate) type WriteBuffer = BTreeMap<Slice, Option<Slice>>;
 
+/// The writes of a finished log segment.
+pub(crate) struct SealedBuffer {
+    pub entries: WriteBuffer,
+    pub checkpoint: Checkpoint,
+    pub segment_length: u64,
+}
+
 /// All tables share one tree, so that a flush is atomic across them.
 pub(crate) fn encode_key(table: Table, key: &[u8]) -> Slice {
-    Slice::from([&[table as u8], key].concat())
+    // These numbers are part of the disk format.
+    let prefix = match table {
+        Table::Outcomes => 0,
+        Table::Segments => 1,
+        Table::Changes => 2,
+        Table::Claims => 3,
+        Table::Metadata => 4,
+        Table::Expiry => 5,
+    };
+    Slice::from([&[prefix], key].concat())
 }
 
 /// Returns `older_entries`, which ascend within `range`, as modified by the writes in `buffer`.

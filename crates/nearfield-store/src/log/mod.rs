@@ -15,7 +15,7 @@ use nix::fcntl::posix_fallocate;
 
 use crate::error::{PathContext, Result, build_corruption_error};
 use frame::{FrameHeader, HEADER_LENGTH};
-pub(crate) use recovery::replay_log;
+pub(crate) use recovery::recover_log;
 
 /// The number of log files, and so of segments that may be missing from the tree.
 pub(crate) const FILE_COUNT: u64 = 2;
@@ -56,7 +56,6 @@ impl LogFiles {
             }
             // Reserved blocks let running executions finish if another program fills the disk.
             posix_fallocate(&file, 0, segment_bytes as i64).with_path(&path)?;
-            file.sync_all().with_path(&path)?;
             files.push((file, path));
         }
         Ok(Self {
@@ -98,13 +97,10 @@ impl LogWriter {
     /// The frame buffer shrinks to this after a large result.
     const RETAINED_CAPACITY: usize = 256 * 1024;
 
-    pub fn new(files: Arc<LogFiles>, checkpoint: Checkpoint) -> Self {
+    pub fn new(files: Arc<LogFiles>, salt: u64, position: LogPosition) -> Self {
         Self {
-            salt: checkpoint.salt,
-            position: LogPosition {
-                segment: checkpoint.next_segment,
-                offset: 0,
-            },
+            salt,
+            position,
             // Replicas fill at equal rates. A random first limit keeps them from flushing together.
             segment_limit: rand::random_range(files.segment_bytes / 8..=files.segment_bytes),
             frame: vec![0; HEADER_LENGTH],

@@ -7,7 +7,7 @@ use nearfield_claims::{Storage, StorageError, Table};
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
-use crate::fixture::{Entries, TestStore, read_table};
+use crate::fixture::{Entries, TestStore, read_table, wait_for_first_compaction};
 
 fn build_entry(index: u32) -> (Vec<u8>, Vec<u8>) {
     let value = format!("<value {index:06}>").repeat(15);
@@ -61,11 +61,11 @@ fn a_torn_unsynced_frame_ends_the_log_permanently() {
     drop(store);
     damage_logged_entry(directory.path(), 2);
 
-    // These frames end exactly where the intact frame of entry 3 begins.
+    // This frame ends exactly where the intact frame of entry 3 begins.
     let mut store = TestStore::open(directory.path()).unwrap();
-    (10..13).for_each(|index| write_entry(&mut store, index));
+    write_entry(&mut store, 10);
     drop(store);
-    let expected = [0, 1, 10, 11, 12].map(build_entry);
+    let expected = [0, 1, 10].map(build_entry);
     assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
 }
 
@@ -90,8 +90,7 @@ fn a_crash_before_a_flush_replays_both_segments_or_a_prefix() {
     let directory = TempDir::new().unwrap();
     let tree_directory = directory.path().join("tree");
     let mut store = TestStore::open(directory.path()).unwrap();
-    // The first compaction moves the initial table and ends with manifest 2.
-    crate::fixture::wait_until("the tree is idle", || !tree_directory.join("v1").exists());
+    wait_for_first_compaction(directory.path());
     let unflushed_tree = read_files(&tree_directory);
     let mut entry_count = 0;
     while fs::read(directory.path().join("log-0")).unwrap()[..16] == [0; 16] {
@@ -101,14 +100,21 @@ fn a_crash_before_a_flush_replays_both_segments_or_a_prefix() {
     drop(store);
 
     restore_files(&tree_directory, &unflushed_tree);
-    let expected: Entries = (0..entry_count).map(build_entry).collect();
-    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
+    let crashed_store = read_files(directory.path());
 
-    restore_files(&tree_directory, &unflushed_tree);
     damage_logged_entry(directory.path(), 5);
+    let expected: Entries = (0..entry_count).map(build_entry).collect();
     assert_eq!(reopen_and_read(directory.path()).unwrap(), expected[..5]);
 
-    write_entry(&mut TestStore::open(directory.path()).unwrap(), 0);
+    restore_files(directory.path(), &crashed_store);
+    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
+
+    let mut store = TestStore::open(directory.path()).unwrap();
+    for _ in 0..4 {
+        (0..1000).for_each(|index| write_entry(&mut store, index));
+        store.sync_writes();
+    }
+    drop(store);
     restore_files(&tree_directory, &unflushed_tree);
     let error = reopen_and_read(directory.path()).unwrap_err();
     assert!(

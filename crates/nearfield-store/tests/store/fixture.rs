@@ -85,3 +85,8 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         std::thread::sleep(Duration::from_millis(5));
     }
 }
+
+/// A new store's tree is idle once a compaction has moved its first table and replaced manifest v1.
+pub fn wait_for_first_compaction(directory: &Path) {
+    wait_until("the tree is idle", || !directory.join("tree/v1").exists());
+}

@@ -1,12 +1,14 @@
 //! Disk space accounting and exclusive access.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use nearfield_claims::{Storage, StorageError, Table};
 use nearfield_config::StoreSettings;
 use tempfile::TempDir;
+use walkdir::WalkDir;
 
-use crate::fixture::{TestStore, build_settings, wait_until};
+use crate::fixture::{TestStore, build_settings, wait_for_first_compaction, wait_until};
 
 #[test]
 fn writes_succeed_below_the_free_space_floor() {
@@ -65,6 +67,38 @@ fn deleted_values_release_disk_space() {
     wait_until("deleted values are collected", || {
         store.storage.get_usage().used_bytes < 10 * LIVE_COUNT * VALUE.len() as u64
     });
+}
+
+#[test]
+fn a_restart_needs_no_disk_space() {
+    let directory = TempDir::new().unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    store
+        .storage
+        .put(Table::Outcomes, b"key", b"value")
+        .unwrap();
+    store.sync_writes();
+    wait_for_first_compaction(directory.path());
+    drop(store);
+    let list_files = || -> Vec<_> {
+        let entries = WalkDir::new(directory.path())
+            .sort_by_file_name()
+            .into_iter();
+        let metadata = entries.map(|entry| entry.unwrap().metadata().unwrap());
+        // A directory's modification time reveals a temporary file.
+        metadata
+            .map(|file| {
+                (
+                    file.ino(),
+                    file.len(),
+                    file.is_dir().then(|| file.modified().unwrap()),
+                )
+            })
+            .collect()
+    };
+    let expected_files = list_files();
+    drop(TestStore::open(directory.path()).unwrap());
+    assert_eq!(list_files(), expected_files);
 }
 
 #[test]
