@@ -10,6 +10,7 @@ use bytes::Bytes;
 use clap::Parser;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_function::{Command, Event, Execution, Runner, RunnerOptions};
+use nearfield_server::{PreciseTimer, read_clock};
 use serde_json::json;
 
 const IDLE_PERIOD: Duration = Duration::from_millis(2);
@@ -42,6 +43,7 @@ fn main() -> Result<std::process::ExitCode> {
     let run_case = |kind, command: &[&str], blob_bytes| {
         nearfield_server::create_runtime()?.block_on(measure_overhead(kind, command, blob_bytes))
     };
+    nearfield_server::create_runtime()?.block_on(measure_timer_delay())?;
     run_case(FunctionKind::OcrStandIn { cpu_share: 0.0 }, &[], 0)?;
     for blob_bytes in [0, 200_000, 16_000_000] {
         run_case(FunctionKind::Worker, &WORKER_COMMAND, blob_bytes)?;
@@ -102,12 +104,29 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         overheads.push(overhead);
     }
     // The first sample includes the worker's startup.
-    let overheads = &mut overheads[1..];
-    overheads.sort_unstable();
-    let [p50, p99] = [50, 99].map(|percent| overheads[overheads.len() * percent / 100]);
-    println!(
-        "{kind:?}, {} B of parameters, {blob_bytes} B of blobs: p50 {p50:.2?}, p99 {p99:.2?}",
+    let label = format!(
+        "{kind:?}, {} B of parameters, {blob_bytes} B of blobs",
         params.len()
     );
+    print_percentiles(&label, &mut overheads[1..]);
     Ok(())
+}
+
+/// The lower bound for a stand-in: how late the machine wakes from a sleep of the same length.
+async fn measure_timer_delay() -> Result<()> {
+    let (mut timer, mut delays) = (PreciseTimer::new()?, Vec::new());
+    let case_start = Instant::now();
+    while case_start.elapsed() < CASE_DURATION {
+        let deadline = read_clock() + STAND_IN_RUNTIME;
+        timer.sleep_until(deadline).await;
+        delays.push(read_clock() - deadline);
+    }
+    print_percentiles("Bare timer", &mut delays);
+    Ok(())
+}
+
+fn print_percentiles(label: &str, samples: &mut [Duration]) {
+    samples.sort_unstable();
+    let [p50, p99] = [50, 99].map(|percent| samples[samples.len() * percent / 100]);
+    println!("{label}: p50 {p50:.2?}, p99 {p99:.2?}");
 }
