@@ -18,7 +18,7 @@ const RESULTS_PER_SYNC: u64 = 1000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Each takes about 770 bytes of disk
+    /// Each takes about 700 bytes of disk
     #[arg(long, default_value_t = 20_000_000)]
     results: u64,
     /// The lookups of each kind in each round

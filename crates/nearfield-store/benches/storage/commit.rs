@@ -18,12 +18,6 @@ pub struct Arguments {
     rate: f64,
     #[arg(long, default_value_t = 40)]
     seconds: u64,
-    /// Uses fjall and its own journal instead of `DiskStorage`
-    #[arg(long)]
-    fjall: bool,
-    /// Adaptive batching: after each sync, waits for this multiple of its duration
-    #[arg(long)]
-    batching_ratio: Option<f64>,
 }
 
 #[derive(Default)]
@@ -37,15 +31,7 @@ struct Latencies {
 impl Arguments {
     pub fn run(&self, directory: &Path) -> Result<()> {
         let paths = (0..self.stores).map(|index| directory.join(index.to_string()));
-        if self.fjall {
-            return self.measure_stores(run_threads(paths.collect(), |path| {
-                crate::fjall_storage::open_store(&path)
-            })?);
-        }
-        self.measure_stores(run_threads(paths.collect(), |path| open_store(&path))?)
-    }
-
-    fn measure_stores(&self, mut stores: Vec<(impl Storage + Send, Completions)>) -> Result<()> {
+        let mut stores = run_threads(paths.collect(), |path| open_store(&path))?;
         let start_sample = ResourceSample::read_counters()?;
         let latencies = run_threads(stores.iter_mut().collect(), |(storage, completions)| {
             self.run_event_loop(storage, completions)
@@ -78,24 +64,8 @@ impl Arguments {
         let mut latencies = Latencies::default();
         let mut outcome_times: Vec<Instant> = Vec::new();
         let mut event_time = Instant::now();
-        let (mut sync_start, mut next_sync_time) = (None::<Instant>, Instant::now());
         while latencies.commits.len() < request_count {
-            let mut wake_time = event_time;
-            if self.batching_ratio.is_some()
-                && sync_start.is_none()
-                && latencies.commits.len() < outcome_times.len()
-            {
-                if next_sync_time <= Instant::now() {
-                    sync_start = Some(Instant::now());
-                    storage.request_sync(SyncId(outcome_times.len() as u64));
-                } else {
-                    wake_time = wake_time.min(next_sync_time);
-                }
-            }
-            if let Ok(sync) = completions.recv_timeout(wake_time - Instant::now()) {
-                if let Some((start, ratio)) = sync_start.take().zip(self.batching_ratio) {
-                    next_sync_time = Instant::now() + start.elapsed().mul_f64(ratio);
-                }
+            if let Ok(sync) = completions.recv_timeout(event_time - Instant::now()) {
                 let synced_times = &outcome_times[latencies.commits.len()..sync?.0 as usize];
                 latencies
                     .commits
@@ -113,9 +83,7 @@ impl Arguments {
                     request.write_outcome(storage)?;
                     storage.write_log()?;
                     outcome_times.push(event_time);
-                    if self.batching_ratio.is_none() {
-                        storage.request_sync(SyncId(outcome_times.len() as u64));
-                    }
+                    storage.request_sync(SyncId(outcome_times.len() as u64));
                 }
                 latencies.calls.push(call_start.elapsed());
             }

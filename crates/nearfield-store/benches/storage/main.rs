@@ -3,7 +3,6 @@
 mod capacity;
 mod commit;
 mod disk_sync;
-mod fjall_storage;
 mod measurement;
 mod workload;
 
