@@ -1,0 +1,49 @@
+# How functions run
+
+## No process outlives its node
+
+Work may rerun only once its first execution is dead. The lease timer kills the node with SIGKILL, possibly while the
+supervisor is stopped, so neither can clean up.
+
+| Option | Why not |
+|---|---|
+| `PR_SET_PDEATHSIG` on the worker | Misses grandchildren. |
+| Killing the process group | Needs a live sender, and misses a descendant that called `setsid`. |
+| A PID namespace or a cgroup | Needs privileges or set-up that `cargo test` cannot assume. |
+
+Each command instead runs under a reaper: a child subreaper that wakes on its parent's death and kills children until
+none is left. A reaper in the node's process group would die with a SIGKILL to that group, and leave daemons behind. So it
+has its own group and puts the command back in the node's. The cost is a second `exec` for each execution of a program. A
+worker pays it once.
+
+## The worker protocol
+
+A protocol on stdout breaks when a library prints during import, before any wrapper can redirect it. The socket is
+therefore file descriptor 0, and both output streams go to the log. Messages are JSON lines followed by raw bytes, so
+blobs need no encoding, and the tests' workers are a few lines of shell.
+
+The first draft had no request id, since a worker has one request at a time. But a worker that replied twice could then
+answer the next request, and that wrong result would be saved for ever. Replies now repeat an id.
+
+## Which failures are saved
+
+A function's errors are saved, so a false one lasts until an operator resets it. Two kinds were false:
+
+- **The node's own failures.** A missing Python module or a failed `fork` says nothing about the request. The first
+  version only stopped claiming once it knew, and still saved the failure for requests that it had claimed. An execution
+  that never reached the function now releases its claim.
+- **Pauses.** With a deadline on the clock, a node paused for longer than `max_runtime` would wake and time out healthy
+  executions. Runtime is counted in ticks of at most 200 ms, so a pause costs one tick.
+
+## Stand-ins
+
+tokio's timer rounds up to a millisecond, which is a fifth of the headline's 5 ms allowance. A stand-in sleeps on a reused
+timerfd on the event loop, so an execution costs one `timerfd_settime`, one log write and one wake-up. We aimed to end
+within 50 µs of the runtime and measured 120 to 170 µs at p50 on an idle virtual machine. Most of that is the
+machine: on a busy one, a bare timer was 78, 101 and 77 µs late, and the stand-in 122, 117 and 108 µs. Waking early and spinning
+would hide that, at about three cores for 30,000 executions a second, so we left it.
+
+## The OCR example
+
+It read 99 of 100 generated photographs with random numbers, at 34 ms each. The format check refused the other one, and
+none was read wrongly. Real photographs are much harder.

@@ -1,0 +1,80 @@
+# The storage engine and its log
+
+## Problem
+
+At port load each compute node does about 600 lookups of absent keys, 600 logged grants and 600 synced 600-byte outcomes
+a second, from the one thread that also answers the network. If that thread waits for a sync, every claim behind it
+waits too. 150 stores must fit on one host, and one store must hold 20 million results in 512 MB of memory.
+
+## Options
+
+Keys are random hashes and most lookups miss, which suits an LSM tree with Bloom filters. A copy-on-write B-tree (redb,
+LMDB) would rewrite a page for each insert once its index is large; we rejected it on that argument, without measuring.
+
+1. **fjall with its own journal**, synced from a second thread.
+2. **Our own log in front of lsm-tree**, the engine inside fjall.
+
+Commit 97fad89 has both in the `commit` benchmark (`--fjall`), with the same cache, buffer size and key-value separation.
+Three alternating runs of each, on an otherwise idle 32-vCPU virtual machine, at 600 requests/s per store:
+
+| | Own log | fjall's journal |
+|---|---|---|
+| 150 stores on one disk: event loop in the store, p99 | 0.16, 0.14, 0.12 ms | 11.2, 11.5, 10.6 ms |
+| the same, maximum | 14, 8, 10 ms | 314, 369, 435 ms |
+| commit p50 | 12.4, 11.0, 10.4 ms | 18.2, 19.0, 17.1 ms |
+| commit p99 | 36, 25, 20 ms | 174, 256, 323 ms |
+| One store on the disk: event loop in the store, p99 | 0.10, 0.10, 0.07 ms | 0.39, 0.30, 0.25 ms |
+| commit p99 | 0.87, 0.74, 0.59 ms | 0.97, 0.75, 0.67 ms |
+| 150 stores on tmpfs: CPU per request, with the load generator's | 64, 56, 57 µs | 141, 119, 125 µs |
+
+With fjall, writes wait for the sync in progress. That hardly matters on a fast private disk, and dominates on a shared
+or slow one. We kept our own log.
+
+The tmpfs row combines two changes, which we did not measure apart. Our store also calls `fdatasync` on the event loop
+when the file system is tmpfs, where the call cannot block. That saves two wake-ups per request (1.8 against 3.7), which
+a node with a real disk still pays.
+
+## Wrong guesses
+
+**"Without the journal, no lock is held during a sync."** lsm-tree holds its version lock while it syncs a new manifest
+and its directory, and every read and insert takes that lock. So the event loop never touches the handle that flushes.
+It writes to a `BTreeMap` of ours, and reads through a second handle that receives each finished version. This needs items
+that lsm-tree hides from its documentation, so the dependency is pinned. The `BTreeMap` has a second benefit: a claim that
+is deleted before its flush never reaches the tree.
+
+**"The engine checks its checksums."** It records one for its manifest and does not check it, and it deletes the tables
+that the manifest does not list. We check it before opening. A test that flips bits in every file also found that a
+value's decompressed length has no checksum, so compression is off.
+
+**"Flushing at startup is the simplest recovery."** It was, until a node restarted on a disk with no free byte and
+crashed in a loop, which took its stored results out of service. Recovery now continues the log where it ended. It must
+then erase intact frames beyond a torn one, or later writes could reconnect them to the log.
+
+**"The store stalls the event loop for 100 ms."** An early run said so, at p99.9. Kernel stacks showed those threads in
+`mprotect`: the benchmark's 450 threads share one address space, and real nodes do not. The runs above set
+`MALLOC_TOP_PAD_`.
+
+## Log layout
+
+`disk-sync`, one 4 s run each on a busy machine, so only the order is reliable:
+
+| Layout | One writer, p50 | 150 writers, syncs/s |
+|---|---|---|
+| Append | 0.97 ms | 9,900 |
+| `fallocate` first | 0.69 ms | 12,400 |
+| Overwrite written blocks | 0.49 ms | 13,200 |
+
+The log is two files that are allocated once and then overwritten in turn. Writing zeros first would speed up only the
+first half minute, and would cost 2.4 GB of writes when 150 nodes start.
+
+## Capacity
+
+Leveled compaction of random keys rewrites each entry many times, so values of 128 bytes or more live in separate files.
+Loading 20 million 600-byte results then wrote 2,370 bytes each, including the log. Filters and indexes below level 0 are
+split into 4 KiB blocks and paged through the cache: peak memory was 131 MB at 2 million results and 154 MB at 20 million.
+
+The target for lookups was 1 ms at p99. With the files in the page cache it was 0.66 ms on an overloaded machine. With the
+page cache emptied it was 4.6, 1.6 and 1.4 ms in successive rounds, a miss: a stored key then needs its index block and its
+value from the disk, and the event loop waits for both. Absent keys, which every new request looks up, stayed under 0.7 ms.
+Moving reads of stored keys off the event loop would protect other requests, but needs an asynchronous `Storage::get`.
+That run preceded the change to recovery above, so its restart times include a flush.
