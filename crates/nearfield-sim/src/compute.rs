@@ -6,9 +6,10 @@ use std::time::Duration;
 use nearfield_checker::ExecutionRecord;
 use nearfield_claims::{ResetResult, StorageError, SyncId};
 use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, ExitReason};
-use nearfield_wire::{Identity, Outbox, Time};
+use nearfield_wire::{Identity, Outbox, Shard, Time};
 
 use crate::disk::Disk;
+use crate::faults::Trigger;
 use crate::function::{RunningFunction, Step};
 use crate::host::{HostId, Input, Process};
 use crate::simulation::Simulation;
@@ -20,6 +21,8 @@ pub struct ComputeProcess {
     pub functions: BTreeMap<u64, RunningFunction>,
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,
+    /// The shards of the executions that ended in this batch.
+    finished_shards: Vec<Shard>,
     has_crashed: bool,
     kill_time: Option<Time>,
 }
@@ -31,6 +34,7 @@ impl ComputeProcess {
             node,
             functions: BTreeMap::new(),
             next_steps: Vec::new(),
+            finished_shards: Vec::new(),
             has_crashed: false,
             kill_time: None,
         }
@@ -63,7 +67,8 @@ impl ComputeProcess {
                 self.next_steps.push((id, delay));
             }
             Step::Finish(outcome) => {
-                self.functions.remove(&id);
+                self.finished_shards
+                    .extend(self.functions.remove(&id).map(|function| function.shard));
                 executor.handle_execution_finished(now, id, outcome, out);
             }
             Step::CrashNode => self.has_crashed = true,
@@ -110,6 +115,9 @@ impl Simulation {
                 simulation.push_input(host, Input::AdvanceExecution(id))
             });
         }
+        while let Some(shard) = self.get_compute_process_mut(host).finished_shards.pop() {
+            self.fire_trigger(Trigger::ExecutionEnd, shard, Some(host));
+        }
         if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
             let delay = extra_delay
                 + self
@@ -127,6 +135,7 @@ impl Simulation {
         let records = self.recorder.history.executions.get_or_insert_default();
         let execution_id = records.len() as u64 + 1;
         let function = RunningFunction::new(execution, execution_id);
+        let shard = function.shard;
         records.push(ExecutionRecord {
             identity: function.identity,
             execution_id,
@@ -154,6 +163,7 @@ impl Simulation {
             .insert(execution.id, function);
         self.push_input(host, Input::AdvanceExecution(execution.id));
         self.check_fencing(host);
+        self.fire_trigger(Trigger::ExecutionStart, shard, Some(host));
     }
 
     /// The kernel delivers the signal even to a stopped process.

@@ -11,6 +11,7 @@ use nearfield_wire::Role;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use crate::faults::Trigger;
 use crate::host::{ConsensusInput, HostId, Input, Process};
 use crate::lifecycle::to_descriptor;
 use crate::simulation::Simulation;
@@ -172,6 +173,7 @@ impl Simulation {
             }
             for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
                 self.record_undetected_rollback(copyset);
+                self.fire_trigger(Trigger::Seal, copyset.shards.start, None);
                 self.recorder.coverage.increment(
                     "reconfiguration",
                     match copyset.next.as_ref().map(|next| next.recovery) {

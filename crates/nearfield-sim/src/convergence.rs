@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_control::NodeState;
-use nearfield_wire::{Key, Role};
+use nearfield_wire::{Key, Role, Shard};
 
 use crate::host::{HostId, Process};
 use crate::simulation::Simulation;
@@ -99,9 +99,9 @@ impl Simulation {
         trace!(self, "phase ends: {description}");
     }
 
-    pub fn list_replicas(&self, key: Key) -> Vec<HostId> {
+    pub fn list_replicas(&self, shard: Shard) -> Vec<HostId> {
         let map = self.consensus.get_map();
-        let members = &map.get_shard_copyset(key.get_shard()).current.members;
+        let members = &map.get_shard_copyset(shard).current.members;
         members
             .iter()
             .map(|member| self.network.resolve_address(&map[member.node].address))
@@ -209,7 +209,7 @@ impl Simulation {
             .iter()
             .filter(|subject| subject.is_saved && subject.final_reply == Some(Ok(())))
         {
-            for host in self.list_replicas(subject.key) {
+            for host in self.list_replicas(subject.key.get_shard()) {
                 require!(
                     self.hosts[host].disk.has_outcome(&subject.key),
                     "{} lacks {:?}",

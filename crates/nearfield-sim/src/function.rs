@@ -8,7 +8,7 @@ use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
 use nearfield_client::{Blob, Request};
 use nearfield_compute::Execution;
 use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
-use nearfield_wire::compute_sha256;
+use nearfield_wire::{Shard, compute_sha256};
 use rand::Rng;
 use serde_json::json;
 
@@ -101,6 +101,7 @@ pub enum Step {
 pub struct RunningFunction {
     /// Computed from the bytes that the function received.
     pub identity: IdentityId,
+    pub shard: Shard,
     execution_id: u64,
     params: Bytes,
     remaining_runtime: Duration,
@@ -128,6 +129,7 @@ impl RunningFunction {
                 function: execution.function_index as u16,
             },
             execution_id,
+            shard: execution.identity.compute_key().get_shard(),
             remaining_runtime: Duration::from_micros(get_number(&params, "runtime_us")),
             remaining_stall: Duration::from_micros(get_number(&params, "stall_us")),
             params,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_claims::MemoryStorage;
 use nearfield_control::Operation;
-use nearfield_wire::{Key, Role};
+use nearfield_wire::{Role, Shard};
 use rand::Rng;
 
 use super::FaultKind;
@@ -15,8 +15,8 @@ use crate::simulation::Simulation;
 use crate::trace::trace;
 
 impl Simulation {
-    pub(super) fn inject_fault(&mut self, kind: FaultKind, key: Key) {
-        let targets = self.draw_targets(key);
+    pub(super) fn inject_fault(&mut self, kind: FaultKind, shard: Shard, executor: Option<HostId>) {
+        let targets = self.draw_targets(shard, executor);
         // The bounds lie around the probe timeout, the progress timeout, the lease and the repair delay.
         let (minimum, maximum) = choose_value(
             &mut self.timeline.rng,
@@ -39,6 +39,13 @@ impl Simulation {
             FaultKind::CrashingRequest => {}
             FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::PartialPartition => {
                 self.partition_hosts(kind, &targets, duration)
+            }
+            FaultKind::PacketLoss => {
+                self.network.loss_probability =
+                    choose_value(&mut self.timeline.rng, &[0.03, 0.1, 0.3]);
+                self.schedule_fault_step(duration, |simulation| {
+                    simulation.network.loss_probability = 0.0
+                });
             }
             FaultKind::LeaderChange => self.elect_leader(),
             FaultKind::Join if self.faults.spare_hosts.is_empty() => {}

@@ -5,13 +5,15 @@ mod injection;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_wire::{Key, Role};
+use nearfield_wire::{Role, Shard};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::host::HostId;
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
+
+const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]
 #[strum(serialize_all = "kebab-case")]
@@ -35,6 +37,8 @@ pub enum FaultKind {
     PartialPartition,
     /// Connections stall, and some reconnect before their delayed frames arrive.
     Reconnection,
+    /// Some segments between any two hosts wait for a retransmission.
+    PacketLoss,
     ClockStep,
     SlowDisk,
     FullDisk,
@@ -55,6 +59,14 @@ impl FaultKind {
     pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 }
 
+/// A protocol step after which the next few messages decide whether work is lost or repeated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trigger {
+    ExecutionStart,
+    ExecutionEnd,
+    Seal,
+}
+
 #[derive(Default)]
 pub struct FaultState {
     /// Faults that are scheduled, or not yet undone.
@@ -62,6 +74,8 @@ pub struct FaultState {
     /// Set once the faults have healed. Only a crashing request can cause a later exit.
     pub exit_count_at_recovery: Option<usize>,
     pub spare_hosts: Vec<HostId>,
+    /// Faults that wait for a [`Trigger`], each with its index.
+    armed: Vec<(usize, Trigger, FaultKind)>,
     /// The hosts that have lost a disk since the cluster was last fully replicated.
     pub lost_disks: BTreeSet<HostId>,
 }
@@ -89,8 +103,56 @@ impl Simulation {
                 &[10.0 * self.scenario.network.max_latency_seconds, 0.3, 3.0],
             );
             delay += self.timeline.draw_duration(0.0..=scale_seconds);
-            let key = self.workload.subjects[subject_index].key;
-            self.schedule_fault_step(delay, move |simulation| simulation.inject_fault(kind, key));
+            let shard = self.workload.subjects[subject_index].key.get_shard();
+            self.schedule_fault_step(delay, move |simulation| {
+                simulation.arm_fault(index, kind, shard)
+            });
+        }
+    }
+
+    /// Half of the faults wait for a trigger, at most for `TRIGGER_TIMEOUT`.
+    fn arm_fault(&mut self, index: usize, kind: FaultKind, shard: Shard) {
+        if self.timeline.rng.random() {
+            return self.inject_fault(kind, shard, None);
+        }
+        let trigger = choose_value(
+            &mut self.timeline.rng,
+            &[
+                Trigger::ExecutionStart,
+                Trigger::ExecutionEnd,
+                Trigger::ExecutionEnd,
+                Trigger::Seal,
+            ],
+        );
+        self.faults.armed.push((index, trigger, kind));
+        self.schedule_fault_step(TRIGGER_TIMEOUT, move |simulation| {
+            if simulation
+                .faults
+                .armed
+                .extract_if(.., |fault| fault.0 == index)
+                .count()
+                > 0
+            {
+                simulation.inject_fault(kind, shard, None);
+            }
+        });
+    }
+
+    /// Injects some of the faults that wait for `trigger`, within about one round trip.
+    pub fn fire_trigger(&mut self, trigger: Trigger, shard: Shard, executor: Option<HostId>) {
+        let fired = Vec::from_iter(
+            self.faults
+                .armed
+                .extract_if(.., |fault| fault.1 == trigger && self.timeline.rng.random()),
+        );
+        for (.., kind) in fired {
+            let delay = self.timeline.draw_duration(
+                0.0..=2.0 * self.scenario.network.max_latency_seconds
+                    + self.scenario.max_sync_seconds,
+            );
+            self.schedule_fault_step(delay, move |simulation| {
+                simulation.inject_fault(kind, shard, executor)
+            });
         }
     }
 
@@ -102,7 +164,7 @@ impl Simulation {
         });
     }
 
-    fn draw_targets(&mut self, key: Key) -> Vec<HostId> {
+    fn draw_targets(&mut self, shard: Shard, executor: Option<HostId>) -> Vec<HostId> {
         let nodes = 0..self.list_hosts(Role::Device).start;
         let zone = &self.peers[self.timeline.rng.random_range(nodes.clone())].zone;
         let latest_executor = self
@@ -114,11 +176,10 @@ impl Simulation {
             .next_back();
         let mut count = choose_value(&mut self.timeline.rng, &[1, 1, 1, 1, 2, 2, nodes.len()]);
         let candidates: Vec<HostId> = match self.timeline.rng.random_range(0..16) {
-            0..5 => self.list_replicas(key),
-            5..9 => latest_executor
-                .iter()
-                .map(|execution| execution.process.node as HostId)
-                .collect(),
+            0..5 => self.list_replicas(shard),
+            5..9 => Vec::from_iter(
+                executor.or(latest_executor.map(|execution| execution.process.node as HostId)),
+            ),
             9..11 => self.list_hosts(Role::Compute).collect(),
             11 => self.list_hosts(Role::Controller).collect(),
             12 => self.list_hosts(Role::ZoneRouter).collect(),

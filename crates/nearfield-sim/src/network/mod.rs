@@ -8,6 +8,7 @@ mod faults;
 mod outbox;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nearfield_wire::{FaceId, Peer, Role, Time};
@@ -19,7 +20,8 @@ use crate::host::{HostId, Input};
 use crate::timeline::{Event, Timeline};
 
 const MIN_LATENCY_SECONDS: f64 = 0.000_02;
-const REDIAL_SECONDS: std::ops::RangeInclusive<f64> = 0.01..=0.75;
+const RETRANSMISSION_SECONDS: RangeInclusive<f64> = 0.02..=0.4;
+const REDIAL_SECONDS: RangeInclusive<f64> = 0.01..=0.75;
 const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -118,6 +120,7 @@ pub struct Network {
     connections: SlotMap<DefaultKey, [Socket; 2]>,
     /// The number of partitions that block each directed path.
     blocked_paths: BTreeMap<(HostId, HostId), usize>,
+    pub loss_probability: f64,
     pub arrivals: VecDeque<(HostId, Input)>,
 }
 
@@ -141,6 +144,7 @@ impl Network {
             addresses,
             connections: SlotMap::new(),
             blocked_paths: BTreeMap::new(),
+            loss_probability: 0.0,
             arrivals: VecDeque::new(),
         }
     }
@@ -238,8 +242,13 @@ impl Network {
     }
 
     fn send_segment(&mut self, timeline: &mut Timeline, id: SocketId, segment: Segment) {
-        let arrival = timeline.now
-            + timeline.draw_duration(MIN_LATENCY_SECONDS..=self.model.max_latency_seconds);
+        let is_lost = timeline.rng.random_bool(self.loss_probability);
+        let latency = if is_lost {
+            RETRANSMISSION_SECONDS
+        } else {
+            MIN_LATENCY_SECONDS..=self.model.max_latency_seconds
+        };
+        let arrival = timeline.now + timeline.draw_duration(latency);
         self.get_socket(id).in_flight.push_back((arrival, segment));
         self.schedule_delivery(timeline, id);
     }
