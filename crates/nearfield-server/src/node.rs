@@ -154,15 +154,16 @@ pub fn init_logging() {
         .json()
         .flatten_event(true)
         .log_internal_errors(false);
-    // The Raft library logs routine events as warnings.
-    let raft_level = if level > LevelFilter::INFO {
+    // The Raft and storage libraries log routine events as warnings.
+    let library_level = if level > LevelFilter::INFO {
         level
     } else {
         LevelFilter::ERROR
     };
     let targets = Targets::new()
         .with_default(level)
-        .with_target("openraft", raft_level);
+        .with_target("openraft", library_level)
+        .with_target("lsm_tree", library_level);
     // A second call keeps the first subscriber.
     let _ = subscriber
         .with_max_level(level)
