@@ -51,3 +51,16 @@ fn a_call_that_outlasts_the_drain_gets_a_retryable_failure() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn a_long_drain_refuses_new_calls_and_ends_at_a_second_signal() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let pending = start_execution(&cluster, r#"{"run_ms":100000}"#)?;
+    cluster.terminate_node(EDGE)?;
+    wait_until("new calls are refused", TIMEOUT, || {
+        Ok(cluster.call(EDGE, FAULT_FUNCTION, "{}")?.status == 503)
+    })?;
+    cluster.terminate_node(EDGE)?;
+    assert_failure(&read_reply(pending)?, 503, "unavailable", EDGE);
+    Ok(())
+}

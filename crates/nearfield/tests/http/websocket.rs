@@ -2,12 +2,15 @@ use std::net::TcpStream;
 
 use anyhow::{Result, bail};
 use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_security::{CredentialsDirectory, create_client_config};
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{
     Content, FunctionName, IdentityRef, InterestFlags, OutgoingInterest, Packet,
     compute_parameters_digest, tlv,
 };
 use serde_json::json;
+use tokio_rustls::rustls::{ClientConnection, StreamOwned};
+use tungstenite::client::IntoClientRequest;
 use tungstenite::protocol::frame::Frame;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::{Message, WebSocket};
@@ -99,4 +102,46 @@ fn an_unacceptable_message_closes_the_connection_with_its_reason() -> Result<()>
     wait_until("every face is closed", TIMEOUT, || {
         Ok(cluster.get_metric(EDGE, "nearfield_device_connections")? == 0.0)
     })
+}
+
+#[test]
+fn a_secured_websocket_needs_a_token_and_an_allowed_origin_and_closes_on_revocation() -> Result<()>
+{
+    let cluster = start_cluster(&["--secure"])?;
+    let authority =
+        CredentialsDirectory::new(cluster.get_directory().join("credentials")).read_authority()?;
+    let open_secured = |query: &str, origin: Option<&str>| -> Result<_> {
+        let stream = connect_to_edge(&cluster)?;
+        let mut request =
+            format!("wss://{}/v1/ndn{query}", stream.peer_addr()?).into_client_request()?;
+        if let Some(origin) = origin {
+            request.headers_mut().insert("Origin", origin.parse()?);
+        }
+        let tls = ClientConnection::new(
+            create_client_config(&authority)?,
+            stream.peer_addr()?.ip().into(),
+        )?;
+        Ok(tungstenite::client(request, StreamOwned::new(tls, stream))?.0)
+    };
+    let issued = cluster.run_command(&["credentials", "issue", "--prefix=/test", "tablet-1"])?;
+    let query = issued.trim().replace("tablet-1,", "?access_token=");
+    for (query, origin, status) in [
+        ("", None, "401"),
+        (&query, Some("https://other.example"), "403"),
+    ] {
+        let error = open_secured(query, origin).unwrap_err().to_string();
+        assert!(error.contains(status), "{error}");
+    }
+
+    let mut websocket = open_secured(&query, None)?;
+    websocket.send(encode_interest(0, "{}")?.into())?;
+    assert!(matches!(
+        Packet::parse(&websocket.read()?.into_data())?,
+        Packet::Data(_)
+    ));
+    cluster.run_command(&["credentials", "revoke", "tablet-1"])?;
+    assert!(
+        matches!(websocket.read()?, Message::Close(Some(frame)) if frame.code == CloseCode::Policy)
+    );
+    Ok(())
 }
