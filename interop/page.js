@@ -3,6 +3,8 @@
 import { WsTransport } from "@ndn/ws-transport";
 import { callOverNdn, timeCall } from "./ndn_call.js";
 
+const MAX_STRING_BODY_LENGTH = 100_000;
+
 /** @typedef {import("./ndn_call.js").Reply} Reply */
 
 /**
@@ -11,7 +13,8 @@ import { callOverNdn, timeCall } from "./ndn_call.js";
  */
 function buildBody(params, blob) {
   if (blob === null) {
-    return params;
+    // Chromium sends a large Blob in half the time of a string, but a small one more slowly.
+    return params.length > MAX_STRING_BODY_LENGTH ? new Blob([params]) : params;
   }
   const form = new FormData();
   form.append("params", params);
