@@ -68,7 +68,7 @@ impl RouterSettings {
         ] {
             require(
                 range.contains(&value),
-                format_args!("router.limits.{key}"),
+                format_args!("limits.{key}"),
                 format_args!(
                     "{value} must be between {} and {}",
                     range.start(),
