@@ -47,7 +47,17 @@ impl<'a> LinkMessage<'a> {
 
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        crate::encode_message(buffer, Channel::Link, self);
+        if !self.is_bulk() {
+            return crate::encode_message(buffer, Channel::Link, self);
+        }
+        // Measuring a segment first is cheaper than moving it to make room for the header.
+        let length = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        crate::tlv::write_header(
+            buffer,
+            Channel::Link as u64,
+            length.expect("a segment has a known length"),
+        );
+        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
     }
 
     /// Whether the message must queue behind small packets.

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use nearfield_wire::limits::MAX_TOKEN_BYTES;
 use nearfield_wire::{FaceId, InterestFlags, Sha256Digest, Time};
 
 use super::face::Face;
@@ -16,7 +17,7 @@ pub const MAX_WAITERS: usize = 1 << 17;
 struct ReplyAddress {
     name_digest: Sha256Digest,
     /// A token that is too long to be stored inline.
-    long_token: Box<[u8]>,
+    long_token: Option<Box<[u8; MAX_TOKEN_BYTES]>>,
 }
 
 /// Not `Clone`: sending the reply consumes it.
@@ -60,12 +61,13 @@ impl Waiter {
         let mut waiter = Self::new(now, face, flags, 0);
         let mut address = ReplyAddress {
             name_digest,
-            long_token: Box::default(),
+            long_token: None,
         };
-        match waiter.token.get_mut(..token.len()) {
-            Some(inline_token) => inline_token.copy_from_slice(token),
-            None => address.long_token = token.into(),
-        }
+        let storage = match token.len() {
+            0..=8 => &mut waiter.token[..],
+            _ => &mut address.long_token.get_or_insert_default()[..],
+        };
+        storage[..token.len()].copy_from_slice(token);
         waiter.token_length = token.len() as u8;
         waiter.address = Some(Box::new(address));
         waiter
@@ -81,10 +83,11 @@ impl Waiter {
 
     #[inline]
     pub fn get_token(&self) -> &[u8] {
-        match &self.address {
-            Some(address) if !address.long_token.is_empty() => &address.long_token,
-            _ => &self.token[..usize::from(self.token_length)],
-        }
+        let long_token = self
+            .address
+            .as_ref()
+            .and_then(|address| address.long_token.as_deref());
+        &long_token.map_or(&self.token[..], |token| token)[..usize::from(self.token_length)]
     }
 
     pub fn get_numeric_token(&self) -> u64 {
