@@ -12,6 +12,7 @@
 
 mod config;
 mod local;
+mod params;
 mod pipeline;
 mod replier;
 mod statistics;
@@ -21,5 +22,6 @@ mod timing;
 
 pub use config::{ForwarderConfig, Limits, Placement};
 pub use local::{LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, Params};
+pub use params::PreparedFrame;
 pub use pipeline::Forwarder;
 pub use statistics::{Observer, ReplyRecord, Statistics};

@@ -96,10 +96,12 @@ async fn main() -> Result<()> {
             start.elapsed() < Duration::from_secs(2)
         })
         .await?;
-        let uploader = client.clone();
+        // `uploads` outlives the measurement, because freeing a blob would pause the client's
+        // thread.
+        let (uploader, requests) = (client.clone(), uploads.clone());
         let upload_task = tokio::spawn(async move {
             let mut duration = Duration::ZERO;
-            for request in uploads {
+            for request in requests {
                 duration += time_call(&uploader, request).await?;
             }
             anyhow::Ok(duration)

@@ -4,8 +4,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
     BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
@@ -14,14 +13,14 @@ use nearfield_wire::{
 
 use super::Forwarder;
 use super::lookup::Arrival;
+use crate::params::{
+    HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
+};
 use crate::replier::Request;
 use crate::table::face::Face;
 use crate::table::fib::Target;
 use crate::table::waiter::Waiter;
 use crate::{LocalEvent, LocalFace, LocalReply, LocalRequest, Observer, Params};
-
-/// Why a request has no canonical identity.
-type Refusal = (ErrorCode, String);
 
 impl<O: Observer> Forwarder<O> {
     /// Handles a request from a local face. Returns the reply if it is known at once; otherwise the
@@ -66,12 +65,13 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         face: &Rc<Face>,
         interest: &Interest<'_>,
+        prepared: Option<&PreparedFrame>,
         out: &mut impl Outbox,
     ) {
         self.replier.statistics.requests += 1;
         let admission = match (self.config.role, face.peer.role) {
             (Role::Edge, _) if face.is_device() => {
-                self.admit_device_interest(now, face, interest, out)
+                self.admit_device_interest(now, face, interest, prepared, out)
             }
             (Role::ZoneRouter, Role::Edge | Role::ZoneRouter) => {
                 self.admit_router_interest(now, face, interest, out)
@@ -134,11 +134,8 @@ impl<O: Observer> Forwarder<O> {
             Params::Encoded(input) => {
                 self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
             }
-            Params::Hashed(params, sha256) if params.len() > MAX_INLINE_PARAMS_BYTES => {
-                self.admit_large_params(now, arrival, &target, (sha256, params), out)
-            }
-            Params::Hashed(params, _) => {
-                self.admit_params(now, arrival, &target, Cow::Borrowed(&params), None, out)
+            Params::Hashed(params, sha256) => {
+                self.admit_hashed_params(now, arrival, &target, (sha256, params), out)
             }
         }
         Ok(())
@@ -150,6 +147,7 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         face: &Rc<Face>,
         interest: &Interest<'_>,
+        prepared: Option<&PreparedFrame>,
         out: &mut impl Outbox,
     ) -> Result<(), Refusal> {
         let target = self.authorize_function(face, interest.prefix)?;
@@ -157,6 +155,25 @@ impl<O: Observer> Forwarder<O> {
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
+        let create_arrival = |waiter: Waiter| Arrival {
+            waiter: waiter.with_timeout(Duration::from_millis(interest.lifetime_ms)),
+            scope: InterestFlags::empty(),
+            uploads: Vec::new(),
+        };
+        if let Some(prepared) = prepared
+            && let Some(params) = prepared.params.clone().transpose()?
+        {
+            let name_digest = *interest.digest.expect("the digest has been verified");
+            let waiter = Waiter::with_address(
+                prepared.received_at,
+                face.clone(),
+                interest.flags,
+                interest.token,
+                name_digest,
+            );
+            self.admit_hashed_params(now, create_arrival(waiter), &target, params, out);
+            return Ok(());
+        }
         let params = match BlobReference::decode(interest.params).filter(|_| native_token.is_some())
         {
             Some(reference) => {
@@ -169,11 +186,7 @@ impl<O: Observer> Forwarder<O> {
             self.content_store
                 .prefetch_bucket(self.compute_short_hash(target.to_identity(&params)));
         }
-        let Some(name_digest) = interest.digest.filter(|_| interest.has_valid_digest()) else {
-            let message =
-                "the Interest needs ApplicationParameters, and a name that ends in their digest";
-            return Err((ErrorCode::InvalidParams, message.into()));
-        };
+        let name_digest = verify_digest(interest)?;
         let is_canonical_name = interest.is_unsigned() && std::ptr::eq(&*params, interest.params);
         let waiter = match native_token
             .filter(|_| is_canonical_name && params.len() <= MAX_INLINE_PARAMS_BYTES)
@@ -187,12 +200,7 @@ impl<O: Observer> Forwarder<O> {
                 *name_digest,
             ),
         };
-        let waiter = waiter.with_timeout(Duration::from_millis(interest.lifetime_ms));
-        let arrival = Arrival {
-            waiter,
-            scope: InterestFlags::empty(),
-            uploads: Vec::new(),
-        };
+        let arrival = create_arrival(waiter);
         self.admit_params(
             now,
             arrival,
@@ -302,7 +310,7 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         if params.len() > MAX_INLINE_PARAMS_BYTES {
-            self.admit_large_params(
+            self.admit_hashed_params(
                 now,
                 arrival,
                 target,
@@ -323,15 +331,18 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Replaces `params` by a reference, which this router serves.
-    fn admit_large_params(
+    /// Replaces large `params` by a reference, which this router serves.
+    fn admit_hashed_params(
         &mut self,
         now: Time,
         mut arrival: Arrival,
         target: &Rc<Target>,
-        (sha256, params): (Sha256Digest, Bytes),
+        (sha256, params): HashedParams,
         out: &mut impl Outbox,
     ) {
+        if params.len() <= MAX_INLINE_PARAMS_BYTES {
+            return self.admit_params(now, arrival, target, Cow::Borrowed(&params), None, out);
+        }
         let reference = BlobReference {
             sha256,
             length: params.len() as u32,
@@ -374,30 +385,4 @@ fn send_refusal(face: &Face, token: &[u8], name: &[u8], failure: &Failure, out: 
     out.send(face.id.expect("frames arrive on connections"), |buffer| {
         nack.encode(buffer, Signature::DigestSha256)
     });
-}
-
-#[inline]
-fn canonicalize(input: &[u8]) -> Result<Cow<'_, [u8]>, Refusal> {
-    nearfield_canonical::canonicalize(input).map_err(|error| match error {
-        nearfield_canonical::Error::Invalid { .. } => (ErrorCode::InvalidParams, error.to_string()),
-        nearfield_canonical::Error::TooLarge { .. } => (ErrorCode::TooLarge, error.to_string()),
-    })
-}
-
-/// A reference to small parameters would give one request a second identity.
-fn validate_reference(reference: BlobReference) -> Result<(), Refusal> {
-    let length = reference.length as usize;
-    if length <= MAX_INLINE_PARAMS_BYTES {
-        Err((
-            ErrorCode::InvalidParams,
-            format!("parameters of {length} bytes must be inline, not a reference"),
-        ))
-    } else if length > MAX_PARAMS_BYTES {
-        Err((
-            ErrorCode::TooLarge,
-            nearfield_canonical::Error::TooLarge { size: length }.to_string(),
-        ))
-    } else {
-        Ok(())
-    }
 }

@@ -21,6 +21,7 @@ use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time
 
 use self::blob_relay::RelayTable;
 use self::routing::Announcer;
+use crate::params::PreparedFrame;
 use crate::replier::Replier;
 use crate::table::content_store::ContentStore;
 use crate::table::face::{Face, FaceTable};
@@ -126,6 +127,53 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
+    /// Like [`Endpoint::handle_frame`]. The face may have closed in the meantime.
+    pub fn handle_prepared_frame(
+        &mut self,
+        now: Time,
+        id: FaceId,
+        frame: &PreparedFrame,
+        out: &mut impl Outbox,
+    ) {
+        self.dispatch_frame(now, id, &frame.frame, Some(frame), out);
+    }
+
+    fn dispatch_frame(
+        &mut self,
+        now: Time,
+        id: FaceId,
+        frame: &[u8],
+        prepared: Option<&PreparedFrame>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(face) = self.faces.get(id).map(Rc::clone) else {
+            return;
+        };
+        // A busy reply would only lengthen the queue of a device that does not read.
+        if face.is_device()
+            && out.get_queued_bytes(id)
+                > self.config.limits.max_device_queue_bytes + face.large_reply_bytes.get()
+        {
+            return out.close(id);
+        }
+        match (&Packet::parse(frame), face.hop) {
+            (Ok(Packet::Interest(interest)), _) => {
+                self.handle_interest(now, &face, interest, prepared, out)
+            }
+            (Ok(Packet::Data(data)), Some(hop)) => self.handle_data(now, hop, data, out),
+            (Ok(Packet::Nack(nack)), Some(hop)) => self.handle_nack(now, hop, nack, out),
+            (Ok(Packet::Message(Channel::Link, payload)), _) => {
+                match LinkMessage::decode(payload) {
+                    Ok(message) => self.handle_link_message(now, id, &face, message, out),
+                    Err(_) => self.replier.statistics.invalid_frames += 1,
+                }
+            }
+            (Ok(Packet::Idle), _) => {}
+            (Ok(_), _) => self.replier.statistics.invalid_frames += 1,
+            (Err(error), _) => self.handle_malformed_frame(&face, frame, *error, out),
+        }
+    }
+
     /// Only these peers may announce functions and supply results.
     fn get_locality(&self, peer: &Peer) -> Option<Locality> {
         match (self.config.role, peer.role) {
@@ -211,30 +259,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
     }
 
     fn handle_frame(&mut self, now: Time, id: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        let Some(face) = self.faces.get(id).map(Rc::clone) else {
-            return;
-        };
-        // A busy reply would only lengthen the queue of a device that does not read.
-        if face.is_device()
-            && out.get_queued_bytes(id)
-                > self.config.limits.max_device_queue_bytes + face.large_reply_bytes.get()
-        {
-            return out.close(id);
-        }
-        match (&Packet::parse(frame), face.hop) {
-            (Ok(Packet::Interest(interest)), _) => self.handle_interest(now, &face, interest, out),
-            (Ok(Packet::Data(data)), Some(hop)) => self.handle_data(now, hop, data, out),
-            (Ok(Packet::Nack(nack)), Some(hop)) => self.handle_nack(now, hop, nack, out),
-            (Ok(Packet::Message(Channel::Link, payload)), _) => {
-                match LinkMessage::decode(payload) {
-                    Ok(message) => self.handle_link_message(now, id, &face, message, out),
-                    Err(_) => self.replier.statistics.invalid_frames += 1,
-                }
-            }
-            (Ok(Packet::Idle), _) => {}
-            (Ok(_), _) => self.replier.statistics.invalid_frames += 1,
-            (Err(error), _) => self.handle_malformed_frame(&face, frame, *error, out),
-        }
+        self.dispatch_frame(now, id, frame, None, out);
     }
 
     fn handle_close(&mut self, now: Time, id: FaceId, out: &mut impl Outbox) {

@@ -1,5 +1,8 @@
 //! The behaviour that unmodified NDN clients depend on.
 
+use std::time::Duration;
+
+use nearfield_forwarder::PreparedFrame;
 use nearfield_wire::tlv::{self, types};
 use nearfield_wire::{BlobReference, Envelope, ErrorCode, FunctionName, Packet, compute_sha256};
 
@@ -146,4 +149,37 @@ fn invalid_requests_get_a_clear_error() {
         network.assert_failure(zone.devices[0], code);
     }
     network.assert_tables_empty();
+}
+
+#[test]
+fn prepared_frames_behave_like_others_and_keep_their_deadline() {
+    let (mut network, zone) = create_zone(1, 1);
+    let face = network.list_faces(zone.edges[0])[1];
+    let padding = " ".repeat(50_000);
+    for (json, job_count, code) in [
+        (
+            format!(r#"{{"text":"{padding}"}}"#),
+            1,
+            ErrorCode::DeadlineExceeded,
+        ),
+        (
+            format!(r#"{{"id":{padding}1}}"#),
+            1,
+            ErrorCode::DeadlineExceeded,
+        ),
+        (padding, 0, ErrorCode::InvalidParams),
+    ] {
+        let call = Call {
+            lifetime_ms: 5000,
+            ..Call::new_stock(json)
+        };
+        let frame = PreparedFrame::new(network.now - Duration::from_secs(4), call.encode());
+        network.run_handler(zone.edges[0], |forwarder, now, out| {
+            forwarder.handle_prepared_frame(now, face, &frame, out)
+        });
+        network.send_call(zone.devices[1], &call);
+        assert_eq!(network.take_jobs(&zone.computes).len(), job_count);
+        network.advance_ms(1000);
+        network.assert_failure(zone.devices[0], code);
+    }
 }
