@@ -36,8 +36,10 @@ fn start_with_unsaved_outcome(second: (Goal, u8), third: (Goal, u8)) -> Scenario
 }
 
 #[test]
-fn two_contenders() {
-    Scenario::new(&[(CLAIM, 2), (CLAIM, 1)]).check(&[]);
+fn two_contenders_with_a_crash() {
+    let mut scenario = Scenario::new(&[(CLAIM, 3), (CLAIM, 3)]);
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
 }
 
 #[test]
@@ -162,9 +164,9 @@ fn loss_of_both_copies() {
 
 #[test]
 #[ignore = "millions of states"]
-fn two_contenders_with_retries_and_a_crash() {
-    let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 2)]);
-    scenario.budget.crashes = 1;
+fn two_contenders_with_a_timeout() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 1)]);
+    scenario.budget.timeouts = 1;
     scenario.check(&[]);
 }
 
