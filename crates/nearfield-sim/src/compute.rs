@@ -110,6 +110,7 @@ impl Simulation {
                 action => panic!("unexpected action of {}: {action:?}", self.peers[host].name),
             }
         }
+        self.check_fencing(host);
         while let Some((id, delay)) = self.get_compute_process_mut(host).next_steps.pop() {
             self.schedule_for_process(host, delay, move |simulation| {
                 simulation.push_input(host, Input::AdvanceExecution(id))
@@ -162,7 +163,6 @@ impl Simulation {
             .functions
             .insert(execution.id, function);
         self.push_input(host, Input::AdvanceExecution(execution.id));
-        self.check_fencing(host);
         self.fire_trigger(Trigger::ExecutionStart, shard, Some(host));
     }
 
@@ -179,18 +179,27 @@ impl Simulation {
         });
     }
 
-    /// The map must not declare an incarnation dead while it runs a function. That violates P4 only
-    /// if another device retries in time, so the history alone would rarely show it.
-    pub fn check_fencing(&self, host: HostId) {
-        let busy_process = self.hosts[host]
-            .get_compute_process()
-            .filter(|process| !process.functions.is_empty());
-        if let Some(incarnation) =
-            busy_process.and_then(|process| process.node.get_agent().get_incarnation())
+    /// An incarnation that is dead in the map has no running function and no valid lease. Either
+    /// violates P4 only if a device retries in time, so the history alone would rarely show it.
+    pub fn check_fencing(&self, id: HostId) {
+        let host = &self.hosts[id];
+        let Some(process) = host.get_compute_process() else {
+            return;
+        };
+        let agent = process.node.get_agent();
+        if let Some(incarnation) = agent.get_incarnation()
+            && self.consensus.get_map().is_dead(incarnation)
         {
             assert!(
-                !self.consensus.get_map().is_dead(incarnation),
+                process.functions.is_empty(),
                 "P4: {incarnation} is dead in the map and runs a function"
+            );
+            // A drained node asks to be declared dead before its lease ends.
+            let has_lease =
+                agent.get_lease_expiry() > Some(host.clock.to_local_time(self.timeline.now));
+            assert!(
+                !has_lease || agent.is_draining(),
+                "P4: {incarnation} is dead in the map and has a lease"
             );
         }
     }

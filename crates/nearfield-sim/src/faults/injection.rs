@@ -37,9 +37,10 @@ impl Simulation {
         self.recorder.coverage.increment("fault", kind.into());
         match kind {
             FaultKind::CrashingRequest => {}
-            FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::PartialPartition => {
-                self.partition_hosts(kind, &targets, duration)
-            }
+            FaultKind::Partition
+            | FaultKind::OneWayPartition
+            | FaultKind::PartialPartition
+            | FaultKind::ControllerPartition => self.partition_hosts(kind, &targets, duration),
             FaultKind::PacketLoss => {
                 self.network.loss_probability =
                     choose_value(&mut self.timeline.rng, &[0.03, 0.1, 0.3]);
@@ -208,6 +209,9 @@ impl Simulation {
         let blocks_outbound: bool = self.timeline.rng.random();
         let paths: Vec<_> = (0..self.hosts.len())
             .filter(|other| !targets.contains(other))
+            .filter(|&other| {
+                kind != FaultKind::ControllerPartition || self.peers[other].role == Role::Controller
+            })
             .flat_map(|other| {
                 targets
                     .iter()

@@ -35,6 +35,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// The targets lose a random subset of their directed paths.
     PartialPartition,
+    /// The targets lose only the controllers, so their leases depend on their witnesses.
+    ControllerPartition,
     /// Connections stall, and some reconnect before their delayed frames arrive.
     Reconnection,
     /// Some segments between any two hosts wait for a retransmission.
@@ -100,7 +102,12 @@ impl Simulation {
             self.schedule_burst(subject_index, delay);
             let scale_seconds = choose_value(
                 &mut self.timeline.rng,
-                &[10.0 * self.scenario.network.max_latency_seconds, 0.3, 3.0],
+                &[
+                    10.0 * self.scenario.network.max_latency_seconds,
+                    0.3,
+                    3.0,
+                    12.0,
+                ],
             );
             delay += self.timeline.draw_duration(0.0..=scale_seconds);
             let shard = self.workload.subjects[subject_index].key.get_shard();
@@ -146,6 +153,9 @@ impl Simulation {
                 .extract_if(.., |fault| fault.1 == trigger && self.timeline.rng.random()),
         );
         for (.., kind) in fired {
+            // New claims then race with the step and with the fault.
+            let subject_index = self.create_subject(false);
+            self.schedule_burst(subject_index, Duration::ZERO);
             let delay = self.timeline.draw_duration(
                 0.0..=2.0 * self.scenario.network.max_latency_seconds
                     + self.scenario.max_sync_seconds,
@@ -175,7 +185,7 @@ impl Simulation {
             .flatten()
             .next_back();
         let mut count = choose_value(&mut self.timeline.rng, &[1, 1, 1, 1, 2, 2, nodes.len()]);
-        let candidates: Vec<HostId> = match self.timeline.rng.random_range(0..16) {
+        let candidates: Vec<HostId> = match self.timeline.rng.random_range(0..18) {
             0..5 => self.list_replicas(shard),
             5..9 => Vec::from_iter(
                 executor.or(latest_executor.map(|execution| execution.process.node as HostId)),
@@ -190,7 +200,10 @@ impl Simulation {
                     .filter(|&host| self.peers[host].zone == *zone)
                     .collect()
             }
-            _ => nodes.collect(),
+            _ => {
+                count = self.timeline.rng.random_range(1..=nodes.len());
+                nodes.collect()
+            }
         };
         candidates
             .into_iter()
