@@ -26,7 +26,7 @@ impl Agent {
         if controller_silence >= RETRY_INTERVAL {
             self.leader_index = None;
         }
-        if controller_silence >= DRAIN_CONTROLLER_TIMEOUT && !self.must_hand_over() {
+        if controller_silence >= DRAIN_CONTROLLER_TIMEOUT && !self.is_being_removed() {
             match self.intent {
                 Intent::Serve => {}
                 Intent::Drain => self.finish_drain(),

@@ -260,17 +260,17 @@ impl Agent {
         }
     }
 
-    /// Returns whether this node is being removed and shards still need its disk.
-    fn must_hand_over(&self) -> bool {
+    /// Returns whether this node is being removed and is not yet dead in the map.
+    fn is_being_removed(&self) -> bool {
         self.membership.as_ref().is_some_and(|(incarnation, map)| {
-            map.get_node(incarnation.node)
-                .is_some_and(|node| node.state == NodeState::Removed)
-                && map.count_shards(|copyset| copyset.depends_on(incarnation.node)) > 0
+            map.get_record(*incarnation).is_some()
+                && map[incarnation.node].state == NodeState::Removed
         })
     }
 
+    /// A node that is being removed restarts, to hand over its shards and prove this incarnation dead.
     fn handle_eviction(&mut self) {
-        self.exit(if self.is_draining() && !self.must_hand_over() {
+        self.exit(if self.is_draining() && !self.is_being_removed() {
             ExitReason::Left
         } else {
             ExitReason::Evicted

@@ -111,7 +111,10 @@ fn describe_progress(map: &ClusterMap, node: &Node) -> String {
         0 if node.get_live_incarnation().is_some() => {
             format!("waiting for {} to finish its work and exit", node.name)
         }
-        0 => format!("waiting for the lease of {} to run out", node.name),
+        0 => format!(
+            "waiting for the lease of {} to run out; if its witnesses are lost too, use `node confirm-dead`",
+            node.name
+        ),
         shard_count => format!("{shard_count} shards left to move from {}", node.name),
     }
 }
