@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,8 +16,10 @@ use crate::host::{HostMonitor, HostUsage};
 use crate::topology::Topology;
 
 pub const FORMAT_VERSION: u32 = 1;
-/// How many lines are converted in parallel between reads or writes.
+/// How many lines are converted in parallel between writes.
 const BATCH_LINE_COUNT: usize = 1 << 16;
+/// The lines of one block are parsed in parallel.
+const READ_BLOCK_BYTES: u64 = 16 << 20;
 
 pub struct Recording {
     pub run: Run,
@@ -153,13 +155,24 @@ fn write_lines<'a, T: Sync>(
 }
 
 fn read_file(path: &Path, target: &mut Option<Recording>) -> Result<()> {
-    let mut texts = (1..)
-        .zip(BufReader::new(File::open(path)?).lines())
-        .peekable();
-    while texts.peek().is_some() {
-        let batch: Vec<(u64, _)> = texts.by_ref().take(BATCH_LINE_COUNT).collect();
+    let mut reader = BufReader::new(File::open(path)?);
+    let (mut block, mut next_line_number) = (Vec::new(), 1);
+    loop {
+        block.clear();
+        reader
+            .by_ref()
+            .take(READ_BLOCK_BYTES)
+            .read_to_end(&mut block)?;
+        reader.read_until(b'\n', &mut block)?;
+        if block.is_empty() {
+            break;
+        }
+        let batch: Vec<_> = (next_line_number..)
+            .zip(str::from_utf8(&block)?.lines())
+            .collect();
+        next_line_number += batch.len();
         let lines = batch.into_par_iter().map(|(line_number, text)| {
-            serde_json::from_str::<Line>(&text?).with_context(|| format!("line {line_number}"))
+            serde_json::from_str::<Line>(text).with_context(|| format!("line {line_number}"))
         });
         for line in lines.collect::<Vec<_>>() {
             match (line?, &mut *target) {
