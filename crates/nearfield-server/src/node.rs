@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use anyhow::{Context, ensure};
 use nearfield_config::{ClusterConfig, Listener, NodeArguments, NodeConfig, split_address};
 use nearfield_security::CredentialsDirectory;
 use nearfield_wire::Role;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
@@ -21,6 +23,8 @@ use tracing_subscriber::prelude::*;
 
 use crate::authenticator::Authenticator;
 use crate::socket;
+
+const RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// What a node knows about itself.
 pub struct NodeContext {
@@ -126,7 +130,7 @@ pub fn run_node(
         std::process::abort();
     }));
     init_logging();
-    raise_file_limit()?;
+    reserve_descriptor_table(raise_file_limit()?)?;
     let context = NodeContext::load(arguments, roles)?;
     let runtime = create_runtime()?;
     let outcome = runtime.block_on(main(context));
@@ -171,6 +175,17 @@ pub fn init_logging() {
         .finish()
         .with(targets)
         .try_init();
+}
+
+/// Grows the descriptor table while the process has one thread. Later, each doubling would block
+/// the event loop for an RCU grace period of tens of milliseconds.
+fn reserve_descriptor_table(file_limit: u64) -> io::Result<()> {
+    let highest_descriptor = file_limit.min(RESERVED_DESCRIPTOR_COUNT) - 1;
+    let duplicate = fcntl(
+        io::stderr(),
+        FcntlArg::F_DUPFD_CLOEXEC(highest_descriptor as RawFd),
+    )?;
+    Ok(nix::unistd::close(duplicate)?)
 }
 
 /// Raises the limit on open files to its hard limit, and returns it.
