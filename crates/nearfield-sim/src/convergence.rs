@@ -48,6 +48,8 @@ impl Simulation {
             Ok(())
         });
         self.run_for(RECONNECTION_TIME);
+        self.timeline
+            .schedule_callback(PHASE_TIMEOUT / 2, Self::confirm_unprovable_deaths);
         self.wait_until("the cluster recovers", |simulation| {
             simulation
                 .check_idle()

@@ -1,4 +1,4 @@
-//! Checks the history against P1 to P5. Every exception to those checks is in this file.
+//! Checks the history against P1 to P5. Every exception that the simulator allows is in this file.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_checker::{
     ExecutionRecord, History, IdentityId, RequestRecord, Tolerances, ViolationKind, check_history,
 };
-use nearfield_control::{Copyset, Recovery};
+use nearfield_control::{Copyset, Operation, Recovery};
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Packet};
 
@@ -127,6 +127,29 @@ impl Simulation {
                 .exceptions
                 .erasable_identities
                 .extend(subjects.map(|subject| subject.identity));
+        }
+    }
+
+    /// In a cluster so small that nodes witness their own leases, two lost nodes could be renewing
+    /// each other's. Only an operator can declare them dead.
+    pub fn confirm_unprovable_deaths(&mut self) {
+        let map = self.consensus.get_map();
+        let unprovable = map.iter_records().filter(|record| {
+            !map.is_live(record.incarnation)
+                && record
+                    .witness_sets
+                    .iter()
+                    .any(|set| set.members.contains(&record.incarnation))
+        });
+        let nodes =
+            Vec::from_iter(unprovable.map(|record| map[record.incarnation.node].name.clone()));
+        if nodes.len() >= 2 {
+            self.recorder
+                .coverage
+                .increment("exception", "death confirmed by an operator");
+            for node in nodes {
+                self.submit_operation(Operation::ConfirmDead { node });
+            }
         }
     }
 

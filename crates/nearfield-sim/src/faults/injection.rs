@@ -132,6 +132,10 @@ impl Simulation {
             node: self.peers[host].name.clone(),
             force,
         };
+        self.submit_operation(operation);
+    }
+
+    pub fn submit_operation(&mut self, operation: Operation) {
         if let Some(leader) = self.consensus.leader {
             self.push_input(
                 leader,
