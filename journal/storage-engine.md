@@ -50,6 +50,10 @@ value's decompressed length has no checksum, so compression is off.
 crashed in a loop, which took its stored results out of service. Recovery now continues the log where it ended. It must
 then erase intact frames beyond a torn one, or later writes could reconnect them to the log.
 
+**"Space returns once compaction is idle."** A test of that failed 6 times in 25. One compaction marks a value file as dead,
+and only the next one deletes it. The engine's `drop_range` could delete it sooner, but keeps the file's garbage statistics,
+which a new file with a reused id could inherit. We kept the delay, and the test now goes on writing.
+
 **"The store stalls the event loop for 100 ms."** An early run said so, at p99.9. Kernel stacks showed those threads in
 `mprotect`: the benchmark's 450 threads share one address space, and real nodes do not. The runs above set
 `MALLOC_TOP_PAD_`.

@@ -64,7 +64,12 @@ fn deleted_values_release_disk_space() {
             .unwrap();
         store.sync_writes();
     }
+    // One compaction marks a value file as dead and the next one deletes it, so writes continue.
     wait_until("deleted values are collected", || {
+        for _ in 0..100 {
+            store.storage.put(Table::Metadata, b"key", &VALUE).unwrap();
+        }
+        store.sync_writes();
         store.storage.get_usage().used_bytes < 10 * LIVE_COUNT * VALUE.len() as u64
     });
 }
