@@ -1,0 +1,1 @@
+"""An independent check of the documented promises; see docs/audit.md."""

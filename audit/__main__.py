@@ -1,0 +1,101 @@
+"""Checks a Nearfield cluster against its documented promises; see docs/audit.md."""
+
+import asyncio
+import sys
+from argparse import ArgumentParser, Namespace
+from pathlib import Path
+
+from audit.administration import Administrator
+from audit.clock import Clock
+from audit.functions import SHORT_FUNCTION, format_functions_file
+from audit.history import load_history
+from audit.load import LoadOptions, run_load, send_crash_requests
+from audit.local import LocalAudit
+from audit.probes import run_probes
+from audit.records import Phase, Recorder
+from audit.replay import run_replay
+from audit.report import report_history
+from audit.transport import Target, parse_tokens
+
+
+def build_parser() -> ArgumentParser:
+    history, target, binary, processes, version = (ArgumentParser(add_help=False) for _ in range(5))
+    history.add_argument("--history", type=Path, required=True, help="directory of the records")
+    target.add_argument("--edges", required=True, help="HTTP addresses, as HOST:PORT,HOST:PORT")
+    target.add_argument("--authority", type=Path, required=True, help="path of authority.pem")
+    target.add_argument("--tokens", type=Path, required=True, help="file of NAME,TOKEN lines")
+    binary.add_argument("--binary", default="nearfield", help="the nearfield executable")
+    processes.add_argument("--processes", type=int, default=3, help="number of client processes")
+    version.add_argument(
+        "--version", default="1", help=f"active version of {SHORT_FUNCTION}; '' during a switch"
+    )
+
+    parser = ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def add_command(name: str, summary: str, *parents: ArgumentParser) -> ArgumentParser:
+        return commands.add_parser(name, help=summary, description=summary, parents=parents)
+
+    local = add_command("local", "Audit a temporary cluster on this machine", binary)
+    local.add_argument("output_directory", type=Path, help="new directory for data and records")
+    add_command("functions", "Print the functions file of the audit's worker", history)
+    load = add_command("load", "Send load and record it", history, target, processes)
+    load.add_argument("--seconds", type=float, default=3600, help="or until HISTORY/stop exists")
+    load.add_argument("--rate", type=float, default=100, help="short requests/s per process")
+    load.add_argument("--plan-seconds", type=float, default=90, help="runtime of a full plan")
+    mark = add_command("mark", "Record the start of a phase", history, version)
+    mark.add_argument("name", help="the phase's name in the report")
+    mark.add_argument("--healthy", action="store_true", help="no request may fail or run again")
+    mark.add_argument("--stops-edges", action="store_true", help="connections may fail")
+    add_command("crash", "Send two requests that kill their executors", history, target)
+    add_command("replay", "Repeat every recorded request", history, target, processes, version)
+    probe = add_command("probe", "Record refusals and the idle state", history, target, binary)
+    probe.add_argument("--config", type=Path, required=True, help="the operator's cluster file")
+    add_command("check", "Check the records of all machines", history)
+    return parser
+
+
+def read_target(arguments: Namespace) -> Target:
+    tokens = parse_tokens(arguments.tokens.read_text())
+    return Target(arguments.edges.split(","), arguments.authority, tokens)
+
+
+def run_command(arguments: Namespace) -> bool:
+    """Returns False if a check failed."""
+    if arguments.command == "local":
+        audit = LocalAudit(arguments.binary, arguments.output_directory)
+        audit.record_history()
+        return report_history(load_history(audit.history_directory))
+    directory = arguments.history
+    match arguments.command:
+        case "functions":
+            print(format_functions_file(directory), end="")
+        case "load":
+            options = LoadOptions(
+                read_target(arguments),
+                directory,
+                arguments.seconds,
+                arguments.rate,
+                arguments.plan_seconds,
+            )
+            run_load(options, arguments.processes)
+        case "mark":
+            now = Clock(directory).get_time()
+            phase = Phase(
+                arguments.name, now, arguments.healthy, arguments.stops_edges, arguments.version
+            )
+            Recorder(directory).append_record(phase)
+        case "crash":
+            asyncio.run(send_crash_requests(read_target(arguments), directory))
+        case "replay":
+            run_replay(read_target(arguments), directory, arguments.version, arguments.processes)
+        case "probe":
+            administrator = Administrator(arguments.binary, arguments.config)
+            run_probes(read_target(arguments), directory, administrator)
+        case "check":
+            return report_history(load_history(directory))
+    return True
+
+
+if __name__ == "__main__":
+    sys.exit(0 if run_command(build_parser().parse_args()) else 1)

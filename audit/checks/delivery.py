@@ -1,0 +1,78 @@
+"""Every request gets one documented reply within its deadline."""
+
+from collections.abc import Iterator
+
+from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict
+from audit.history import History
+from audit.records import DISCONNECTED, NOT_CONNECTED, Call
+from audit.workload import get_kind
+
+# The status and `retryable` of each reply that docs/http.md allows for a valid request.
+DOCUMENTED_REPLIES = {
+    "result": (200, False),
+    "function-error": (422, False),
+    "missing-blob": (424, True),
+    "busy": (429, True),
+    "attempts-exhausted": (500, False),
+    "unavailable": (503, True),
+    "progress-timeout": (504, True),
+    "deadline-exceeded": (504, True),
+}
+# docs/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
+MAX_DEADLINE_ADVANCE = 0.05
+TIMER_RESOLUTION = 0.002
+
+
+def check_one_reply(history: History) -> Iterator[Verdict]:
+    for call in history.calls:
+        if call.code in (NOT_CONNECTED, DISCONNECTED):
+            phases = history.get_phases(call.ended_at - CLOCK_TOLERANCE, call.ended_at)
+            if any(phase.stops_edges for phase in phases):
+                continue
+        yield Verdict(call.ended_at, call, find_reply_violation(call))
+
+
+def find_reply_violation(call: Call) -> str:
+    if call.reply_count != 1:
+        return f"{call.reply_count} replies"
+    if call.code not in DOCUMENTED_REPLIES:
+        return f"a valid request got {call.code}"
+    status, retryable = DOCUMENTED_REPLIES[call.code]
+    if call.retryable != retryable or call.status not in (status, 200 if call.streamed else status):
+        return f"expected status {status} and retryable={retryable}"
+    if call.code == "function-error" and not call.execution_id:
+        return "a function error that the function did not report"
+    lateness = call.ended_at - call.sent_at - call.deadline
+    if lateness > DELIVERY_TOLERANCE + call.client_lag:
+        return f"the reply came {lateness:.3f} s after the deadline"
+    if call.code == "deadline-exceeded" and -lateness > MAX_DEADLINE_ADVANCE + TIMER_RESOLUTION:
+        return f"deadline-exceeded came {-lateness:.3f} s before the deadline"
+    return ""
+
+
+def check_no_failure_when_healthy(history: History) -> Iterator[Verdict]:
+    """Without a fault, and during drains, only a request's own properties make it fail."""
+    for call in history.calls:
+        if history.is_healthy(call.sent_at, call.ended_at + CLOCK_TOLERANCE):
+            violation = "" if is_expected_when_healthy(call) else f"{call.code} without a fault"
+            yield Verdict(call.ended_at, call, violation)
+    for first, *reruns in history.starts_by_identity.values():
+        if reruns and history.is_healthy(first.time, reruns[0].time + CLOCK_TOLERANCE):
+            yield Verdict(reruns[0].time, (first, reruns), "a rerun without a fault")
+
+
+def is_expected_when_healthy(call: Call) -> bool:
+    match call.code:
+        case "progress-timeout":
+            return get_kind(call.key) == "stall"
+        case "deadline-exceeded":
+            return call.deadline < 2 or (get_kind(call.key) == "plan" and call.deadline <= 4)
+        case "missing-blob":
+            return call.omitted_blob
+        case "unavailable":
+            return False
+    if call.code == DISCONNECTED:
+        # An edge router that exits may close a connection on which it has accepted nothing.
+        duration = call.ended_at - call.sent_at
+        return call.status == 0 and duration < DELIVERY_TOLERANCE + call.client_lag
+    return True

@@ -1,0 +1,43 @@
+"""A request stays pending while its execution progresses, and fails 3 s after that stops."""
+
+from collections.abc import Iterator
+
+from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict
+from audit.history import History
+
+PROGRESS_TIMEOUT = 3
+# docs/protocol.md: a compute node reports every 250 ms, so an event can be that old.
+REPORT_INTERVAL = 0.25
+
+
+def check_pending_while_progressing(history: History) -> Iterator[Verdict]:
+    for call in history.calls:
+        if call.advanced_at:
+            age = call.ended_at - call.advanced_at
+            minimum = PROGRESS_TIMEOUT - REPORT_INTERVAL - DELIVERY_TOLERANCE - call.client_lag
+            is_early = call.code == "progress-timeout" and age < minimum
+            violation = f"progress-timeout {age:.3f} s after progress" if is_early else ""
+            yield Verdict(call.ended_at, call, violation)
+
+
+def check_silence_limit(history: History) -> Iterator[Verdict]:
+    for call in history.calls:
+        if call.streamed and call.reply_count:
+            is_late = call.longest_silence > PROGRESS_TIMEOUT + DELIVERY_TOLERANCE + call.client_lag
+            violation = f"no event for {call.longest_silence:.3f} s" if is_late else ""
+            yield Verdict(call.ended_at, call, violation)
+
+
+def check_stall_notice(history: History) -> Iterator[Verdict]:
+    """No call waits through more than 3 s of a function's deliberate stall."""
+    stalls = {stall.execution_id: stall for stall in history.stalls}
+    for call in history.calls:
+        starts = history.starts_by_digest.get(call.digest, [])
+        # After a crash, a call may be waiting for the rerun instead.
+        if len(starts) != 1 or (stall := stalls.get(starts[0].execution_id)) is None:
+            continue
+        waited = min(call.ended_at, stall.time + stall.duration) - max(call.sent_at, stall.time)
+        if waited > 0:
+            limit = PROGRESS_TIMEOUT + CLOCK_TOLERANCE + DELIVERY_TOLERANCE + call.client_lag
+            violation = f"pending for {waited:.3f} s of a stall" if waited > limit else ""
+            yield Verdict(call.ended_at, (call, stall), violation)

@@ -1,0 +1,151 @@
+"""The records of a history, and their JSON Lines files. Times are seconds of `clock.Clock`."""
+
+import gzip
+import hashlib
+import json
+import secrets
+from collections.abc import Iterator
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import TypeVar
+
+
+@dataclass(slots=True)
+class Call:
+    """One HTTP request and everything that came back."""
+
+    key: str  # The argument of `workload.build_request`.
+    function: str
+    digest: str
+    edge: str
+    deadline: float
+    streamed: bool = False
+    replayed: bool = False
+    omitted_blob: bool = False
+    sent_at: float = 0
+    ended_at: float = 0
+    # How long the client's own event loop was blocked, at most, during the call.
+    client_lag: float = 0
+    # "result", a documented error code, or one of the client's codes below.
+    code: str = ""
+    status: int = 0
+    reply_count: int = 0
+    retryable: bool = False
+    message: str = ""
+    # "FUNCTION VERSION DIGEST", as stated by the edge router.
+    identity: str = ""
+    execution_id: str = ""
+    body_digest: str = ""
+    # The longest interval without a progress event, and when the fraction last increased.
+    longest_silence: float = 0
+    advanced_at: float = 0
+
+
+NOT_CONNECTED = "not-connected"
+DISCONNECTED = "disconnected"
+NO_REPLY = "no-reply"
+MALFORMED = "malformed-reply"
+
+
+@dataclass(slots=True)
+class Start:
+    """An execution's start. `identity` is computed from the input that the worker received."""
+
+    execution_id: str
+    identity: str
+    executor: str  # One process of one compute node.
+    time: float
+
+
+@dataclass(slots=True)
+class Stall:
+    """An execution's last progress report before it deliberately stops reporting."""
+
+    execution_id: str
+    time: float
+    duration: float
+
+
+@dataclass(slots=True)
+class Finish:
+    execution_id: str
+    body_digest: str
+    time: float
+
+
+@dataclass(slots=True)
+class Heartbeat:
+    """When a worker last saw its executor alive, and for how long it has run without it."""
+
+    executor: str
+    alive_at: float
+    orphaned_for: float = 0
+
+
+@dataclass(slots=True)
+class Phase:
+    """What the operator does from `time` until the next phase."""
+
+    name: str
+    time: float
+    healthy: bool = False  # No fault is active or being recovered from; drains are allowed.
+    stops_edges: bool = False
+    version: str = ""  # The short function's active version, or "" during a switch.
+
+
+@dataclass(slots=True)
+class Probe:
+    """One observation with a single documented value."""
+
+    topic: str
+    name: str
+    expected: str
+    actual: str
+
+
+Record = Call | Start | Stall | Finish | Heartbeat | Phase | Probe
+RecordType = TypeVar("RecordType", bound=Record)
+
+
+def compute_body_digest(body: bytes) -> str:
+    return hashlib.sha256(body).hexdigest()[:16]
+
+
+def encode_record(record: Record) -> bytes:
+    values = {
+        field.name: round(value, 4) if isinstance(value, float) else value
+        for field in fields(record)
+        if (value := getattr(record, field.name)) != field.default
+    }
+    return json.dumps(values, separators=(",", ":")).encode()
+
+
+class Recorder:
+    """Writes unbuffered, so that a record survives SIGKILL. Each instance has its own files."""
+
+    def __init__(self, history_directory: Path) -> None:
+        history_directory.mkdir(parents=True, exist_ok=True)
+        self._directory = history_directory
+        self._suffix = secrets.token_hex(6)
+
+    def append_record(self, record: Record) -> None:
+        with self._get_path(record).open("ab", buffering=0) as file:
+            file.write(encode_record(record) + b"\n")
+
+    def replace_record(self, record: Heartbeat) -> None:
+        path = self._get_path(record)
+        path.touch()
+        with path.open("r+b", buffering=0) as file:
+            file.write(encode_record(record).ljust(255) + b"\n")
+
+    def _get_path(self, record: Record) -> Path:
+        return self._directory / f"{type(record).__name__.lower()}-{self._suffix}.jsonl"
+
+
+def read_records(directory: Path, record_type: type[RecordType]) -> Iterator[RecordType]:
+    """Reads plain and gzipped files at any depth, skipping an incomplete last line."""
+    for path in sorted(directory.rglob(f"{record_type.__name__.lower()}-*.jsonl*")):
+        with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
+            for line in file:
+                if line.endswith("\n"):
+                    yield record_type(**json.loads(line))

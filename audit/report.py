@@ -1,0 +1,51 @@
+"""Runs every check, and prints Markdown tables and the evidence of violations."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from audit.checks import CHECKS
+from audit.history import History
+
+EXAMPLES_PER_PHASE = 3
+
+
+def print_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
+    print()
+    for row in (header, ["---"] * len(header), *rows):
+        cells = (f"{cell:,}" if isinstance(cell, int) else str(cell) for cell in row)
+        print(f"| {' | '.join(cells)} |")
+
+
+def print_phase_table(history: History, violations: Counter[str]) -> None:
+    codes: dict[str, Counter[str]] = defaultdict(Counter)
+    for call in sorted(history.calls, key=lambda call: call.ended_at):
+        codes[history.get_phase_name(call.ended_at)][call.code] += 1
+    rows = []
+    for name, counts in codes.items():
+        replies = ", ".join(f"{count:,} {code}" for code, count in counts.most_common())
+        rows.append((name, counts.total(), violations[name], replies))
+    print_table(("Phase", "Requests", "Violations", "Replies"), rows)
+
+
+def report_history(history: History) -> bool:
+    """Returns whether every promise was exercised and held."""
+    rows = []
+    phase_violations: Counter[str] = Counter()
+    for promise, check in CHECKS.items():
+        checked_count = 0
+        violations: Counter[str] = Counter()
+        for verdict in check(history):
+            checked_count += 1
+            if verdict.violation:
+                phase = history.get_phase_name(verdict.time)
+                violations[phase] += 1
+                if violations[phase] <= EXAMPLES_PER_PHASE:
+                    print(f"VIOLATION of {promise} ({phase}): {verdict.violation}")
+                    print(f"  {verdict.evidence}")
+        if not checked_count:
+            print(f"NOT EXERCISED: {promise}")
+        rows.append((promise, checked_count, violations.total()))
+        phase_violations += violations
+    print_phase_table(history, phase_violations)
+    print_table(("Promise", "Checked", "Violations"), rows)
+    return all(checked_count and not violation_count for _, checked_count, violation_count in rows)

@@ -1,0 +1,156 @@
+"""Every check accepts a correct history, and rejects a doctored copy of it."""
+
+import contextlib
+import io
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from audit.checks import CHECKS
+from audit.functions import SHORT_FUNCTION
+from audit.history import History
+from audit.records import (
+    DISCONNECTED,
+    NO_REPLY,
+    Call,
+    Finish,
+    Heartbeat,
+    Phase,
+    Probe,
+    Stall,
+    Start,
+)
+from audit.report import report_history
+
+Mutation = Callable[[History], None]
+
+# Indexes into the calls of `build_history`.
+RESULT, REPLAY, TIMEOUT, EXHAUSTED = range(4)
+
+
+def format_identity(digest: str, version: str = "1") -> str:
+    return f"{SHORT_FUNCTION} {version} {digest}"
+
+
+def build_call(kind: str, sent_at: float, ended_at: float, **changes: Any) -> Call:
+    call = Call(f"{kind}/name/0", SHORT_FUNCTION, kind, "edge", deadline=10, streamed=True)
+    return replace(call, sent_at=sent_at, ended_at=ended_at, status=200, reply_count=1, **changes)
+
+
+def build_result(kind: str, sent_at: float, **changes: Any) -> Call:
+    call = build_call(kind, sent_at, sent_at + 1, code="result", **changes)
+    return replace(call, identity=format_identity(kind), execution_id=kind, body_digest="body")
+
+
+def build_history() -> History:
+    """One ordinary request, one that stalls, and one that crashes two executors."""
+    return History(
+        calls=[
+            build_result("read", 10),
+            build_result("read", 90, replayed=True),
+            build_call("stall", 20, 24, code="progress-timeout", retryable=True, advanced_at=21),
+            build_call("crash", 50, 55, code="attempts-exhausted"),
+            build_result("stall", 90, replayed=True),
+        ],
+        starts=[
+            Start("read", format_identity("read"), "survivor", 10),
+            Start("stall", format_identity("stall"), "survivor", 20),
+            Start("crash-1", format_identity("crash"), "first", 50),
+            Start("crash-2", format_identity("crash"), "second", 52),
+        ],
+        stalls=[Stall("stall", 21, 5)],
+        finishes=[Finish("read", "body", 11), Finish("stall", "body", 26)],
+        heartbeats=[Heartbeat("first", 51), Heartbeat("second", 53), Heartbeat("survivor", 99)],
+        phases=[Phase("no fault", 1, healthy=True, version="1"), Phase("crashes", 40)],
+        probes=[Probe("refusal", "no token", "401", "401"), Probe("idle", "pending", "0", "0")],
+    )
+
+
+def change_record(collection: str, index: int, **changes: Any) -> Mutation:
+    def mutate_history(history: History) -> None:
+        records = getattr(history, collection)
+        records[index] = replace(records[index], **changes)
+
+    return mutate_history
+
+
+def add_start(digest: str, time: float) -> Mutation:
+    start = Start("extra", format_identity(digest), "third", time)
+    return lambda history: history.starts.append(start)
+
+
+def replace_outcome(history: History) -> None:
+    add_start("read", 60)(history)
+    history.calls[REPLAY].execution_id = "extra"
+
+
+# The check's number, the defect, and the mutation that introduces it.
+DEFECTS: list[tuple[str, str, Mutation]] = [
+    ("1a", "other parameters", change_record("calls", RESULT, execution_id="stall")),
+    ("1a", "other function", change_record("calls", RESULT, function="/other")),
+    ("1a", "unknown execution", change_record("calls", RESULT, execution_id="")),
+    ("1a", "wrong header", change_record("calls", RESULT, identity=format_identity("other"))),
+    ("1a", "corrupt body", change_record("calls", RESULT, body_digest="other")),
+    ("1b", "old version", change_record("phases", 0, version="2")),
+    ("2a", "no reply", change_record("calls", RESULT, code=NO_REPLY, reply_count=0)),
+    ("2a", "disconnection", change_record("calls", RESULT, code=DISCONNECTED, reply_count=0)),
+    ("2a", "two replies", change_record("calls", RESULT, reply_count=2)),
+    ("2a", "late reply", change_record("calls", RESULT, ended_at=20.3)),
+    ("2a", "early deadline", change_record("calls", TIMEOUT, code="deadline-exceeded")),
+    ("2a", "wrong retryable", change_record("calls", TIMEOUT, retryable=False)),
+    ("2a", "wrong refusal", change_record("calls", EXHAUSTED, code="unknown-function")),
+    ("2a", "spurious error", change_record("calls", EXHAUSTED, code="function-error")),
+    ("2b", "failure", change_record("calls", RESULT, code="unavailable")),
+    ("2b", "expired plan", change_record("calls", TIMEOUT, key="plan/name/90000")),
+    ("2b", "rerun", add_start("read", 12)),
+    ("2c", "blocked request", change_record("calls", EXHAUSTED, retryable=True)),
+    ("3a", "replaced outcome", replace_outcome),
+    ("3b", "recomputation", add_start("read", 60)),
+    ("3c", "replaced outcome", replace_outcome),
+    ("3c", "missing replay", change_record("calls", REPLAY, replayed=False)),
+    ("4a", "overlap", change_record("heartbeats", 0, alive_at=52.2)),
+    ("4a", "same executor", change_record("starts", 3, executor="first")),
+    ("4b", "third run", add_start("crash", 60)),
+    ("4c", "one run", change_record("starts", 3, identity=format_identity("other"))),
+    ("4c", "live executor", change_record("heartbeats", 1, alive_at=70)),
+    ("4d", "orphan", change_record("heartbeats", 0, orphaned_for=2)),
+    ("5a", "early timeout", change_record("calls", TIMEOUT, advanced_at=22)),
+    ("5b", "silence", change_record("calls", TIMEOUT, longest_silence=3.3)),
+    ("5c", "late timeout", change_record("calls", TIMEOUT, ended_at=24.5)),
+    ("6", "leaked entry", change_record("probes", 1, actual="1")),
+    ("7", "accepted without a token", change_record("probes", 0, actual="200")),
+]
+
+
+def find_violated_checks(history: History) -> set[str]:
+    return {
+        promise.split()[0]
+        for promise, check in CHECKS.items()
+        if any(verdict.violation for verdict in check(history))
+    }
+
+
+def is_passing(history: History) -> bool:
+    with contextlib.redirect_stdout(io.StringIO()):
+        return report_history(history)
+
+
+class CheckTests(unittest.TestCase):
+    def test_correct_history_passes(self) -> None:
+        assert find_violated_checks(build_history()) == set()
+        assert is_passing(build_history())
+
+    def test_each_defect_is_detected(self) -> None:
+        for number, defect, mutate_history in DEFECTS:
+            with self.subTest(check=number, defect=defect):
+                history = build_history()
+                mutate_history(history)
+                assert number in find_violated_checks(history)
+                assert not is_passing(history)
+
+    def test_each_check_has_a_defect(self) -> None:
+        assert {number for number, _, _ in DEFECTS} == {promise.split()[0] for promise in CHECKS}
+
+    def test_unexercised_check_fails(self) -> None:
+        assert not is_passing(replace(build_history(), probes=[]))

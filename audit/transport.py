@@ -1,0 +1,70 @@
+"""A minimal asynchronous HTTPS client that never retries by itself."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+CONNECT_TIMEOUT = 3
+CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
+
+
+@dataclass(frozen=True)
+class Target:
+    """The cluster under test."""
+
+    edges: list[str]  # HTTP addresses, as HOST:PORT.
+    authority: Path
+    tokens: list[str]
+
+    def create_tls_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.authority)
+
+
+def parse_tokens(text: str) -> list[str]:
+    """Parses the `NAME,TOKEN` lines of `nearfield credentials issue`."""
+    return [line.partition(",")[2] for line in text.split()]
+
+
+@dataclass
+class Connection:
+    address: str
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+
+    def send_request(self, method: str, path: str, headers: dict[str, str], body: bytes) -> None:
+        headers = {"Host": self.address, "Content-Length": str(len(body))} | headers
+        lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        self.writer.write(f"{method} {path} HTTP/1.1\r\n{lines}\r\n".encode() + body)
+
+    async def read_head(self) -> tuple[int, dict[str, str]]:
+        head = await self.reader.readuntil(b"\r\n\r\n")
+        status_line, *lines = head.decode().strip().split("\r\n")
+        if not status_line.startswith("HTTP/1.1 "):
+            raise ValueError(f"invalid status line {status_line!r}")
+        headers = (line.partition(":") for line in lines)
+        return int(status_line[9:12]), {name.lower(): value.strip() for name, _, value in headers}
+
+    async def read_chunks(self, headers: dict[str, str]) -> AsyncIterator[bytes]:
+        if headers.get("transfer-encoding") != "chunked":
+            yield await self.reader.readexactly(int(headers.get("content-length", 0)))
+            return
+        while size := int(await self.reader.readuntil(b"\r\n"), 16):
+            yield (await self.reader.readexactly(size + 2))[:-2]
+        await self.reader.readexactly(2)
+
+    async def read_body(self, headers: dict[str, str]) -> bytes:
+        return b"".join([chunk async for chunk in self.read_chunks(headers)])
+
+    def is_open(self) -> bool:
+        return not (self.reader.at_eof() or self.writer.is_closing())
+
+    def close(self) -> None:
+        self.writer.transport.abort()
+
+
+async def open_connection(address: str, context: ssl.SSLContext | None) -> Connection:
+    host, _, port = address.rpartition(":")
+    streams = asyncio.open_connection(host, int(port), ssl=context)
+    return Connection(address, *await asyncio.wait_for(streams, CONNECT_TIMEOUT))
