@@ -35,6 +35,10 @@ impl RunPlan {
                     cluster.stand_ins.is_some(),
                     "workloads call the stand-in functions; add [stand_ins] to the cluster file, or use --trace"
                 );
+                ensure!(
+                    arguments.part.is_none() || arguments.seed.is_some(),
+                    "--part needs --seed, so that every part generates the same workload"
+                );
                 let workload = arguments.build_workload();
                 let summary = ScheduleSummary {
                     request_count: workload.get_request_count(),

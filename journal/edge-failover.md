@@ -1,0 +1,55 @@
+# Failover between edge routers
+
+## Problem
+
+A device must leave a closed or silent edge router within 300 ms and still give each caller exactly
+one reply. There are 30,000 devices, each sending about two requests a second, so anything that a
+device does while idle is multiplied by 30,000.
+
+## Options
+
+| Option | Cost (calculated) | Outcome |
+|---|---|---|
+| Heartbeat every 100 ms | 300,000 round trips a second, five times the real load | Rejected |
+| A standby connection to a second edge | 60,000 connections, to save one handshake | Rejected |
+| Resend after a fixed delay | Every stack plan is sent twice | Rejected |
+| Probe after 100 ms with a call pending; dial another edge after 100 ms more | Nothing for a 20 ms call; ten probes a second per device that waits for a plan | Built |
+
+Resending is safe because claims decide who runs. So the device does not close the suspected
+connection, and takes the result from whichever edge answers first.
+
+The failover list is the neighbour and then the edges a half, a quarter and three quarters of the way
+round the cluster. Consecutive edges share a zone, so walking the list in order at 50 ms a dial would
+take up to 6.6 s to leave a lost zone of 133 edges.
+
+## Measurement
+
+A trace of 4,000 first-seen 20 ms requests from 100 devices on one edge, which fails at 1 s and returns
+at 3 s. Twelve edges and twelve compute nodes on a shared 32-core machine. Every request got a result.
+
+| Fault | Slowest request in three runs (ms) | Requests resent |
+|---|---|---|
+| kill | 33, 35, 32 | 26 to 29 |
+| pause | 231, 232, 233 | 300 |
+| isolate | 232, 231, 236 | 300 |
+
+## Wrong guesses
+
+The simulator found all four. Each has a test in `crates/nearfield-client/tests/device.rs`.
+
+- **Any frame shows that the edge is healthy.** With only the uplink lost, progress of older calls kept
+  arriving, and newer calls waited 8 s and more. Now only a round trip counts. Transfer messages count
+  as one, because on a slow link a probe queues behind 512 KiB of segments.
+- **Every progress report is progress.** A stalled execution repeats its last report with a growing
+  age. Callers saw progress from a hung function, and the checker called the correct notice early.
+- **A healthy edge can be trusted with the 3 s timeout.** An edge that was paused for 209 ms started
+  its timer late. The device now has its own, at 3.15 s.
+- **The active edge's failure is final.** A call on two edges got progress through one and
+  `progress-timeout` from the other. It now asks again.
+
+## One thread per client
+
+`Client` runs the device on its own thread instead of the caller's runtime. That costs two thread
+hand-offs per call; a whole first-seen call from Python to a function that does no work took 0.57 ms at
+best. In return, a caller that blocks its executor, or holds Python's interpreter lock, delays neither
+probes nor uploads. A client on the caller's runtime was not built.
