@@ -7,12 +7,13 @@ use std::time::Duration;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
-    PacketError, Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
+    BlobReference, ErrorCode, Failure, Interest, InterestFlags, Nack, Outbox, Packet, PacketError,
+    Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
 };
 
 use super::Forwarder;
 use super::lookup::Arrival;
+use crate::Observer;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
@@ -20,45 +21,8 @@ use crate::replier::Request;
 use crate::table::face::Face;
 use crate::table::fib::Target;
 use crate::table::waiter::Waiter;
-use crate::{LocalEvent, LocalFace, LocalReply, LocalRequest, Observer, Params};
 
 impl<O: Observer> Forwarder<O> {
-    /// Handles a request from a local face. Returns the reply if it is known at once; otherwise the
-    /// reply follows as a [`LocalEvent`].
-    ///
-    /// # Panics
-    ///
-    /// If `face` has been closed.
-    pub fn submit(
-        &mut self,
-        now: Time,
-        face: LocalFace,
-        request: LocalRequest<'_>,
-        out: &mut impl Outbox,
-    ) -> Option<LocalReply> {
-        let face = self
-            .faces
-            .get_local(face)
-            .expect("the local face is open")
-            .clone();
-        self.replier.statistics.requests += 1;
-        let event_count = self.replier.local_events.len();
-        let function = request.function.parse::<FunctionName>();
-        let admission = match &function {
-            Ok(function) => self.admit_local_request(now, &face, function, request, out),
-            Err(error) => Err((ErrorCode::UnknownFunction, error.to_string())),
-        };
-        if let Err(refusal) = admission {
-            let function = function.as_ref().map_or(&[][..], FunctionName::as_bytes);
-            return Some(Err(self.record_refusal(&face, function, refusal)));
-        }
-        // Admission produces no event other than this request's reply.
-        match self.replier.local_events.remove(event_count)? {
-            LocalEvent::Reply { reply, .. } => Some(reply),
-            LocalEvent::Progress { .. } => unreachable!("progress comes only from next hops"),
-        }
-    }
-
     #[inline]
     pub(super) fn handle_interest(
         &mut self,
@@ -110,35 +74,6 @@ impl<O: Observer> Forwarder<O> {
             );
             send_refusal(face, token, name, &failure, out);
         }
-    }
-
-    fn admit_local_request(
-        &mut self,
-        now: Time,
-        face: &Rc<Face>,
-        function: &FunctionName,
-        request: LocalRequest<'_>,
-        out: &mut impl Outbox,
-    ) -> Result<(), Refusal> {
-        let target = self.authorize_function(face, function.as_bytes())?;
-        let mut flags = InterestFlags::NATIVE;
-        flags.set(InterestFlags::PROGRESS, request.wants_progress);
-        let waiter =
-            Waiter::new(now, face.clone(), flags, request.token).with_timeout(request.timeout);
-        let arrival = Arrival {
-            waiter,
-            scope: InterestFlags::empty(),
-            uploads: request.blobs,
-        };
-        match request.params {
-            Params::Encoded(input) => {
-                self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
-            }
-            Params::Hashed(params, sha256) => {
-                self.admit_hashed_params(now, arrival, &target, (sha256, params), out)
-            }
-        }
-        Ok(())
     }
 
     #[inline]
@@ -276,7 +211,11 @@ impl<O: Observer> Forwarder<O> {
 
     /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
     #[inline]
-    fn authorize_function(&self, face: &Face, function: &[u8]) -> Result<Rc<Target>, Refusal> {
+    pub(super) fn authorize_function(
+        &self,
+        face: &Face,
+        function: &[u8],
+    ) -> Result<Rc<Target>, Refusal> {
         if !face.peer.may_request(function) {
             return Err((
                 ErrorCode::Forbidden,
@@ -300,7 +239,7 @@ impl<O: Observer> Forwarder<O> {
     }
 
     #[inline]
-    fn admit_params(
+    pub(super) fn admit_params(
         &mut self,
         now: Time,
         arrival: Arrival,
@@ -332,7 +271,7 @@ impl<O: Observer> Forwarder<O> {
     }
 
     /// Replaces large `params` by a reference, which this router serves.
-    fn admit_hashed_params(
+    pub(super) fn admit_hashed_params(
         &mut self,
         now: Time,
         mut arrival: Arrival,
@@ -361,7 +300,7 @@ impl<O: Observer> Forwarder<O> {
     }
 
     #[cold]
-    fn record_refusal(
+    pub(super) fn record_refusal(
         &mut self,
         face: &Face,
         function: &[u8],

@@ -6,6 +6,7 @@ mod completion;
 mod expiry;
 mod forwarding;
 mod liveness;
+mod local_faces;
 mod lookup;
 mod progress;
 mod result_fetch;
@@ -29,7 +30,7 @@ use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
 use crate::table::pit::{EntryId, Pit};
 use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
-use crate::{ForwarderConfig, LocalEvent, LocalFace, Observer, Statistics};
+use crate::{ForwarderConfig, Observer, Statistics};
 
 /// An edge router or a zone router. Its driver dials the next hops.
 #[derive(Debug)]
@@ -81,21 +82,6 @@ impl<O: Observer> Forwarder<O> {
             drain_started_at: None,
             config,
         }
-    }
-
-    /// Opens a face for [`submit`](Self::submit).
-    pub fn open_local(&mut self, peer: &Peer) -> LocalFace {
-        self.faces.open_local(peer)
-    }
-
-    /// Discards the replies to the face's pending requests. Their work continues.
-    pub fn close_local(&mut self, face: LocalFace) {
-        self.faces.close_local(face);
-    }
-
-    /// Returns the next progress report or reply for a local face.
-    pub fn poll_local_event(&mut self) -> Option<LocalEvent> {
-        self.replier.local_events.pop_front()
     }
 
     pub fn get_observer(&self) -> &O {
