@@ -66,3 +66,9 @@ now follow the rule too. The price is availability without enough observers: thr
 
 A fresh member was at first unable to qualify for up to 2 s, which a real-process test hit in half of its runs. It now
 polls every 2 ms until a peer has seen the open.
+
+The same test then still failed one run in eight on a loaded host. A single missed probe left a report that was valid for
+750 ms, and the next poll could be a second later, so a double loss in that window needed an operator. Now the reporter
+ends its permit when the replica answers again, and the replica polls and closes the report by number. Comparing times
+instead would not have worked: an observer's delay makes a report look newer than a poll that directly followed it.
+Telling the observers about the closure failed too, because that message can be lost; the replica now remembers it.

@@ -32,27 +32,35 @@ pub(crate) enum Message {
     CatchUp(u64, CatchUpMessage),
     /// A request that the sender needs answered to complete the step, or its reply.
     Step(Step, StepMessage),
-    /// Between a coordinator that bypasses `replica` in `shards` and that replica's observers.
-    Gap {
-        replica: Incarnation,
-        shards: Range<Shard>,
-        id: u64,
-        message: GapMessage,
-    },
+    /// A message about a gap, with the number of its reporter's latest report.
+    Gap(Gap, u64, GapMessage),
+}
+
+/// Outcomes in a range of shards that `reporter` may have reported without `replica` knowing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Gap {
+    pub replica: Incarnation,
+    pub reporter: Incarnation,
+    pub first_shard: Shard,
+    pub end_shard: Shard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum GapMessage {
+    /// From the reporter to the observers.
     Report,
+    /// An observer's reply.
     Recorded,
+    /// From the reporter to the replica, which it no longer bypasses.
+    Ended,
 }
 
 /// What an observer knows about the gaps of one replica.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GapHistory {
     pub uptime: Duration,
-    /// The time since the latest report arrived.
-    pub report_age: Option<Duration>,
+    /// Each gap, with the number of its latest report and the time since that arrived.
+    pub reports: Vec<(Gap, u64, Duration)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -194,6 +194,11 @@ impl<S: Storage> Engine<S> {
             engine.run_maintenance()?;
             engine.expire_operation_timers()?;
             engine.expire_download_timers()?;
+            engine
+                .gaps
+                .permits
+                .end_unneeded_permits(&engine.topology, &mut engine.links);
+            engine.gaps.permits.schedule_check(now, &mut engine.wakeup);
             engine.advance_pulls();
             engine.advance_steps()
         });
@@ -275,12 +280,9 @@ impl<S: Storage> Engine<S> {
             }
             Message::CatchUp(id, message) => self.handle_catch_up_message(sender, id, message),
             Message::Step(step, message) => self.handle_step_message(sender, step, message),
-            Message::Gap {
-                replica,
-                shards,
-                id,
-                message,
-            } => self.handle_gap_message(sender.node, replica, shards, id, message),
+            Message::Gap(gap, number, message) => {
+                self.handle_gap_message(sender.node, gap, number, message)
+            }
         }
     }
 
@@ -330,7 +332,7 @@ impl<S: Storage> Engine<S> {
         self.retransmit_downloads(node);
         self.retransmit_pulls(node);
         self.retransmit_steps(node);
-        self.gaps.retransmit_reports(node, &mut self.links);
+        self.gaps.permits.retransmit_reports(node, &mut self.links);
         Ok(())
     }
 

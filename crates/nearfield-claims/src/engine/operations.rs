@@ -105,7 +105,7 @@ impl<S: Storage> Engine<S> {
             clock: &mut self.clock,
             may_claim: self.now < self.claim_deadline,
             is_suspected: &|node| self.links.is_suspected(node),
-            may_bypass: &|replica| self.gaps.may_bypass(self.now, replica, copyset),
+            may_bypass: &|replica| self.gaps.permits.may_bypass(self.now, replica, copyset),
             actions: &mut self.actions,
         };
         drive(&mut entry.operation, &mut context);
@@ -127,9 +127,9 @@ impl<S: Storage> Engine<S> {
                 Action::Suspect(suspect) if matches!(entry.hedge, Hedge::Withheld { node, .. } if node == suspect) =>
                     {}
                 Action::Suspect(node) => self.links.suspect_node(self.now, node),
-                Action::ReportGap(replica) => self.gaps.report_gap(
+                Action::ReportGap(replica) => self.gaps.permits.report_gap(
                     self.now,
-                    &self.topology.map,
+                    &self.topology,
                     replica,
                     key.get_shard(),
                     &mut self.links,

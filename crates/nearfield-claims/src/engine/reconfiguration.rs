@@ -195,7 +195,7 @@ impl<S: Storage> Engine<S> {
         };
         match (&mut task.work, reply) {
             (Work::Copy(Some(check)), StepMessage::GapHistory(history)) => {
-                check.record_history(self.now, sender, history)
+                check.record_history(self.now, &self.gaps, sender, history)
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
@@ -284,7 +284,13 @@ impl<S: Storage> Engine<S> {
                     .any(|observer| self.topology.map.is_live(*observer)),
             ) {
                 None => return Ok(None),
-                Some(false) => return Ok(Some(StepKind::SurvivorIncomplete)),
+                Some(false) => {
+                    tracing::warn!(
+                        ?check,
+                        "this last replica may have missed outcomes, so its shards wait for a lost disk"
+                    );
+                    return Ok(Some(StepKind::SurvivorIncomplete));
+                }
                 Some(true) => {}
             }
         }

@@ -207,6 +207,22 @@ fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
 }
 
 #[test]
+fn survivor_qualifies_soon_after_it_was_bypassed() {
+    let mut scenario = Scenario::start();
+    let survivor = scenario.survivor;
+    scenario.cluster.nodes[survivor].is_paused = true;
+    scenario
+        .cluster
+        .expect_outcome(Call::Claim, scenario.lost_nodes[0], 0);
+    scenario.cluster.network.close_connections(survivor);
+    scenario.cluster.nodes[survivor].is_paused = false;
+    scenario.cluster.run_for_millis(60);
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(40);
+    scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+}
+
+#[test]
 fn two_replicas_cut_off_together_report_nothing_that_the_survivor_lacks() {
     let mut scenario = Scenario::start();
     let [first, second] = scenario.lost_nodes;

@@ -184,9 +184,10 @@ impl<S: Storage> Engine<S> {
                 )?;
             }
             match (&pull.request, listing.is_complete) {
-                (ListRequest::Changes { shards, .. }, true) if pull.is_peer_map_current => self
-                    .gaps
-                    .record_poll(peer.source.incarnation, shards, pull.start_time),
+                (ListRequest::Changes { shards, .. }, true) if pull.is_peer_map_current => {
+                    let source = peer.source.incarnation;
+                    self.record_poll(source, shards, pull.start_time);
+                }
                 // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
                 (ListRequest::Changes { .. }, true)
                     if self.now < self.gaps.last_join.0 + MAINTENANCE_INTERVAL =>

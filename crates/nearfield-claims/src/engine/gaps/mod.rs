@@ -5,61 +5,40 @@
 //! observers has recorded the gap, and a survivor asks an intersecting quorum.
 
 mod observers;
+mod permits;
 mod survivor;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nearfield_control::{ClusterMap, CopysetId, Incarnation, NodeId};
+use nearfield_control::{ClusterMap, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
 use rangemap::RangeMap;
 
-use observers::Observers;
+use permits::Permits;
 pub(super) use survivor::SurvivorCheck;
 
 use super::Engine;
-use super::links::Links;
+
 use crate::Storage;
 use crate::database::StorageResult;
-use crate::limits::{GAP_REPORT_VALIDITY, RETRANSMIT_INTERVAL};
-use crate::message::{GapHistory, GapMessage, Message};
+
+use crate::message::{Gap, GapHistory, GapMessage, Message};
 
 /// The number of latest incarnations of each peer whose poll times are kept.
 const REMEMBERED_GENERATIONS: u32 = 16;
 
 type ShardTimes = RangeMap<Shard, Time>;
 
-/// This node's right to bypass one replica of one copyset.
-#[derive(Default)]
-struct Permit {
-    expiry: Time,
-    report: Option<PendingReport>,
-}
-
-struct PendingReport {
-    shards: Range<Shard>,
-    start_time: Time,
-    send_time: Time,
-    awaited_observers: BTreeSet<NodeId>,
-    required_count: usize,
-}
-
-impl PendingReport {
-    fn create_message(&self, replica: Incarnation) -> Message {
-        Message::Gap {
-            replica,
-            shards: self.shards.clone(),
-            id: self.start_time.as_nanos(),
-            message: GapMessage::Report,
-        }
-    }
-}
-
 pub(super) struct Gaps {
     start_time: Time,
-    permits: BTreeMap<(Incarnation, CopysetId), Permit>,
-    /// As an observer: when the latest report about each replica arrived.
-    reports: BTreeMap<Incarnation, ShardTimes>,
+    pub permits: Permits,
+    /// As an observer: the number and arrival time of each gap's latest report.
+    records: BTreeMap<Gap, (u64, Time)>,
+    /// As a replica: the number and end time of each gap that the next poll closes.
+    ended_gaps: BTreeMap<Gap, (u64, Time)>,
+    /// As a replica: the latest report of each gap that a poll has made irrelevant.
+    closed_gaps: BTreeMap<Gap, u64>,
     /// As a replica: when the latest complete poll of each peer started.
     polls: BTreeMap<Incarnation, ShardTimes>,
     /// When this node became a replica. The continuing members bypassed it until then.
@@ -72,8 +51,10 @@ impl Gaps {
     pub fn new(start_time: Time) -> Self {
         Self {
             start_time,
-            permits: BTreeMap::new(),
-            reports: BTreeMap::new(),
+            permits: Permits::default(),
+            records: BTreeMap::new(),
+            ended_gaps: BTreeMap::new(),
+            closed_gaps: BTreeMap::new(),
             polls: BTreeMap::new(),
             join_times: ShardTimes::new(),
             last_join: (start_time, 0),
@@ -88,9 +69,7 @@ impl Gaps {
         previous: &ClusterMap,
         map: &ClusterMap,
     ) -> bool {
-        self.permits
-            .retain(|(replica, _), _| !map.is_dead(*replica));
-        self.reports.retain(|replica, _| !map.is_dead(*replica));
+        self.records.retain(|gap, _| !map.is_dead(gap.replica));
         let mut has_joined = false;
         for copyset in map
             .get_copysets()
@@ -109,73 +88,6 @@ impl Gaps {
         has_joined
     }
 
-    pub fn record_poll(&mut self, peer: Incarnation, shards: &[Range<Shard>], start_time: Time) {
-        if !self.polls.contains_key(&peer) {
-            self.polls.retain(|known, _| {
-                known.node != peer.node
-                    || known.generation.saturating_add(REMEMBERED_GENERATIONS) > peer.generation
-            });
-        }
-        self.polls
-            .entry(peer)
-            .or_default()
-            .extend(shards.iter().map(|range| (range.clone(), start_time)));
-    }
-
-    pub fn may_bypass(&self, now: Time, replica: Incarnation, copyset: CopysetId) -> bool {
-        self.permits
-            .get(&(replica, copyset))
-            .is_some_and(|permit| now < permit.expiry)
-    }
-
-    /// Reports a gap of `replica` in the copyset of `shard`, unless half of a permit remains.
-    pub fn report_gap(
-        &mut self,
-        now: Time,
-        map: &ClusterMap,
-        replica: Incarnation,
-        shard: Shard,
-        links: &mut Links,
-    ) {
-        let copyset = map.get_shard_copyset(shard);
-        let permit = self.permits.entry((replica, copyset.id)).or_default();
-        if now + GAP_REPORT_VALIDITY / 2 < permit.expiry {
-            return;
-        }
-        permit
-            .report
-            .take_if(|report| report.start_time + GAP_REPORT_VALIDITY <= now);
-        let report = permit.report.get_or_insert_with(|| {
-            let observers = Observers::choose(map, replica.node);
-            PendingReport {
-                shards: copyset.shards.clone(),
-                start_time: now,
-                send_time: now,
-                required_count: observers.get_write_quorum(),
-                awaited_observers: observers.nodes,
-            }
-        });
-        if report.send_time <= now {
-            report.send_time = now + RETRANSMIT_INTERVAL;
-            report
-                .awaited_observers
-                .iter()
-                .for_each(|observer| links.send(*observer, report.create_message(replica)));
-        }
-    }
-
-    pub fn retransmit_reports(&self, observer: NodeId, links: &mut Links) {
-        for ((replica, _), permit) in &self.permits {
-            if let Some(report) = permit
-                .report
-                .as_ref()
-                .filter(|report| report.awaited_observers.contains(&observer))
-            {
-                links.send(observer, report.create_message(*replica));
-            }
-        }
-    }
-
     /// Returns what this node has observed about `replica` in `shards`.
     pub fn get_history(
         &self,
@@ -183,73 +95,82 @@ impl Gaps {
         replica: Incarnation,
         shards: &Range<Shard>,
     ) -> GapHistory {
-        let last_report = self
-            .reports
-            .get(&replica)
-            .and_then(|reports| find_latest_time(reports, shards));
+        let records = self.records.iter().filter(|(gap, _)| {
+            gap.replica == replica && gap.first_shard < shards.end && shards.start < gap.end_shard
+        });
         GapHistory {
             uptime: now - self.start_time,
-            report_age: last_report.map(|time| now - time),
+            reports: records
+                .map(|(gap, (number, time))| (*gap, *number, now - *time))
+                .collect(),
         }
     }
-}
-
-fn find_latest_time(times: &ShardTimes, shards: &Range<Shard>) -> Option<Time> {
-    times.overlapping(shards).map(|(_, time)| *time).max()
 }
 
 impl<S: Storage> Engine<S> {
     pub(super) fn handle_gap_message(
         &mut self,
         sender: NodeId,
-        replica: Incarnation,
-        shards: Range<Shard>,
-        id: u64,
+        gap: Gap,
+        number: u64,
         message: GapMessage,
     ) -> StorageResult {
-        if shards.is_empty() {
-            self.counters.malformed_messages += 1;
-            return Ok(());
-        }
-        if message == GapMessage::Report {
-            self.gaps
-                .reports
-                .entry(replica)
-                .or_default()
-                .insert(shards.clone(), self.now);
-            self.links.send(
-                sender,
-                Message::Gap {
-                    replica,
-                    shards,
-                    id,
-                    message: GapMessage::Recorded,
-                },
-            );
-            return Ok(());
-        }
-        for (_, permit) in self
-            .gaps
-            .permits
-            .iter_mut()
-            .filter(|((bypassed, _), _)| *bypassed == replica)
-        {
-            if let Some(report) = &mut permit.report
-                && (report.start_time.as_nanos(), &report.shards) == (id, &shards)
-                && report.awaited_observers.remove(&sender)
-            {
-                report.required_count -= 1;
-                if report.required_count == 0 {
-                    *permit = Permit {
-                        expiry: report.start_time + GAP_REPORT_VALIDITY,
-                        report: None,
-                    };
-                    return self.drive_all_operations(|operation, context| {
-                        _ = operation.evaluate_round(context)
-                    });
-                }
+        match message {
+            GapMessage::Report => {
+                let record = self.gaps.records.entry(gap).or_default();
+                *record = (number.max(record.0), self.now);
+                self.links
+                    .send(sender, Message::Gap(gap, number, GapMessage::Recorded));
             }
+            GapMessage::Recorded if self.gaps.permits.handle_recorded(sender, gap, number) => {
+                self.gaps.permits.schedule_check(self.now, &mut self.wakeup);
+                self.drive_all_operations(|operation, context| {
+                    _ = operation.evaluate_round(context)
+                })?;
+            }
+            GapMessage::Ended if gap.replica == self.topology.local => {
+                self.gaps.ended_gaps.insert(gap, (number, self.now));
+                let members = &self.topology.get_configuration(gap.first_shard).members;
+                self.catch_up
+                    .request_polls(|node| members.iter().any(|member| member.node == node));
+                self.advance_pulls();
+            }
+
+            GapMessage::Recorded | GapMessage::Ended => {}
         }
         Ok(())
+    }
+
+    /// Records that this node has everything in `shards` that `peer` had at `start_time`.
+    pub(super) fn record_poll(
+        &mut self,
+        peer: Incarnation,
+        shards: &[Range<Shard>],
+        start_time: Time,
+    ) {
+        let (gaps, map) = (&mut self.gaps, &self.topology.map);
+        if !gaps.polls.contains_key(&peer) {
+            gaps.polls.retain(|known, _| {
+                known.node != peer.node
+                    || known.generation.saturating_add(REMEMBERED_GENERATIONS) > peer.generation
+            });
+        }
+        gaps.polls
+            .entry(peer)
+            .or_default()
+            .extend(shards.iter().map(|range| (range.clone(), start_time)));
+        let closed_gaps = gaps.ended_gaps.extract_if(.., |gap, (_, end_time)| {
+            let copyset = map.get_shard_copyset(gap.first_shard);
+            *end_time <= start_time
+                && copyset.has_member(peer)
+                && gap.end_shard <= copyset.shards.end
+                && shards
+                    .iter()
+                    .any(|range| range.start <= gap.first_shard && gap.end_shard <= range.end)
+        });
+        for (gap, (number, _)) in closed_gaps {
+            let closed_number = gaps.closed_gaps.entry(gap).or_default();
+            *closed_number = number.max(*closed_number);
+        }
     }
 }

@@ -6,11 +6,12 @@ use std::ops::Range;
 use nearfield_control::{ClusterMap, Copyset, Incarnation};
 use nearfield_wire::{Shard, Time};
 
+use super::Gaps;
 use super::observers::Observers;
-use super::{Gaps, find_latest_time};
 use crate::limits::GAP_REPORT_VALIDITY;
 use crate::message::GapHistory;
 
+#[derive(Debug)]
 pub(in crate::engine) struct SurvivorCheck {
     pub shards: Range<Shard>,
     local_start_time: Time,
@@ -56,8 +57,14 @@ impl SurvivorCheck {
         let check = Self {
             shards: shards.clone(),
             local_start_time: gaps.start_time,
-            complete_until: last_poll
-                .filter(|time| Some(*time) >= find_latest_time(&gaps.join_times, shards)),
+            complete_until: last_poll.filter(|time| {
+                Some(*time)
+                    >= gaps
+                        .join_times
+                        .overlapping(shards)
+                        .map(|(_, time)| *time)
+                        .max()
+            }),
             required_count: observers.get_read_quorum(),
             has_found_gap: false,
             has_returned_disk: lost_members.any(|member| {
@@ -78,11 +85,17 @@ impl SurvivorCheck {
     }
 
     /// Takes an observer's answer. Its delay only makes the times later, which is the safe side.
-    pub fn record_history(&mut self, now: Time, observer: Incarnation, history: GapHistory) {
-        self.has_found_gap |= history
-            .report_age
-            .map(|age| now - age + GAP_REPORT_VALIDITY)
-            > self.complete_until;
+    pub fn record_history(
+        &mut self,
+        now: Time,
+        gaps: &Gaps,
+        observer: Incarnation,
+        history: GapHistory,
+    ) {
+        self.has_found_gap |= history.reports.iter().any(|(gap, number, age)| {
+            gaps.closed_gaps.get(gap) < Some(number)
+                && Some(now - *age + GAP_REPORT_VALIDITY) > self.complete_until
+        });
         // The observer's predecessor must not have taken a relevant report with it.
         let restart_time = now - history.uptime;
         if observer.generation == 1
