@@ -17,6 +17,7 @@ CHECKS: dict[str, Check] = {
     "3a one outcome": storage.check_stable_outcome,
     "3b no run after a reply": storage.check_no_run_after_save,
     "3c no outcome lost": storage.check_replay,
+    "3d saved outcomes are never busy": storage.check_saved_not_busy,
     "4a one run per live executor": execution.check_single_run,
     "4b at most one rerun": execution.check_rerun_limit,
     "4c exhausted only by two crashes": execution.check_exhaustion,

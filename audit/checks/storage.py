@@ -31,6 +31,18 @@ def check_replay(history: History) -> Iterator[Verdict]:
             yield Verdict(call.ended_at, call, "" if is_kept else "the replay did not return it")
 
 
+def check_saved_not_busy(history: History) -> Iterator[Verdict]:
+    """A saved outcome needs neither a slot nor disk space."""
+    for call in history.calls:
+        version, *others = {
+            phase.version for phase in history.get_phases(call.sent_at, call.ended_at)
+        }
+        first = history.first_outcomes.get(f"{call.function} {version} {call.digest}")
+        if first and not others and first.ended_at + CLOCK_TOLERANCE < call.sent_at:
+            violation = "busy although it is saved" if call.code == "busy" else ""
+            yield Verdict(call.ended_at, (first, call), violation)
+
+
 def check_termination(history: History) -> Iterator[Verdict]:
     """After recovery, no request remains blocked."""
     ended_keys = {call.key for call in history.calls if call.reply_count and not call.retryable}

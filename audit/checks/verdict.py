@@ -5,7 +5,7 @@ from typing import NamedTuple
 # The largest assumed difference between two machines' clocks, in seconds.
 CLOCK_TOLERANCE = 0.1
 # The time allowed between an edge router's timer and the client's socket, in seconds.
-DELIVERY_TOLERANCE = 0.25
+DELIVERY_TOLERANCE = 0.2
 
 
 class Verdict(NamedTuple):

@@ -62,7 +62,7 @@ def build_history() -> History:
         stalls=[Stall("stall", 21, 5)],
         finishes=[Finish("read", "body", 11), Finish("stall", "body", 26)],
         heartbeats=[Heartbeat("first", 51), Heartbeat("second", 53), Heartbeat("survivor", 99)],
-        phases=[Phase("no fault", 1, healthy=True, version="1"), Phase("crashes", 40)],
+        phases=[Phase("no fault", 1, healthy=True, version="1"), Phase("crashes", 40, version="1")],
         probes=[Probe("refusal", "no token", "401", "401"), Probe("idle", "pending", "0", "0")],
     )
 
@@ -109,6 +109,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("3b", "recomputation", add_start("read", 60)),
     ("3c", "replaced outcome", replace_outcome),
     ("3c", "missing replay", change_record("calls", REPLAY, replayed=False)),
+    ("3d", "busy", change_record("calls", REPLAY, code="busy", execution_id="")),
     ("4a", "overlap", change_record("heartbeats", 0, alive_at=52.2)),
     ("4a", "same executor", change_record("starts", 3, executor="first")),
     ("4b", "third run", add_start("crash", 60)),
