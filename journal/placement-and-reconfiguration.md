@@ -29,6 +29,8 @@ other two members is a complete survivor. A new cluster consists of placeholders
 
 During a staggered restart the old incarnations still look alive in the map. A reconfiguration starts only if its surviving members
 have been heard within 3 s, so each copyset recovers once, from its three disks, and no shard moves.
+The simulator found one more case: two members that restarted together were dead in the map before their successors' first heartbeats, so their
+shards moved to other nodes from the lone survivor. A recovery now waits for a registered successor.
 
 SIGTERM moves a node's shards, and rebalancing moves a share back afterwards. That keeps three replicas throughout a rolling restart, and costs two copies of
 the node's data. The returning node is not matched with the copysets that it had.

@@ -87,6 +87,17 @@ pub(super) fn plan_recovery(
     if !lost_members.clone().all(|member| map.is_dead(member)) {
         return None;
     }
+    // A registration proves a death, and the new incarnation's first heartbeat follows it shortly.
+    let is_restarting = |node: &Node| {
+        node.get_live_incarnation() != context.get_working_incarnation(node)
+            && !context.is_overdue(node)
+    };
+    if lost_members
+        .clone()
+        .any(|member| is_restarting(&map[member.node]))
+    {
+        return None;
+    }
     plan.sources.extend(
         lost_members
             .clone()

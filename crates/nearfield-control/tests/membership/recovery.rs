@@ -226,3 +226,17 @@ fn a_drain_ends_although_a_shard_is_waiting_for_lost_disks() {
         cluster.hosts[survivor].exit_reason == Some(ExitReason::Left)
     });
 }
+
+#[test]
+fn two_members_that_restart_together_recover_from_their_disks() {
+    let (mut cluster, [first, second, _]) = start_cluster();
+    cluster.restart_host(first);
+    cluster.restart_host(second);
+    cluster.run_until_healthy(seconds(1));
+    assert!(
+        cluster
+            .sealed
+            .iter()
+            .all(|next| next.recovery != Recovery::Survivor)
+    );
+}
