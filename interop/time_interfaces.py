@@ -6,6 +6,7 @@ The functions do no work, so the time is that of the client, the network and the
 import hashlib
 import json
 import os
+import random
 import statistics
 
 from interfaces import WITH_BLOBS, Environment, Request, start_environment
@@ -45,10 +46,13 @@ def main() -> None:
     with start_environment() as environment:
         rows = {name: [name] for name in environment.interfaces}
         for _, size, is_blob, call_count in COLUMNS:
-            names = WITH_BLOBS if is_blob else rows
-            # Alternating the interfaces exposes all of them to the same noise.
+            names = WITH_BLOBS if is_blob else tuple(rows)
+            # A random order exposes every interface to the same noise, including the others'.
             rounds = [
-                {name: time_call(environment, name, size, is_blob) for name in names}
+                {
+                    name: time_call(environment, name, size, is_blob)
+                    for name in random.sample(names, len(names))
+                }
                 for _ in range(call_count)
             ]
             for name, row in rows.items():
