@@ -57,8 +57,8 @@ pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
 pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;
 /// The number of change log entries or outcomes that one listing covers.
 pub const LISTING_SIZE: usize = 512;
-/// The size of each of the two tables of recent writes: the capacity of 16,384 buckets.
-pub const MAX_RECENT_WRITES: usize = 14_336;
+/// The size of each of the two tables of recent writes: the capacity of 131,072 buckets.
+pub const MAX_RECENT_WRITES: usize = 114_688;
 /// A reply with copied outcomes ends at the first record that reaches this size.
 pub const FETCH_BYTES: usize = 128 << 10;
 /// A full disk still copies this much from its reserve, so that it can rejoin and serve reads.

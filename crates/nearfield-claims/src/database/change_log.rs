@@ -1,12 +1,15 @@
 //! The order in which outcomes were written, which lets a peer copy only what it has missed.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, MetadataTag, StorageResult};
-use crate::limits::{CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE};
+use crate::limits::{
+    CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_RECENT_WRITES,
+};
 use crate::message::Listing;
 use crate::{Ballot, Storage, Table};
 
@@ -28,11 +31,49 @@ impl LogPosition {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Change {
     sequence: u64,
     key: Key,
     ballot: Ballot,
+}
+
+/// The changes of the last second or two, which every peer polls for.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LogTail {
+    changes: VecDeque<Change>,
+    /// How many of them precede the last rotation.
+    old_count: usize,
+}
+
+impl LogTail {
+    /// Forgets the changes from before the previous rotation.
+    pub fn rotate(&mut self) {
+        self.changes.drain(..self.old_count);
+        self.old_count = self.changes.len();
+    }
+
+    fn push(&mut self, change: Change) {
+        if self.changes.len() - self.old_count
+            == MAX_RECENT_WRITES.min(CHANGE_LOG_CAPACITY as usize / 2)
+        {
+            self.rotate();
+        }
+        self.changes.push_back(change);
+    }
+
+    /// Returns `None` if the change `start` is older than the tail.
+    fn read_changes(&self, start: u64, count: u64) -> Option<Vec<Change>> {
+        let offset = start.checked_sub(self.changes.front()?.sequence)?;
+        Some(
+            self.changes
+                .iter()
+                .skip(offset as usize)
+                .take(count as usize)
+                .copied()
+                .collect(),
+        )
+    }
 }
 
 impl<S: Storage> Database<S> {
@@ -90,15 +131,13 @@ impl<S: Storage> Database<S> {
         }
         self.next_sequence += 1;
         let slot = sequence % CHANGE_LOG_CAPACITY;
-        self.write(
-            Table::Changes,
-            &slot.to_be_bytes(),
-            &Change {
-                sequence,
-                key,
-                ballot,
-            },
-        )
+        let change = Change {
+            sequence,
+            key,
+            ballot,
+        };
+        self.log_tail.push(change);
+        self.write(Table::Changes, &slot.to_be_bytes(), &change)
     }
 
     pub(super) fn find_log_end(&self) -> StorageResult<u64> {
@@ -123,6 +162,9 @@ impl<S: Storage> Database<S> {
 
     /// Reads up to `count` consecutive entries. It stops at the ring's end or an overwritten entry.
     fn read_changes(&self, start: u64, count: u64) -> StorageResult<Vec<Change>> {
+        if let Some(changes) = self.log_tail.read_changes(start, count) {
+            return Ok(changes);
+        }
         let slot = start % CHANGE_LOG_CAPACITY;
         let entries = self.read_range::<8, Change>(
             Table::Changes,

@@ -87,6 +87,7 @@ impl<S: Storage> Database<S> {
             storage,
             header,
             next_sequence: 0,
+            log_tail: Default::default(),
             buffer: Vec::new(),
             has_unlogged_writes: false,
             has_uncovered_writes: false,

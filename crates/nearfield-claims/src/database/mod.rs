@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use change_log::LogPosition;
+use change_log::LogTail;
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::get_first_key;
@@ -37,6 +38,7 @@ pub(crate) struct Database<S> {
     header: DiskHeader,
     /// The sequence number of the next change log entry.
     next_sequence: u64,
+    pub log_tail: LogTail,
     /// Reused for encoding values, and empty between calls.
     buffer: Vec<u8>,
     has_unlogged_writes: bool,
