@@ -11,7 +11,53 @@ use crate::error::Result;
 use crate::log::Checkpoint;
 
 /// Maps each key to its newest value, or to `None` for a deletion.
-pub(crate) type WriteBuffer = BTreeMap<Slice, Option<Slice>>;
+#[derive(Default)]
+pub(crate) struct WriteBuffer {
+    /// Indexed by the first byte of the key, so that a busy table does not deepen another's tree.
+    tables: [BTreeMap<SortKey, Option<Slice>>; TABLE_COUNT],
+}
+
+const TABLE_COUNT: usize = 6;
+
+/// The eight bytes after the table's, then the whole key. Few comparisons need the second field,
+/// which is on the heap.
+type SortKey = (u64, Slice);
+
+fn create_sort_key(key: Slice) -> SortKey {
+    let prefix = std::array::from_fn(|index| key.get(1 + index).copied().unwrap_or(0));
+    (u64::from_be_bytes(prefix), key)
+}
+
+impl WriteBuffer {
+    pub const fn new() -> Self {
+        Self {
+            tables: [const { BTreeMap::new() }; TABLE_COUNT],
+        }
+    }
+
+    pub fn insert(&mut self, key: Slice, value: Option<Slice>) {
+        self.tables[usize::from(key[0])].insert(create_sort_key(key), value);
+    }
+
+    pub fn get(&self, key: &Slice) -> Option<&Option<Slice>> {
+        self.tables[usize::from(key[0])].get(&create_sort_key(key.clone()))
+    }
+
+    /// Iterates in key order.
+    pub fn iter(&self) -> impl Iterator<Item = (&Slice, &Option<Slice>)> {
+        self.tables
+            .iter()
+            .flatten()
+            .map(|((_, key), value)| (key, value))
+    }
+
+    /// `range` must lie within one table.
+    fn iter_range(&self, range: Range<Slice>) -> impl Iterator<Item = (&Slice, &Option<Slice>)> {
+        self.tables[usize::from(range.start[0])]
+            .range(create_sort_key(range.start)..create_sort_key(range.end))
+            .map(|((_, key), value)| (key, value))
+    }
+}
 
 /// The writes of a finished log segment.
 pub(crate) struct SealedBuffer {
@@ -41,7 +87,7 @@ pub(crate) fn apply_buffer(
     older_entries: impl Iterator<Item = Result<(Slice, Slice)>>,
 ) -> impl Iterator<Item = Result<(Slice, Slice)>> {
     older_entries
-        .merge_join_by(buffer.range(range), |older, (key, _)| match older {
+        .merge_join_by(buffer.iter_range(range), |older, (key, _)| match older {
             Ok((older_key, _)) => older_key.cmp(key),
             Err(_) => std::cmp::Ordering::Less,
         })

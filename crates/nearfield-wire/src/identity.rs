@@ -1,5 +1,6 @@
 //! The identity of a request: function name, version and canonical parameter bytes.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
@@ -150,8 +151,29 @@ impl<'de> Deserialize<'de> for Identity {
 }
 
 /// The storage key of an identity: its shard in two big-endian bytes, then 240 bits of SHA-256.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key(pub [u8; 32]);
+
+/// Byte order, compared as integers because the derived comparison calls `memcmp`.
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let [left, right] = [self, other].map(|key| {
+            key.0
+                .as_chunks()
+                .0
+                .iter()
+                .map(|word| u64::from_be_bytes(*word))
+        });
+        left.cmp(right)
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Key {
     #[inline]
