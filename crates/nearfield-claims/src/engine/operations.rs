@@ -1,16 +1,18 @@
 //! Drives this node's operations: their timers, their actions and their conclusions.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_control::NodeId;
+use nearfield_wire::limits::SHARD_COUNT;
 use nearfield_wire::{Identity, Key, Shard, Time};
 use rand::Rng;
 
 use super::Engine;
 use super::downloads::Consumer;
 use super::hedging::Hedge;
-use crate::database::StorageResult;
+use crate::database::{StorageResult, get_first_key};
 use crate::limits::{
     HOLDER_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL,
     TIMER_GRANULARITY,
@@ -74,7 +76,18 @@ impl<S: Storage> Engine<S> {
         &mut self,
         drive: impl Fn(&mut Operation, &mut Context),
     ) -> StorageResult {
-        let keys: Vec<Key> = self.operations.keys().copied().collect();
+        self.drive_shard_operations(0..SHARD_COUNT as Shard, drive)
+    }
+
+    pub(super) fn drive_shard_operations(
+        &mut self,
+        shards: Range<Shard>,
+        drive: impl Fn(&mut Operation, &mut Context),
+    ) -> StorageResult {
+        let entries = self
+            .operations
+            .range(get_first_key(shards.start)..get_first_key(shards.end));
+        let keys: Vec<Key> = entries.map(|(key, _)| *key).collect();
         keys.into_iter()
             .try_for_each(|key| self.drive_operation(key, &drive))
     }

@@ -124,7 +124,13 @@ impl<S: Storage> Engine<S> {
             }
             GapMessage::Recorded if self.gaps.permits.handle_recorded(sender, gap, number) => {
                 self.gaps.permits.schedule_check(self.now, &mut self.wakeup);
-                self.drive_all_operations(|operation, context| {
+                let shards = self
+                    .topology
+                    .map
+                    .get_shard_copyset(gap.first_shard)
+                    .shards
+                    .clone();
+                self.drive_shard_operations(shards, |operation, context| {
                     _ = operation.evaluate_round(context)
                 })?;
             }
