@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use nearfield_client::{Client, ClientConfig, Request};
+use nearfield_client::{Client, ClientConfig, Failure, Request};
 use nearfield_local::FaultAction;
-use nearfield_local::harness::LocalCluster;
+use nearfield_local::harness::{LocalCluster, compute_params_sha256};
 use nearfield_wire::Role;
 
 use crate::cluster::{get_compute_status, start_cluster, wait_until_idle};
@@ -15,8 +15,9 @@ use crate::load::Load;
 use crate::measurement::{read_unix_us, record_time, select_scale};
 
 const PENDING_REQUEST_COUNT: usize = 512;
+const MAX_RETRY_COUNT: usize = 5;
 
-/// Requests one instant execution for each of `numbers`, spread over the zones.
+/// Requests one instant execution for each of `numbers`, spread over the zones, and checks it.
 fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -29,8 +30,25 @@ fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>)
         let requests = stream::iter(numbers).map(anyhow::Ok);
         requests
             .try_for_each_concurrent(PENDING_REQUEST_COUNT, |number| async move {
-                let request = Request::new("/test/fault", format!(r#"{{"number": {number}}}"#))?;
-                clients[number % clients.len()].call(request).await?;
+                let params = format!(r#"{{"number": {number}}}"#);
+                let request = Request::new("/test/fault", &params)?;
+                let client = &clients[number % clients.len()];
+                let mut reply = client.call(request.clone()).await;
+                // Filling saturates the host, which can stall a node past the progress timeout.
+                for _ in 0..MAX_RETRY_COUNT {
+                    let Err(
+                        failure @ Failure {
+                            retryable: true, ..
+                        },
+                    ) = &reply
+                    else {
+                        break;
+                    };
+                    println!("retrying {params}: {failure}");
+                    reply = client.call(request.clone()).await;
+                }
+                let answer: serde_json::Value = serde_json::from_slice(&reply?.content)?;
+                assert_eq!(answer["params_sha256"], compute_params_sha256(&params)?);
                 Ok(())
             })
             .await

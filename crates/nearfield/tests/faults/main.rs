@@ -15,3 +15,4 @@ mod overload;
 mod random;
 mod replicas;
 mod silence;
+mod waiters;
