@@ -208,6 +208,10 @@ impl<S: Storage> Engine<S> {
         identity: Identity,
         goal: Goal,
     ) -> bool {
+        // A failed engine ignores every input, cancellations included, so no key counts as busy.
+        if self.storage_error.is_some() {
+            return true;
+        }
         let std::collections::btree_map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };
