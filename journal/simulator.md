@@ -35,6 +35,12 @@ Seeds name no regression tests, because any protocol change gives a seed another
 | 1 in 40,000 | Two evicted nodes were never declared dead. | Each was the other's witness, and one had exited for good without proving its death. |
 | 1 in 40,000 | A third run after two process crashes. | The third replica had refused the winning claim in favour of a loser, and heard no more of it. As the survivor, it knew of no attempt. |
 
+Each was fixed in the system. For the last, recovery now waits for a crashed node whose successor is
+registering, and then merges its disk. Telling the third replica of every granted claim was
+considered and not built: short claims skip it on purpose to save messages. So an attempt is still
+forgotten if both replicas that granted it stay away. The simulator has no exception for that case,
+and 5,000 seeds with 24 crashes and kills each did not reach a third run.
+
 Some failures were errors of the simulator. Devices waited for a Hello that real ones do not wait for.
 A request that crashes nodes could first run after the faults had "healed". The final requests started
 while a half-open link was still timing out. The P5 checker took a progress report that a pause had
