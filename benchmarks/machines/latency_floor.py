@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Times sequential TCP round trips followed by one disk sync: a new request's latency floor."""
+
+import argparse
+import json
+import os
+import random
+import socket
+import socketserver
+import tempfile
+import time
+from contextlib import ExitStack
+
+MESSAGE_BYTES = 300
+RECORD_BYTES = 600
+ROUND_TRIP_COUNT = 5
+SOCKET_TIMEOUT_S = 10
+
+
+class EchoHandler(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+
+    def handle(self) -> None:
+        while message := self.rfile.read(MESSAGE_BYTES):
+            self.wfile.write(message)
+
+
+class EchoServer(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    host, port = text.rsplit(":", 1)
+    return host, int(port)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    serve = commands.add_parser("serve", help="echo the messages of `measure`")
+    serve.add_argument("address", type=parse_address, metavar="HOST:PORT")
+    measure = commands.add_parser("measure", help="print each sample as a JSON object")
+    measure.add_argument("peers", type=parse_address, nargs="+", metavar="HOST:PORT")
+    measure.add_argument("--directory", default=".", help="selects the disk")
+    measure.add_argument("--sample-count", type=int, default=500)
+    measure.add_argument("--mean-interval", type=float, default=0.01, help="seconds")
+    return parser.parse_args()
+
+
+def measure_sample(connections: list[socket.socket], log_fd: int, offset: int) -> dict[str, float]:
+    start_time = time.perf_counter()
+    for index in range(ROUND_TRIP_COUNT):
+        connection = connections[index % len(connections)]
+        connection.sendall(bytes(MESSAGE_BYTES))
+        remaining_bytes = MESSAGE_BYTES
+        while remaining_bytes:
+            chunk = connection.recv(remaining_bytes)
+            if not chunk:
+                raise ConnectionError(f"peer {connection.getpeername()} closed the connection")
+            remaining_bytes -= len(chunk)
+    sync_start_time = time.perf_counter()
+    os.pwrite(log_fd, random.randbytes(RECORD_BYTES), offset)
+    os.fdatasync(log_fd)
+    end_time = time.perf_counter()
+    return {
+        "round_trips_ms": (sync_start_time - start_time) * 1000,
+        "sync_ms": (end_time - sync_start_time) * 1000,
+        "total_ms": (end_time - start_time) * 1000,
+    }
+
+
+def print_samples(arguments: argparse.Namespace) -> None:
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection(peer, SOCKET_TIMEOUT_S))
+            for peer in arguments.peers
+        ]
+        for connection in connections:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # Like the store's log, the file is overwritten, so that no sync allocates blocks.
+        log_fd = stack.enter_context(tempfile.TemporaryFile(dir=arguments.directory)).fileno()
+        os.write(log_fd, bytes(arguments.sample_count * RECORD_BYTES))
+        os.fsync(log_fd)
+        for index in range(arguments.sample_count):
+            time.sleep(random.uniform(0, 2 * arguments.mean_interval))
+            print(json.dumps(measure_sample(connections, log_fd, index * RECORD_BYTES)))
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if arguments.command == "serve":
+        with EchoServer(arguments.address, EchoHandler) as server:
+            server.serve_forever()
+    else:
+        print_samples(arguments)
+
+
+if __name__ == "__main__":
+    main()
