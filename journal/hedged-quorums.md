@@ -1,0 +1,44 @@
+# Asking a quorum first
+
+## Problem
+
+At port load, compute nodes used 17.5 cores for 30,000 new requests/s, or 580 µs each. The profile was flat: half kernel,
+and no user function above 2.2%. Edge routers showed the same 50 µs per wake-up for far less logic. With 559 processes on
+32 cores every wake-up starts with cold caches, so the count of wake-ups is the cost. A new request caused ten on compute
+nodes: the Interest, two claims, two grants, the function's end, two stores and two acknowledgements.
+
+## Options
+
+1. **Delay the third replica's claim and store by up to 5 ms**, to share writes. With ten peers a link carries about 80
+   urgent messages a second, so two thirds of the delayed ones would still travel alone, plus a timer wake-up. A longer
+   delay is not possible, because the third replica must have answered the claim before the reply. Not built.
+2. **Claim from one peer and store on the other.** Each of the three has then seen the identity before the reply, which is
+   all that a lone survivor needs. The first peer's copy can wait 25 to 50 ms for another message, and needs no
+   acknowledgement or sync of its own. The omitted replica is asked after `hedge_delay`, or at once when a vote is anything
+   but an acceptance. Six wake-ups remain. Built.
+
+The second is a filter on the coordinator's outgoing messages. The state machine sees only delay and loss, which its model
+check already covers. The hedge has no exact timer: it is checked after every batch, with a 25 ms timer behind it.
+
+## Measurements
+
+Port load on one host, 8 s runs under `SCHED_BATCH`, three alternating rounds. The first round, and the second for
+`0s`, had 3 to 5 cores stolen and saturated; the table has the others.
+
+| `hedge_delay` | Compute cores | First-seen p50 |
+|---|---|---|
+| `0s` (ask all three) | 17.6 | 24.1 ms |
+| `4ms` | 15.6, 15.5 | 23.9, 23.4 ms |
+| `10ms` | 15.6, 15.5 | 23.3, 23.6 ms |
+| `10ms`, copyset width 4 | 14.9, 14.8 | 22.7, 23.1 ms |
+
+I expected 11 cores, from six wake-ups in ten. That was wrong: a nearly saturated host had already been merging the extra
+messages into shared wake-ups, and the third copy still costs its lookup and write.
+
+## Refusing without a lookup
+
+A node without a free slot used to look the identity up on a quorum before answering busy. The router then tried another
+node, whose claim repeated that lookup. When stolen CPU lengthened claims, slots filled, each request cost up to seven
+lookups, and two of three runs with over 4 cores stolen never recovered. Now only the router's last attempt (`MAY_QUEUE`)
+is looked up, which still answers a saved result when every slot is taken. This change was not measured alone. With it and
+`hedge_delay = "0s"`, two runs with 3.3 and 3.7 cores stolen answered everything, at p99 105 and 139 ms.
