@@ -39,8 +39,14 @@ pub fn select_next_hop(
         entry,
         attempts: entry.get_attempts(),
     };
+    // The origin zone retries, so retries after a crossing would multiply its attempts.
+    let max_failed_attempts = if entry.is_speculative() {
+        1
+    } else {
+        MAX_FAILED_ATTEMPTS
+    };
     if selector.count_attempts(|attempt| attempt.state == AttemptState::Failed)
-        >= MAX_FAILED_ATTEMPTS
+        >= max_failed_attempts
         || selector
             .count_attempts(|attempt| attempt.state == AttemptState::Busy && attempt.is_final)
             > 0

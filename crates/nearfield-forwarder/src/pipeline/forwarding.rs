@@ -183,6 +183,13 @@ impl<O: Observer> Forwarder<O> {
         worst_health: Health,
         out: &mut impl Outbox,
     ) -> bool {
+        // The origin zone has other nodes to try, so a speculative entry never waits for a
+        // suspected one.
+        let worst_health = if self.pit.get(id).is_speculative() {
+            Health::Draining
+        } else {
+            worst_health
+        };
         if self.resume_attempt(now, id, Health::Draining) {
             return true;
         }

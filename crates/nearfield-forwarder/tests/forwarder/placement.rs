@@ -134,3 +134,30 @@ fn spill_to_a_silent_node_of_another_zone_returns_to_the_local_queue() {
             .contains(InterestFlags::MAY_QUEUE)
     );
 }
+
+#[test]
+fn spill_does_not_wait_for_a_silent_node_when_its_neighbour_is_busy() {
+    let (mut network, [quay, yard], _) = create_two_zones(2);
+    let job = network.start_job(&quay, &Call::new(1));
+    network.send_failure(&job, ErrorCode::Busy);
+    let job = expect_one(network.take_jobs(&quay.computes));
+    network.send_failure(&job, ErrorCode::Busy);
+    let spilled_job = expect_one(network.take_jobs(&yard.computes));
+    network.set_paused(spilled_job.node, true);
+    network.advance_ms(215);
+    let retry = expect_one(network.take_jobs(&yard.computes));
+    network.send_failure(&retry, ErrorCode::Busy);
+    let queued_job = expect_one(network.take_jobs(&quay.computes));
+    assert!(queued_job.flags.contains(InterestFlags::MAY_QUEUE));
+}
+
+#[test]
+fn spill_is_not_retried_after_unavailable() {
+    let (mut network, [quay, _], computes) = create_two_zones(3);
+    network.send_call(quay.devices[0], &Call::new(1));
+    for _ in 0..4 {
+        let job = expect_one(network.take_jobs(&computes));
+        network.send_failure(&job, ErrorCode::Unavailable);
+    }
+    network.assert_failure(quay.devices[0], ErrorCode::Unavailable);
+}
