@@ -22,8 +22,10 @@ The exception is parameters above 4 KiB. A 2 MB manifest in the entries of 400 e
 for one plan, so there the SHA-256 and length stand in, and the executor verifies the bytes. The edge
 refuses a reference to 4 KiB or less, which would give one request two identities.
 
-The SHA-256 in the name only selects the shard and the zone router. The edge computes or verifies it
-once; zone routers hash nothing cryptographically.
+The SHA-256 in the name only selects the shard and the zone router. Compute nodes derive the storage key
+from the bytes. The edge first verified every digest, which was a third of the forwarder's time. It now
+accepts a native device's digest as stated: a wrong one misroutes that request, and waiters that merge
+with it are still answered under their own names. See [router-throughput.md](router-throughput.md).
 
 ## Decisions that followed
 

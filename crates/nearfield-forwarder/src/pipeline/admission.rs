@@ -116,12 +116,13 @@ impl<O: Observer> Forwarder<O> {
             }
             None => canonicalize(interest.params)?,
         };
-        // The content store's cache miss overlaps the SHA-256 of the digest check.
-        if params.len() <= MAX_INLINE_PARAMS_BYTES {
-            self.content_store
-                .prefetch_bucket(self.compute_short_hash(target.to_identity(&params)));
-        }
-        let name_digest = verify_digest(interest)?;
+        // The digest selects only the route, so a wrong one from a native device costs time but no
+        // right answer. An NDN forwarder in front of this router would cache by it, so others are
+        // verified.
+        let name_digest = match interest.digest.filter(|_| native_token.is_some()) {
+            Some(digest) => digest,
+            None => verify_digest(interest)?,
+        };
         let is_canonical_name = interest.is_unsigned() && std::ptr::eq(&*params, interest.params);
         let waiter = match native_token
             .filter(|_| is_canonical_name && params.len() <= MAX_INLINE_PARAMS_BYTES)
@@ -147,8 +148,6 @@ impl<O: Observer> Forwarder<O> {
         Ok(())
     }
 
-    /// The edge has verified the digest. A wrong one could only misroute the Interest, because
-    /// bytes decide equality.
     #[inline]
     fn admit_router_interest(
         &mut self,

@@ -74,7 +74,7 @@ impl<O: Observer> Forwarder<O> {
         self.waiter_count += 1;
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
-            Some(id) => self.merge_waiter(id, waiter),
+            Some(id) => self.merge_waiter(id, waiter, request),
             None => self.create_entry(now, waiter, request, short_hash, scope),
         };
         if let Some(owner) = owner {
@@ -87,11 +87,18 @@ impl<O: Observer> Forwarder<O> {
     }
 
     #[inline]
-    pub(super) fn compute_short_hash(&self, identity: IdentityRef<'_>) -> u32 {
+    fn compute_short_hash(&self, identity: IdentityRef<'_>) -> u32 {
         self.hasher.hash_one(identity) as u32 & self.config.short_hash_mask
     }
 
-    fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {
+    fn merge_waiter(&mut self, id: EntryId, mut waiter: Waiter, request: Request<'_>) -> EntryId {
+        // A wrong digest from one requester must not appear in the reply to another.
+        if let Some(digest) = request
+            .digest
+            .filter(|&digest| *digest != self.pit.get(id).digest)
+        {
+            waiter.ensure_name_digest(*digest);
+        }
         self.replier.statistics.merged += 1;
         self.faces.add_usage(&waiter.face, WAITER_USAGE);
         self.pit.get_mut(id).merge_waiter(waiter);

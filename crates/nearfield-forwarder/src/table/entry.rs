@@ -21,7 +21,8 @@ pub const WAITER_USAGE: Usage = Usage {
 pub struct Entry {
     pub target: Rc<Target>,
     pub params: Box<[u8]>,
-    /// The parameters digest of the canonical name.
+    /// The parameters digest of the canonical name, as a native device stated it. It only selects
+    /// next hops.
     pub digest: Sha256Digest,
     pub short_hash: u32,
     /// Empty, or the `CROSSED_ZONE` and `MAY_QUEUE` flags of an Interest from another zone router.

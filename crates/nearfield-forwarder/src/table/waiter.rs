@@ -20,6 +20,15 @@ struct ReplyAddress {
     long_token: Option<Box<[u8; MAX_TOKEN_BYTES]>>,
 }
 
+impl ReplyAddress {
+    fn new(name_digest: Sha256Digest) -> Box<Self> {
+        Box::new(Self {
+            name_digest,
+            long_token: None,
+        })
+    }
+}
+
 /// Not `Clone`: sending the reply consumes it.
 #[derive(Debug)]
 #[must_use = "every waiter gets a reply"]
@@ -59,17 +68,14 @@ impl Waiter {
         name_digest: Sha256Digest,
     ) -> Self {
         let mut waiter = Self::new(now, face, flags, 0);
-        let mut address = ReplyAddress {
-            name_digest,
-            long_token: None,
-        };
+        let mut address = ReplyAddress::new(name_digest);
         let storage = match token.len() {
             0..=8 => &mut waiter.token[..],
             _ => &mut address.long_token.get_or_insert_default()[..],
         };
         storage[..token.len()].copy_from_slice(token);
         waiter.token_length = token.len() as u8;
-        waiter.address = Some(Box::new(address));
+        waiter.address = Some(address);
         waiter
     }
 
@@ -88,6 +94,12 @@ impl Waiter {
             .as_ref()
             .and_then(|address| address.long_token.as_deref());
         &long_token.map_or(&self.token[..], |token| token)[..usize::from(self.token_length)]
+    }
+
+    /// Makes the reply's name end in `name_digest`, unless the waiter already has its own name.
+    pub fn ensure_name_digest(&mut self, name_digest: Sha256Digest) {
+        self.address
+            .get_or_insert_with(|| ReplyAddress::new(name_digest));
     }
 
     pub fn get_numeric_token(&self) -> u64 {

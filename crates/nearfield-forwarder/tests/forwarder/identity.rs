@@ -1,7 +1,7 @@
 //! Merging, caching and the identity check.
 
 use nearfield_forwarder::LocalEvent;
-use nearfield_wire::{Content, ErrorCode, FunctionName, IdentityRef, Peer, compute_sha256};
+use nearfield_wire::{Content, ErrorCode, FunctionName, IdentityRef, Packet, Peer, compute_sha256};
 
 use crate::peers::*;
 
@@ -20,6 +20,7 @@ fn fifty_spellings_through_two_edges_merge() {
         None
     );
     let job = network.start_job(&zone, &Call::new(7));
+    assert!(job.has_valid_digest);
     network.send_result(&job);
     for device in devices.into_iter().chain([zone.devices[0]]) {
         network.assert_result(device, 7);
@@ -209,4 +210,44 @@ fn failures_are_logged_and_never_cached() {
         &network.get_forwarder(zone.edges[0]).get_observer().0[1];
     assert_eq!((&**device, &**function), ("quay-device-0", OCR));
     assert_eq!(*params_sha256, Some(compute_sha256(&encode_params(1))));
+}
+
+#[test]
+fn wrong_digest_from_a_native_device_affects_no_other_reply() {
+    for is_result in [false, true] {
+        let (mut network, zone) = create_zone(1, 1);
+        // The name is that of request 1, and the parameters are those of request 3.
+        let mut frame = Call::new(1).encode();
+        *frame.last_mut().unwrap() ^= 2;
+        network.send_frame(network.list_faces(zone.devices[0])[0], |buffer| {
+            buffer.extend(frame)
+        });
+        let devices = network.add_devices(&zone, 2);
+        devices
+            .iter()
+            .for_each(|&device| network.send_call(device, &Call::new(3)));
+        let job = expect_one(network.take_jobs(&zone.computes));
+        if is_result {
+            network.send_result(&job);
+        } else {
+            network.send_failure(&job, ErrorCode::FunctionError);
+        }
+
+        let frame = Call::new(3).encode();
+        let (_, expected_name) = Packet::recover_token_and_name(&frame);
+        for device in devices {
+            let names =
+                network.take_frames(device, |_, frame| match Packet::parse(frame).ok()? {
+                    Packet::Data(data) if data.content == Content::Inline(&encode_params(3)) => {
+                        Some(data.name.to_vec())
+                    }
+                    Packet::Nack(nack) if nack.parse_failure().code == ErrorCode::FunctionError => {
+                        Some(nack.name.to_vec())
+                    }
+                    _ => None,
+                });
+            assert_eq!(names, [expected_name]);
+        }
+        network.start_job(&zone, &Call::new(1));
+    }
 }

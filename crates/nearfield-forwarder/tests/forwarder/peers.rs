@@ -129,6 +129,7 @@ pub struct Job {
     pub token: u64,
     pub flags: InterestFlags,
     pub name: Vec<u8>,
+    pub has_valid_digest: bool,
     pub identity: Identity,
 }
 
@@ -234,11 +235,8 @@ impl Network {
                     token: decode_token(interest.token).unwrap(),
                     flags: interest.flags,
                     name: interest.name.into(),
-                    identity: interest
-                        .get_identity()
-                        .filter(|_| interest.has_valid_digest())
-                        .unwrap()
-                        .to_identity(),
+                    has_valid_digest: interest.has_valid_digest(),
+                    identity: interest.get_identity().unwrap().to_identity(),
                 }),
                 _ => None,
             })

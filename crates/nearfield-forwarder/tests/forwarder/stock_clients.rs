@@ -119,7 +119,7 @@ fn invalid_requests_get_a_clear_error() {
         }
         .encode()
     };
-    let mut wrong_digest = Call::new(1).encode();
+    let mut wrong_digest = Call::new_stock(encode_params(1)).encode();
     *wrong_digest.last_mut().unwrap() ^= 2;
     let name = encode_element(types::NAME, OCR.parse::<FunctionName>().unwrap().as_bytes());
     for (frame, code) in [
