@@ -47,6 +47,9 @@ The simulator found all four. Each has a test in `crates/nearfield-client/tests/
 - **The active edge's failure is final.** A call on two edges got progress through one and
   `progress-timeout` from the other. It now asks again.
 
+Random faults on real processes found one more: the device's own `deadline-exceeded` was due 0.5 ms before the
+deadline, and under load its timer fired up to 1.1 ms after it. The margin is now 2.5%, at most 25 ms.
+
 ## One thread per client
 
 `Client` runs the device on its own thread instead of the caller's runtime. That costs two thread

@@ -15,7 +15,9 @@ use self::links::Links;
 use self::replies::Source;
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request};
 
-/// Calls expire this much early, so that the reply precedes the deadline.
+/// The most by which a device's own `deadline-exceeded` precedes the deadline.
+const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
+/// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
 
 /// How long a device waits for a healthy edge's progress timeout, which names the silent node.
@@ -139,11 +141,18 @@ impl Call {
         self.deadline - self.request.get_deadline()
     }
 
+    /// Precedes the deadline by half of the edge router's own margin, which leaves time for a late
+    /// timer and still lets the edge's notice arrive first.
+    fn get_reply_time(&self) -> Time {
+        self.deadline - (self.request.get_deadline() / 40).min(MAX_DEADLINE_MARGIN)
+    }
+
     fn get_expiry(&self) -> Time {
         if self.is_displaced {
-            self.deadline.min(self.last_progress + PROGRESS_TIMEOUT)
+            self.get_reply_time()
+                .min(self.last_progress + PROGRESS_TIMEOUT)
         } else {
-            self.deadline
+            self.get_reply_time()
                 .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
                 + self.grace
         }
@@ -291,7 +300,7 @@ impl Device {
             let Some(call) = self.calls.get_mut(&id) else {
                 continue;
             };
-            let is_past_deadline = call.deadline <= horizon && call.was_sent;
+            let is_past_deadline = call.get_reply_time() <= horizon && call.was_sent;
             let (code, message) = match (self.is_routed, is_past_deadline) {
                 (false, false) => (ErrorCode::Unavailable, "no edge router is reachable"),
                 (_, true) => (

@@ -217,9 +217,9 @@ fn rejects_result_with_other_function_or_parameters() {
 fn reports_the_deadline_itself() {
     let (mut harness, face) = Harness::start();
     harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
-    harness.advance_responsively_to(face, 1_999);
+    harness.advance_responsively_to(face, 1_970);
     assert_eq!(harness.take_reply(), None);
-    harness.advance_to(2_000);
+    harness.advance_to(1_975);
     assert_eq!(
         harness.take_reply(),
         Some((Err(ErrorCode::DeadlineExceeded), ReplyOrigin::EdgeOverdue))

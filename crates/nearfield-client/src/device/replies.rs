@@ -209,7 +209,7 @@ impl Device {
         if advanced <= call.last_progress + REPORT_JITTER && progress.fraction == call.fraction {
             return;
         }
-        if !call.grace.is_zero() && now < call.deadline {
+        if !call.grace.is_zero() && now < call.get_reply_time() {
             // Progress has resumed, so the edge owed no notice. It was only briefly silent.
             (call.is_displaced, self.next_expiry) = (true, now);
             return;
