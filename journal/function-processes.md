@@ -13,8 +13,16 @@ supervisor is stopped, so neither can clean up.
 
 Each command instead runs under a reaper: a child subreaper that wakes on its parent's death and kills children until
 none is left. A reaper in the node's process group would die with a SIGKILL to that group, and leave daemons behind. So it
-has its own group and puts the command back in the node's. The cost is a second `exec` for each execution of a program. A
-worker pays it once.
+has its own group. The cost is a second `exec` for each execution of a program. A worker pays it once.
+
+At first the command joined the node's group. SIGTERM or Ctrl-C to that group then killed the workers, and the draining node
+saved their running requests as function errors.
+
+| Option | Outcome |
+|---|---|
+| Start the command with both signals ignored | Rejected: a runtime can install its own handlers, and descendants inherit the disposition, so a function could not terminate its own subprocess. |
+| Do not save a death by SIGTERM | Rejected: the work is still lost, and the node cannot tell who sent the signal. |
+| Give the command its own group | Chosen. A paused node's workers would keep running, so the reaper forks an idle sentinel into the node's group, and relays its stops and continuations. |
 
 ## The worker protocol
 

@@ -5,6 +5,7 @@ mod pool;
 mod program;
 mod protocol;
 pub(crate) mod reaper;
+mod sentinel;
 mod worker;
 
 use std::io;

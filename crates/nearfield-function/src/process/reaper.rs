@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
-use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signal::{SigSet, Signal, kill, killpg};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid};
+
+use super::sentinel::Sentinel;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
 pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
@@ -32,7 +34,7 @@ pub enum Command {
     ReapFunction {
         #[arg(long)]
         node_pid: i32,
-        /// The process group that the command joins
+        /// The process group with which the command stops and continues
         #[arg(long)]
         process_group: i32,
         #[arg(last = true, required = true)]
@@ -54,14 +56,17 @@ impl Command {
         set_pdeathsig(NODE_DEATH_SIGNAL)?;
         let node_pid = Pid::from_raw(node_pid);
         anyhow::ensure!(getppid() == node_pid, "node process {node_pid} has exited");
-        let child_pid = match spawn_child(&command, process_group) {
-            Ok(child_pid) => child_pid,
+        let children = Sentinel::spawn(Pid::from_raw(process_group))
+            .map_err(std::io::Error::from)
+            .and_then(|sentinel| Ok((sentinel, spawn_child(&command)?)));
+        let (sentinel, child_pid) = match children {
+            Ok(children) => children,
             Err(error) => {
                 eprintln!("{START_FAILURE_PREFIX}{:?}: {error}", command[0]);
                 return Ok(ExitCode::from(START_FAILURE_EXIT_CODE));
             }
         };
-        let status = wait_for_child(child_pid, node_pid, &signals);
+        let status = wait_for_child(child_pid, node_pid, sentinel, &signals);
         kill_descendants();
         Ok(match status? {
             Some(WaitStatus::Exited(_, code)) => ExitCode::from(code as u8),
@@ -80,9 +85,9 @@ pub(super) fn is_start_failure(status: ExitStatus, stderr: &str) -> bool {
         && stderr.starts_with(START_FAILURE_PREFIX)
 }
 
-fn spawn_child(arguments: &[OsString], process_group: i32) -> std::io::Result<Pid> {
+fn spawn_child(arguments: &[OsString]) -> std::io::Result<Pid> {
     let mut command = std::process::Command::new(&arguments[0]);
-    command.args(&arguments[1..]).process_group(process_group);
+    command.args(&arguments[1..]).process_group(0);
     // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
     unsafe {
         command.pre_exec(|| {
@@ -97,15 +102,25 @@ fn spawn_child(arguments: &[OsString], process_group: i32) -> std::io::Result<Pi
 fn wait_for_child(
     child_pid: Pid,
     node_pid: Pid,
+    sentinel: Sentinel,
     signals: &SigSet,
 ) -> nix::Result<Option<WaitStatus>> {
+    let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
     // The death signal also arrives when only the node's spawning thread has exited.
     while signals.wait()? != KILL_REQUEST && getppid() == node_pid {
         loop {
-            match waitpid(None, Some(WaitPidFlag::WNOHANG))? {
+            match waitpid(None, Some(flags))? {
                 WaitStatus::StillAlive => break,
-                status if status.pid() == Some(child_pid) => return Ok(Some(status)),
-                _orphan_status => {}
+                status @ (WaitStatus::Exited(pid, _) | WaitStatus::Signaled(pid, ..))
+                    if pid == child_pid =>
+                {
+                    return Ok(Some(status));
+                }
+                status => {
+                    if let Some(signal) = sentinel.find_relayed_signal(status) {
+                        let _ = killpg(child_pid, signal);
+                    }
+                }
             }
         }
     }

@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::Result;
 use nearfield_local::FaultAction;
 use nearfield_local::harness::{HttpReply, LocalCluster, wait_for_value, wait_until};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
 use crate::fixture::{START_DAEMON, TIMEOUT, build_worker_script, is_process_alive};
+
+const BLOCKING_HANDLER: &str = "echo $$ > running.pid; until [ -e released ]; do sleep 0.01; done; : > finished; send_result done";
 
 /// A cluster in which only `compute-0` runs the worker `/test/worker`.
 struct Deployment {
@@ -113,6 +115,36 @@ fn no_descendant_outlives_its_node() -> Result<()> {
 }
 
 #[test]
+fn a_termination_signal_to_the_process_group_lets_workers_finish() -> Result<()> {
+    for signal in [Signal::SIGTERM, Signal::SIGINT] {
+        let deployment = Deployment::start(&build_worker_script("", BLOCKING_HANDLER), "")?;
+        let cluster = &deployment.cluster;
+        deployment.start_execution()?;
+        deployment.wait_for_pid("running.pid")?;
+        killpg(
+            Pid::from_raw(cluster.get_node("compute-0")?.pid.try_into()?),
+            signal,
+        )?;
+        wait_until("the drain starts", TIMEOUT, || {
+            Ok(cluster.read_log("compute-0").contains("draining"))
+        })?;
+        fs::write(deployment.get_path("released"), "")?;
+        wait_until("the node exits", TIMEOUT, || {
+            Ok(!cluster.get_node("compute-0")?.running)
+        })?;
+
+        // A rerun would give another result.
+        fs::write(
+            deployment.get_path("worker.sh"),
+            build_worker_script("", "send_result rerun"),
+        )?;
+        cluster.apply_fault(FaultAction::Restart, "compute-0")?;
+        assert_eq!(deployment.wait_for_result()?, "done", "{signal}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_worker_crash_is_saved_with_its_message() -> Result<()> {
     let script = build_worker_script("", "echo run >> runs; echo 'model not found'; exit 4");
     let deployment = Deployment::start(&script, "")?;
@@ -161,19 +193,25 @@ fn a_startup_failure_after_the_claim_is_not_saved() -> Result<()> {
 
 #[test]
 fn a_pause_longer_than_max_runtime_is_not_a_timeout() -> Result<()> {
-    let handler =
-        "echo $$ > running.pid; until [ -e released ]; do sleep 0.01; done; send_result done";
-    let deployment = Deployment::start(&build_worker_script("", handler), "max_runtime = '3s'")?;
+    let deployment = Deployment::start(
+        &build_worker_script("", BLOCKING_HANDLER),
+        "max_runtime = '3s'",
+    )?;
     deployment.start_execution()?;
     deployment.wait_for_pid("running.pid")?;
     deployment
         .cluster
         .apply_fault(FaultAction::Pause, "compute-0")?;
-    std::thread::sleep(Duration::from_millis(3500));
+    std::thread::sleep(Duration::from_millis(3000));
+    fs::write(deployment.get_path("released"), "")?;
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(
+        !deployment.get_path("finished").exists(),
+        "the worker was not stopped"
+    );
     deployment
         .cluster
         .apply_fault(FaultAction::Resume, "compute-0")?;
-    fs::write(deployment.get_path("released"), "")?;
     assert_eq!(deployment.wait_for_result()?, "done");
     Ok(())
 }
