@@ -54,6 +54,11 @@ then erase intact frames beyond a torn one, or later writes could reconnect them
 and only the next one deletes it. The engine's `drop_range` could delete it sooner, but keeps the file's garbage statistics,
 which a new file with a reused id could inherit. We kept the delay, and the test now goes on writing.
 
+**"Writes always continue."** A full node takes no new work. The deletions of its expired results stayed in the write buffer
+or in level 0, so it stayed full for ever. A full store now flushes buffered deletions at once, and repeats a major
+compaction until the garbage stops changing. A lower level-0 threshold would still leave 16 MiB of tombstones in level 1,
+and the engine's strategy trait cannot be implemented outside it. The cost is a reserve the size of the tables.
+
 **"The store stalls the event loop for 100 ms."** An early run said so, at p99.9. Kernel stacks showed those threads in
 `mprotect`: the benchmark's 450 threads share one address space, and real nodes do not. The runs above set
 `MALLOC_TOP_PAD_`.

@@ -28,6 +28,8 @@ const MAX_SEGMENT_GROWTH: u64 = 4;
 /// A [`Storage`] in one directory, which only one process may use at a time.
 pub struct DiskStorage {
     buffer: WriteBuffer,
+    /// Whether flushing `buffer` may release disk space.
+    has_buffered_deletions: bool,
     log: LogWriter,
     max_segment_length: u64,
     syncer: Arc<Syncer>,
@@ -73,6 +75,7 @@ impl DiskStorage {
             maintenance.start_flush(sealed_buffer);
         }
         let mut storage = Self {
+            has_buffered_deletions: recovered_log.buffer.values().any(Option::is_none),
             buffer: recovered_log.buffer,
             log: LogWriter::new(files, checkpoint.salt, recovered_log.position),
             max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,
@@ -100,6 +103,7 @@ impl DiskStorage {
     }
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        self.has_buffered_deletions |= value.is_none() && table != Table::Claims;
         let key = encode_key(table, key);
         self.log.append_record(&key, value);
         self.buffer.insert(key, value.map(Slice::from));
@@ -163,11 +167,14 @@ impl Storage for DiskStorage {
     fn write_log(&mut self) -> Result<()> {
         let synced_position = self.syncer.get_synced_position();
         self.log.write_records(synced_position)?;
-        if !self.log.is_segment_full() {
+        // A full store takes no new work, so its segment would never fill.
+        let must_reclaim = self.has_buffered_deletions && self.get_free_bytes() == 0;
+        if !self.log.is_segment_full() && !must_reclaim {
             return Ok(());
         }
         let segment_length = self.log.get_position().offset;
         if self.maintenance.get_sealed_buffer().is_none() {
+            self.has_buffered_deletions = false;
             self.maintenance.start_flush(SealedBuffer {
                 checkpoint: self.log.finish_segment(synced_position)?,
                 entries: std::mem::take(&mut self.buffer),

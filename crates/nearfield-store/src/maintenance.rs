@@ -77,12 +77,18 @@ impl Maintenance {
 
     fn run_jobs(&self) -> Result<()> {
         let mut may_need_compaction = true;
+        let mut may_need_major_compaction = true;
         loop {
             // A job that does not fit on the disk waits, and reads continue meanwhile.
             let available_bytes = self.space.measure_usage(&self.tree)?;
             let can_compact =
                 may_need_compaction && available_bytes > self.tree.estimate_compaction_bytes();
             let must_compact = can_compact && self.tree.has_compaction_backlog();
+            // A full store takes no new work, so no ordinary compaction would apply its deletions.
+            let can_reclaim = may_need_major_compaction
+                && self.space.get_usage().free_bytes == 0
+                && self.tree.has_garbage()
+                && available_bytes > self.tree.estimate_major_compaction_bytes()?;
             let state = self.lock_state();
             if state.is_stopped {
                 return Ok(());
@@ -94,9 +100,13 @@ impl Maintenance {
                 drop(state);
                 self.flush_buffer(&buffer)?;
                 may_need_compaction = true;
+                may_need_major_compaction = true;
             } else if can_compact {
                 drop(state);
                 may_need_compaction = self.tree.run_compaction()?;
+            } else if can_reclaim {
+                drop(state);
+                may_need_major_compaction = self.tree.run_major_compaction()?;
             } else {
                 drop(self.state_changed.wait_timeout(state, SPACE_CHECK_INTERVAL));
             }

@@ -47,7 +47,10 @@ impl SpaceMonitor {
     pub fn measure_usage(&self, tree: &Tree) -> Result<u64> {
         let statistics = statvfs(&self.directory).with_path(&self.directory)?;
         let available_bytes = statistics.blocks_available() * statistics.fragment_size();
-        let mut free_bytes = available_bytes.saturating_sub(self.settings.free_space_floor_bytes);
+        // A full store needs room for a copy of its tables, to compact its deletions.
+        let mut free_bytes = available_bytes
+            .saturating_sub(self.settings.free_space_floor_bytes)
+            .saturating_sub(tree.get_table_bytes());
         let mut used_bytes = tree.get_used_bytes() + FILE_COUNT * self.settings.log_segment_bytes;
         if let Some(max_bytes) = self.settings.max_bytes {
             used_bytes = sum_file_lengths(&self.directory);

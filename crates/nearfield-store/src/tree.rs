@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lsm_tree::blob_tree::{FragmentationEntry, FragmentationMap};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
@@ -29,6 +30,8 @@ const TABLE_BYTES: u64 = 16 << 20;
 const MAX_COMPACTION_BYTES: u64 = 16 * TABLE_BYTES;
 /// Each level-0 run adds a filter probe to every lookup.
 const MAX_LEVEL_0_RUN_COUNT: usize = 12;
+/// A compaction rewrites at most this share of the value files that are partly garbage.
+const REWRITTEN_FILE_SHARE: f32 = 0.25;
 /// No reader uses an old sequence number, so only the newest value of a key is read or kept.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -143,6 +146,49 @@ impl Tree {
         Ok(self.writer.current_version().id() != version_id)
     }
 
+    /// Merges all tables, and returns whether the garbage in value files changed. One run applies
+    /// the deletions, and the following ones delete or rewrite their value files.
+    pub fn run_major_compaction(&self) -> Result<bool> {
+        let garbage_bytes = self.writer.stale_blob_bytes();
+        self.writer
+            .major_compact(TABLE_BYTES, NEWEST)
+            .with_path(&self.path)?;
+        self.publish_version();
+        Ok(self.writer.stale_blob_bytes() != garbage_bytes)
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        self.writer.tombstone_count() > 0 || self.writer.stale_blob_bytes() > 0
+    }
+
+    /// Returns the temporary disk space that a major compaction may need.
+    pub fn estimate_major_compaction_bytes(&self) -> Result<u64> {
+        let version = self.writer.current_version();
+        let mut live_byte_counts = Vec::new();
+        for file in version.blob_files.iter() {
+            let Some(&entry) = version.gc_stats().get(&file.id()) else {
+                continue;
+            };
+            // The fields of an entry are private, and only a map reveals their sum.
+            let mut garbage = FragmentationMap::default();
+            garbage.insert(file.id(), entry);
+            let garbage_bytes = garbage.stale_bytes();
+            let is_dead =
+                entry == FragmentationEntry::new(file.len() as usize, garbage_bytes, garbage_bytes);
+            if !is_dead {
+                let file_bytes = fs::metadata(file.path()).with_path(file.path())?.len();
+                live_byte_counts.push(file_bytes.saturating_sub(garbage_bytes));
+            }
+        }
+        live_byte_counts.sort_unstable();
+        let file_count = (live_byte_counts.len() as f32 * REWRITTEN_FILE_SHARE) as usize;
+        Ok(self.get_table_bytes() + live_byte_counts.iter().rev().take(file_count).sum::<u64>())
+    }
+
+    pub fn get_table_bytes(&self) -> u64 {
+        self.reader.index.disk_space()
+    }
+
     /// Returns whether compaction must run before the next flush.
     pub fn has_compaction_backlog(&self) -> bool {
         self.reader.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
@@ -179,6 +225,7 @@ fn open_engine(
     // No checksum covers a value's decompressed length, so compression could hide corruption.
     let separation = KvSeparationOptions::default()
         .compression(CompressionType::None)
+        .age_cutoff(REWRITTEN_FILE_SHARE)
         .separation_threshold(SEPARATED_VALUE_LENGTH);
     let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
         .use_cache(cache.clone())

@@ -75,6 +75,53 @@ fn deleted_values_release_disk_space() {
 }
 
 #[test]
+fn a_full_store_reclaims_deleted_values_without_further_writes() {
+    const VALUE: [u8; 4000] = [7; 4000];
+    const VALUE_COUNT: u64 = 1000;
+    let build_key = |index: u64| index.reverse_bits().to_be_bytes();
+    // With every fourth value retained, value files must be rewritten, not only deleted.
+    for retained_interval in [VALUE_COUNT, 4] {
+        let directory = TempDir::new_in("/dev/shm").unwrap();
+        let settings = StoreSettings {
+            max_bytes: Some(3 << 20),
+            ..build_settings()
+        };
+        let mut store = TestStore::open_with_settings(directory.path(), settings).unwrap();
+        for index in 0..VALUE_COUNT {
+            store
+                .storage
+                .put(Table::Outcomes, &build_key(index), &VALUE)
+                .unwrap();
+            store.sync_writes();
+        }
+        wait_until("the store is full", || store.storage.get_free_bytes() == 0);
+        for index in (0..VALUE_COUNT).filter(|index| index % retained_interval != 0) {
+            store
+                .storage
+                .delete(Table::Outcomes, &build_key(index))
+                .unwrap();
+        }
+        wait_until("space returns", || {
+            store.storage.write_log().unwrap();
+            store.storage.get_free_bytes() > 0
+        });
+
+        drop(store);
+        let store = TestStore::open(directory.path()).unwrap();
+        for index in 0..VALUE_COUNT {
+            let value = store
+                .storage
+                .get(Table::Outcomes, &build_key(index))
+                .unwrap();
+            assert_eq!(
+                value.as_deref(),
+                (index % retained_interval == 0).then_some(&VALUE[..])
+            );
+        }
+    }
+}
+
+#[test]
 fn a_restart_needs_no_disk_space() {
     let directory = TempDir::new().unwrap();
     let mut store = TestStore::open(directory.path()).unwrap();
