@@ -30,6 +30,17 @@ Design 3. It gives up upload speed, since reading, copying and hashing no longer
 peak memory of one upload (142 MB against 80 MB). Four permits bound those copies. With 40 concurrent 64 MiB uploads, 19
 were accepted, 21 were busy, and the router peaked at 1.45 GB.
 
-About 6 ms of added p99 remains, against a goal of 2 ms. It was not profiled. The candidates are the address-space lock
-during large `munmap` calls, and worker threads preempting the loop on an oversubscribed host. A multipart splitter that
-slices the body in place would remove one of the two large buffers.
+## Measured again
+
+Design 3 seemed to miss both goals: 500 MB/s, and under 2 ms of added p99. `benchmarks/http_upload.py` later measured the
+same upload code, after the binary had switched to mimalloc and at a load average of about 20. The gain was not split
+between those two changes and the new probe.
+
+| Run | Upload | Cache hit p99 alone | Beside uploads |
+|---|---|---|---|
+| 1 | 579 MB/s | 0.98 ms | 1.22 ms |
+| 2 | 533 MB/s | 1.01 ms | 1.34 ms |
+| 3 | 545 MB/s | 0.85 ms | 0.93 ms |
+
+In a profile of the cluster and its clients, SHA-256 had 28% of the samples, clearing new pages 6%, and copies on worker
+threads 4%. Removing multer's copy would therefore gain little. The next step would be to hash while the body arrives.
