@@ -1,14 +1,21 @@
 //! Wraps the forwarder to wake the HTTP calls that it has events for.
 
+use std::collections::HashMap;
+use std::rc::Weak;
+
 use nearfield_forwarder::Forwarder;
-use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time};
+use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Role, Time};
 
 use crate::call::CallTable;
+use crate::large_frames::{forward_large_frame, is_large_packet};
 use crate::recorder::ReplyRecorder;
+use crate::router::Router;
 
 pub(crate) struct RouterEndpoint {
     pub forwarder: Forwarder<ReplyRecorder>,
     pub calls: CallTable,
+    pub router: Weak<Router>,
+    device_names: HashMap<FaceId, String>,
     is_shut_down: bool,
 }
 
@@ -17,6 +24,8 @@ impl RouterEndpoint {
         Self {
             forwarder,
             calls: CallTable::default(),
+            router: Weak::new(),
+            device_names: HashMap::new(),
             is_shut_down: false,
         }
     }
@@ -29,15 +38,26 @@ impl RouterEndpoint {
 
 impl Endpoint for RouterEndpoint {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        if peer.role == Role::Device {
+            self.device_names.insert(face, peer.name.clone());
+        }
         self.forwarder.handle_open(now, face, peer, out);
     }
 
     #[inline]
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        self.forwarder.handle_frame(now, face, frame, out);
+        if is_large_packet(frame)
+            && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
+        {
+            let task = forward_large_frame(router, now, face, device.clone(), frame.into());
+            tokio::task::spawn_local(task);
+        } else {
+            self.forwarder.handle_frame(now, face, frame, out);
+        }
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.device_names.remove(&face);
         self.forwarder.handle_close(now, face, out);
     }
 

@@ -22,6 +22,8 @@ use nearfield_wire::{ErrorCode, Failure, Role};
 use serde::de::DeserializeOwned;
 
 pub(crate) use budget::UploadBudget;
+pub(crate) use input::MAX_EVENT_LOOP_BYTES;
+pub(crate) use offload::offload_work;
 
 use crate::failure_log::search_log;
 use crate::router::Router;
@@ -31,10 +33,21 @@ const CALL_PATH: &str = "/v1/call";
 const WEBSOCKET_PATH: &str = "/v1/ndn";
 
 pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
-    let shared = router.clone();
-    nearfield_server::http::serve(&router.context, move |request, caller| {
-        route_request(shared.clone(), request, caller)
-    })
+    let (shared, observer) = (router.clone(), router.clone());
+    nearfield_server::http::serve_with_observer(
+        &router.context,
+        move |request, caller| route_request(shared.clone(), request, caller),
+        move |request, refusal| {
+            if observer.context.node.role == Role::Edge {
+                let function = request
+                    .uri()
+                    .path()
+                    .strip_prefix(CALL_PATH)
+                    .unwrap_or_default();
+                observer.record_early_refusal(&refusal.device, function, &refusal.failure);
+            }
+        },
+    )
 }
 
 async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>) -> Response {
@@ -74,7 +87,7 @@ fn create_method_refusal(method: &Method) -> Response {
 async fn serve_failures(router: &Router, request: &Request) -> Result<Response, Failure> {
     let query: FailureQuery = parse_query(request.uri())?;
     let directory = router.context.directory.clone();
-    let records = offload::offload_work(usize::MAX, move || search_log(&directory, &query))
+    let records = offload_work(usize::MAX, move || search_log(&directory, &query))
         .await
         .map_err(|error| {
             Failure::new(

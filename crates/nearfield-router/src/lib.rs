@@ -7,6 +7,7 @@ mod call;
 mod endpoint;
 mod failure_log;
 mod http;
+mod large_frames;
 mod recorder;
 mod router;
 

@@ -7,7 +7,7 @@ use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
 use nearfield_monitor::status::RouterStatus;
-use nearfield_wire::{ErrorCode, Failure, IdentityRef, Peer};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef};
 
 use crate::failure_log::FailureLog;
 
@@ -18,7 +18,7 @@ pub(crate) struct ReplyRecorder {
     edge_name: String,
     latency: BTreeMap<String, LatencyHistogram>,
     failure_counts: BTreeMap<ErrorCode, u64>,
-    /// The HTTP requests that were refused before they reached the forwarder and its counters.
+    /// The requests and connections that were refused before they reached the forwarder and its counters.
     early_busy_count: u64,
     early_failure_count: u64,
     recent_failures: VecDeque<Arc<FailureRecord>>,
@@ -40,12 +40,12 @@ impl ReplyRecorder {
     }
 
     /// Records a request that the forwarder did not see.
-    pub fn record_early_refusal(&mut self, peer: &Peer, function: &str, failure: &Failure) {
+    pub fn record_early_refusal(&mut self, device: &str, function: &str, failure: &Failure) {
         match failure.code {
             ErrorCode::Busy => self.early_busy_count += 1,
             _ => self.early_failure_count += 1,
         }
-        self.record_failure(peer, function, None, failure);
+        self.record_failure(device, function, None, failure);
     }
 
     pub fn add_to_status(&self, status: &mut RouterStatus) {
@@ -70,21 +70,21 @@ impl ReplyRecorder {
 
     fn record_failure(
         &mut self,
-        peer: &Peer,
+        device: &str,
         function: &str,
         identity: Option<IdentityRef<'_>>,
         failure: &Failure,
     ) {
         *self.failure_counts.entry(failure.code).or_default() += 1;
         let unix_ms = read_unix_ms();
-        if !self.log.admit_record(&peer.name, unix_ms) {
+        if !self.log.admit_record(device, unix_ms) {
             return;
         }
         let truncate =
             |text: &str| text[..text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)].to_owned();
         let record = FailureRecord {
             unix_ms,
-            device: peer.name.clone(),
+            device: device.into(),
             function: truncate(function),
             params_sha256: identity.map(|identity| hex::encode(identity.compute_params_sha256())),
             code: failure.code.to_string(),
@@ -104,7 +104,7 @@ impl Observer for ReplyRecorder {
     #[inline]
     fn observe_reply(&mut self, record: &ReplyRecord<'_>) {
         if let Some(failure) = record.failure {
-            self.record_failure(record.peer, record.function, record.identity, failure);
+            self.record_failure(&record.peer.name, record.function, record.identity, failure);
         } else if let Some(histogram) = self.latency.get_mut(record.function) {
             histogram.record(record.latency);
         } else {

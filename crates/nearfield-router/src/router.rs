@@ -9,7 +9,7 @@ use nearfield_config::{ClusterConfig, NodeConfig};
 use nearfield_forwarder::Forwarder;
 use nearfield_monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
 use nearfield_server::{NodeContext, Reactor, read_clock};
-use nearfield_wire::{Outbox, Role};
+use nearfield_wire::{Failure, Outbox, Role};
 use tokio::time::sleep;
 
 use crate::endpoint::RouterEndpoint;
@@ -47,13 +47,29 @@ impl Router {
         for upstream in list_upstreams(config, node) {
             reactor.with(|_, _, links| links.connect(&upstream.name, &upstream.ndn_address));
         }
-        Ok(Rc::new(Self {
+        let router = Rc::new(Self {
             reactor,
             upload_budget: UploadBudget::new(&config.router.limits),
             drain_guard: Arc::default(),
             drain_start_time: Cell::new(None),
             context,
-        }))
+        });
+        router
+            .reactor
+            .with(|endpoint, _, _| endpoint.router = Rc::downgrade(&router));
+        let observer = router.clone();
+        router.context.observe_handshake_refusals(move |refusal| {
+            observer.record_early_refusal(&refusal.device, "", &refusal.failure)
+        });
+        Ok(router)
+    }
+
+    /// Counts and logs a refusal that the forwarder did not see. For a connection, `function` is empty.
+    pub fn record_early_refusal(&self, device: &str, function: &str, failure: &Failure) {
+        self.reactor.with(|endpoint, _, _| {
+            let recorder = endpoint.forwarder.get_observer_mut();
+            recorder.record_early_refusal(device, function, failure);
+        });
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -31,8 +31,8 @@ fn create_params(
     Ok(params)
 }
 
-/// Returns the certificate and the key of a new authority, in PEM.
-pub(crate) fn create_authority() -> Result<(String, String), SecurityError> {
+/// Returns the certificate of the authority that has `key`, in PEM.
+pub(crate) fn create_authority(key: &KeyPair) -> Result<String, SecurityError> {
     let mut params = create_params(
         "Nearfield cluster authority",
         Vec::new(),
@@ -40,8 +40,7 @@ pub(crate) fn create_authority() -> Result<(String, String), SecurityError> {
     )?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let key = KeyPair::generate()?;
-    Ok((params.self_signed(&key)?.pem(), key.serialize_pem()))
+    Ok(params.self_signed(key)?.pem())
 }
 
 /// Returns the certificate of `node` followed by its key, in PEM.

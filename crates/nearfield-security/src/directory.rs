@@ -1,6 +1,6 @@
 //! The files of a credentials directory.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -31,13 +31,14 @@ impl CredentialsDirectory {
     pub fn create(&self, nodes: &[NodeConfig], renew: bool) -> Result<(), SecurityError> {
         // Each public file is written after its key, so an interrupted run can be repeated.
         if !self.0.join(AUTHORITY_CERTIFICATE).exists() {
-            let (certificate, key) = certificates::create_authority()?;
-            self.write(AUTHORITY_KEY, &key)?;
-            self.write(AUTHORITY_CERTIFICATE, &certificate)?;
+            let key = self.load_or_create_key(AUTHORITY_KEY, &rcgen::PKCS_ECDSA_P256_SHA256)?;
+            self.write(
+                AUTHORITY_CERTIFICATE,
+                &certificates::create_authority(&key)?,
+            )?;
         }
         if !self.0.join(TOKEN_PUBLIC_KEY).exists() {
-            let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
-            self.write(TOKEN_KEY, &key.serialize_pem())?;
+            let key = self.load_or_create_key(TOKEN_KEY, &rcgen::PKCS_ED25519)?;
             self.write(TOKEN_PUBLIC_KEY, &key.public_key_pem())?;
         }
         if !self.0.join(ADMIN_TOKEN).exists() {
@@ -95,6 +96,21 @@ impl CredentialsDirectory {
         )
     }
 
+    /// Never replaces a key, which would invalidate everything that it has signed.
+    fn load_or_create_key(
+        &self,
+        file_name: &str,
+        algorithm: &'static rcgen::SignatureAlgorithm,
+    ) -> Result<KeyPair, SecurityError> {
+        if !self.0.join(file_name).exists() {
+            self.write(
+                file_name,
+                &KeyPair::generate_for(algorithm)?.serialize_pem(),
+            )?;
+        }
+        Ok(KeyPair::from_pem(&self.read(file_name)?)?)
+    }
+
     fn read(&self, file_name: &str) -> Result<String, SecurityError> {
         let path = self.0.join(file_name);
         std::fs::read_to_string(&path).map_err(|error| SecurityError::File { path, error })
@@ -119,11 +135,11 @@ pub fn write_private_file(path: &Path, content: &str) -> Result<(), SecurityErro
             .recursive(true)
             .mode(0o700)
             .create(&directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(content.as_bytes())?;
         file.as_file().sync_data()?;
         file.persist(path)?;
-        Ok(())
+        File::open(directory)?.sync_all()
     };
     write().map_err(|error| SecurityError::File {
         path: path.into(),

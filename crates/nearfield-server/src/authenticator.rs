@@ -1,9 +1,9 @@
 //! Admits the holders of tokens, and ends their connections on revocation.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -15,9 +15,14 @@ use nearfield_security::{
 use nearfield_wire::{ErrorCode, Failure, Peer};
 use tokio::sync::{Mutex, Notify};
 
+use crate::NodeContext;
+use crate::http::Refusal;
+
 /// Keeps one faulty device from using up a node's file descriptors.
 pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
 const REVOCATIONS_FILE_NAME: &str = "revocations-v1.txt";
+
+type RefusalObserver = Box<dyn Fn(&Refusal)>;
 
 pub(crate) struct Authenticator {
     pub tls: NodeTls,
@@ -29,6 +34,18 @@ pub(crate) struct Authenticator {
     has_unannounced: Notify,
     /// Signals a revocation to the connections of a name, each of which holds a reference.
     connections: RefCell<HashMap<String, Rc<Notify>>>,
+    pub handshake_observer: OnceCell<RefusalObserver>,
+}
+
+impl NodeContext {
+    /// Calls `observer` for each token that the NDN listener refuses. Only the first call counts.
+    pub fn observe_handshake_refusals(&self, observer: impl Fn(&Refusal) + 'static) {
+        if let Some(authenticator) = &self.authenticator {
+            authenticator
+                .handshake_observer
+                .get_or_init(|| Box::new(observer));
+        }
+    }
 }
 
 impl Authenticator {
@@ -59,15 +76,22 @@ impl Authenticator {
             unannounced: RefCell::default(),
             has_unannounced: Notify::new(),
             connections: RefCell::default(),
+            handshake_observer: OnceCell::new(),
         })
     }
 
-    pub fn authenticate_token(self: &Rc<Self>, token: &str) -> Result<Caller, Failure> {
+    pub fn authenticate_token(self: &Rc<Self>, token: &str, ip: IpAddr) -> Result<Caller, Refusal> {
         let refuse =
             |error: SecurityError| Failure::new(ErrorCode::Unauthenticated, error.to_string());
-        let grant = self.verifier.verify_token(token).map_err(refuse)?;
+        let grant = self
+            .verifier
+            .verify_token(token)
+            .map_err(|error| Refusal::new_anonymous(ip, refuse(error)))?;
         if self.revocations.borrow().is_revoked(&grant) {
-            return Err(refuse(SecurityError::Revoked(grant.name)));
+            return Err(Refusal {
+                device: grant.name.clone(),
+                failure: refuse(SecurityError::Revoked(grant.name)),
+            });
         }
         let mut connections = self.connections.borrow_mut();
         let signal = connections.entry(grant.name.clone()).or_default();
@@ -78,7 +102,10 @@ impl Authenticator {
                 "{} already has {MAX_CONNECTIONS_PER_CREDENTIAL} connections to this node",
                 grant.name
             );
-            return Err(Failure::new_busy(message, 1000));
+            return Err(Refusal {
+                device: grant.name,
+                failure: Failure::new_busy(message, 1000),
+            });
         }
         let peer = grant.to_peer();
         Ok(Caller {

@@ -223,18 +223,21 @@ pub(crate) async fn accept_device(
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
         return Err(io::Error::other("the peer is not a device"));
     };
-    match authenticator.authenticate_token(&token) {
+    match authenticator.authenticate_token(&token, address.ip()) {
         Ok(caller) => {
             Hello::DeviceAccepted.write(&mut stream).await?;
             Ok((Box::new(stream), caller))
         }
-        Err(failure) => {
+        Err(refusal) => {
+            if let Some(observer) = authenticator.handshake_observer.get() {
+                observer(&refusal);
+            }
             Hello::DeviceRefused {
-                error_body: failure.to_json(),
+                error_body: refusal.failure.to_json(),
             }
             .write(&mut stream)
             .await?;
-            Err(io::Error::other(failure))
+            Err(io::Error::other(refusal.failure))
         }
     }
 }

@@ -2,11 +2,12 @@
 
 mod access;
 mod body;
+mod refusal;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -23,8 +24,9 @@ use tokio_rustls::TlsAcceptor;
 
 pub use body::{
     Body, Request, Response, create_failure_response, create_json_response,
-    create_not_found_response, create_response, read_json,
+    create_not_found_response, create_response, discard_body, read_json,
 };
+pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
@@ -44,17 +46,29 @@ pub fn serve<F>(
 where
     F: Future<Output = Response> + 'static,
 {
+    serve_with_observer(context, handler, |_, _| {})
+}
+
+/// Like [`serve`], and calls `refusal_observer` for each call or WebSocket request that is refused
+/// for its token or origin.
+pub fn serve_with_observer<F>(
+    context: &Rc<NodeContext>,
+    handler: impl Fn(Request, Rc<Caller>) -> F + 'static,
+    refusal_observer: impl Fn(&Request, &Refusal) + 'static,
+) -> anyhow::Result<()>
+where
+    F: Future<Output = Response> + 'static,
+{
+    let refusal_observer: RefusalObserver = Rc::new(refusal_observer);
     let listener = context.bind_listener(Listener::Http)?;
     let (context, handler) = (context.clone(), Rc::new(handler));
     spawn_local(async move {
         loop {
             let (stream, address) = accept_stream(&listener, DEVICE_SILENCE_TIMEOUT).await;
-            let (context, handler) = (context.clone(), handler.clone());
+            let connection = Connection::new(context.clone(), address, refusal_observer.clone());
+            let handler = handler.clone();
             spawn_local(async move {
-                if let Err(error) = Connection::new(context, address)
-                    .serve(stream, &*handler)
-                    .await
-                {
+                if let Err(error) = connection.serve(stream, &*handler).await {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
             });
@@ -63,7 +77,11 @@ where
     Ok(())
 }
 
+type RefusalObserver = Rc<dyn Fn(&Request, &Refusal)>;
+
 struct Connection {
+    ip: IpAddr,
+    refusal_observer: RefusalObserver,
     context: Rc<NodeContext>,
     anonymous: Rc<Caller>,
     /// The last token and its holder, so that a connection costs one signature check.
@@ -71,8 +89,14 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(context: Rc<NodeContext>, address: SocketAddr) -> Self {
+    fn new(
+        context: Rc<NodeContext>,
+        address: SocketAddr,
+        refusal_observer: RefusalObserver,
+    ) -> Self {
         Self {
+            ip: address.ip(),
+            refusal_observer,
             anonymous: Rc::new(Caller::new_anonymous(&context.node, address)),
             context,
             authenticated: RefCell::default(),
@@ -106,6 +130,12 @@ impl Connection {
         let watch_caller = |caller: Rc<Caller>| async move { caller.wait_until_revoked().await };
         let mut watched = self.anonymous.clone();
         let mut revocation = pin!(watch_caller(watched.clone()));
+        // No limit counts a connection until it presents a token, so it must do that in time.
+        let mut token_timeout = self
+            .context
+            .authenticator
+            .as_ref()
+            .map(|_| Box::pin(tokio::time::sleep(HANDSHAKE_TIMEOUT)));
         poll_fn(|context| {
             if let Poll::Ready(outcome) = connection.as_mut().poll(context) {
                 return Poll::Ready(Ok(outcome?));
@@ -115,6 +145,14 @@ impl Connection {
             {
                 watched = caller.clone();
                 revocation.set(watch_caller(watched.clone()));
+                token_timeout = None;
+            }
+            if let Some(timeout) = &mut token_timeout
+                && timeout.as_mut().poll(context).is_ready()
+            {
+                return Poll::Ready(Err(anyhow::anyhow!(
+                    "no valid token within {HANDSHAKE_TIMEOUT:?}"
+                )));
             }
             revocation.as_mut().poll(context).map(Ok)
         })
@@ -128,7 +166,9 @@ impl Connection {
     ) -> Response {
         let cors_origin = match access::check_origin(&self.context, &request) {
             Ok(cors_origin) => cors_origin,
-            Err(failure) => return create_failure_response(&failure),
+            Err(failure) => {
+                return self.refuse_request(request, &Refusal::new_anonymous(self.ip, failure));
+            }
         };
         let mut response = if cors_origin.is_some() && request.method() == Method::OPTIONS {
             access::create_preflight_response()
@@ -140,20 +180,7 @@ impl Connection {
                         .unwrap_or_else(|failure| create_failure_response(&failure))
                 }
                 Ok(caller) => handler(request, caller).await,
-                Err(failure) => {
-                    let mut response = create_failure_response(&failure);
-                    // The Basic challenge makes a browser ask for the token, as the password.
-                    let challenge = if access::is_device_path(request.uri().path()) {
-                        "Bearer"
-                    } else {
-                        "Basic realm=\"Nearfield\""
-                    };
-                    response.headers_mut().insert(
-                        header::WWW_AUTHENTICATE,
-                        HeaderValue::from_static(challenge),
-                    );
-                    response
-                }
+                Err(refusal) => self.refuse_request(request, &refusal),
             }
         };
         if let Some(origin) = cors_origin {
@@ -162,21 +189,44 @@ impl Connection {
         response
     }
 
-    fn authorize(&self, request: &Request) -> Result<Rc<Caller>, Failure> {
+    fn refuse_request(&self, request: Request, refusal: &Refusal) -> Response {
+        let challenge = if access::is_device_path(request.uri().path()) {
+            (self.refusal_observer)(&request, refusal);
+            "Bearer"
+        } else {
+            // The Basic challenge makes a browser ask for the token, as the password.
+            "Basic realm=\"Nearfield\""
+        };
+        discard_body(request.into_body());
+        let mut response = create_failure_response(&refusal.failure);
+        if refusal.failure.code == ErrorCode::Unauthenticated {
+            response.headers_mut().insert(
+                header::WWW_AUTHENTICATE,
+                HeaderValue::from_static(challenge),
+            );
+        }
+        response
+    }
+
+    fn authorize(&self, request: &Request) -> Result<Rc<Caller>, Refusal> {
         let is_public = matches!(request.uri().path(), "/healthz" | "/readyz");
         let Some(authenticator) = self.context.authenticator.as_ref().filter(|_| !is_public) else {
             return Ok(self.anonymous.clone());
         };
-        let token = access::find_token(request)?;
+        let token = access::find_token(request)
+            .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?;
         let mut authenticated = self.authenticated.borrow_mut();
         let (_, caller) = match &*authenticated {
             Some(known) if known.0 == token => known,
             _ => {
-                let caller = Rc::new(authenticator.authenticate_token(&token)?);
+                let caller = Rc::new(authenticator.authenticate_token(&token, self.ip)?);
                 &*authenticated.insert((token, caller))
             }
         };
-        access::check_access(caller, request)?;
+        access::check_access(caller, request).map_err(|failure| Refusal {
+            device: caller.peer.name.clone(),
+            failure,
+        })?;
         Ok(caller.clone())
     }
 

@@ -117,7 +117,15 @@ impl Command {
             }
             Self::Revoke { names, .. } => {
                 let issuer = directory.load_token_issuer()?;
-                let revocations = names.sign_each(|name| Ok(issuer.issue_revocation(name)?))?;
+                let operator = directory
+                    .load_token_verifier()?
+                    .verify_token(&directory.read_admin_token()?)
+                    .context("admin.token must hold only a token, without its name")?;
+                let revocations = names.sign_each(|name| {
+                    // Nodes would close this command's connections in the middle of its list.
+                    ensure!(name != operator.name, "{name:?} is the name in admin.token; first put an --admin token of another name in that file");
+                    Ok(issuer.issue_revocation(name)?)
+                })?;
                 raise_file_limit()?;
                 create_runtime()?.block_on(send_revocations(&config, &revocations))?;
             }

@@ -1,7 +1,5 @@
 //! Reads a request body within a size limit and the upload budget.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
@@ -9,8 +7,6 @@ use nearfield_wire::{ErrorCode, Failure};
 
 use super::budget::Reservation;
 use super::offload::{LARGE_BUFFER_BYTES, offload_work};
-
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Refuses a `Content-Length` above the limits before it reads anything.
 pub(super) async fn read_body(
@@ -66,13 +62,4 @@ pub(super) fn check_size(
         ErrorCode::TooLarge,
         format!("{subject} has at least {byte_count} bytes; the limit is {max_bytes}"),
     ))
-}
-
-/// Discards the rest of a refused body. Closing the socket instead would reset the connection, and
-/// a client that reads only after it has written would never see the refusal.
-pub(super) fn discard_body(mut body: Incoming) {
-    if !body.is_end_stream() {
-        let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-        tokio::task::spawn_local(tokio::time::timeout(DISCARD_TIMEOUT, discard));
-    }
 }

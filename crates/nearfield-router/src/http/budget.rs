@@ -31,7 +31,7 @@ impl UploadBudget {
         }
     }
 
-    pub(super) fn create_reservation<'a>(&'a self, device: &'a str) -> Reservation<'a> {
+    pub(crate) fn create_reservation<'a>(&'a self, device: &'a str) -> Reservation<'a> {
         Reservation {
             budget: self,
             device,
@@ -41,7 +41,7 @@ impl UploadBudget {
 }
 
 /// The share of the budget that one request holds until it is dropped.
-pub(super) struct Reservation<'a> {
+pub(crate) struct Reservation<'a> {
     budget: &'a UploadBudget,
     device: &'a str,
     byte_count: usize,

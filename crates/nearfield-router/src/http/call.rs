@@ -10,14 +10,15 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use nearfield_forwarder::{LocalReply, LocalRequest, LocalResult};
-use nearfield_server::http::{Request, Response, create_failure_response, create_response};
+use nearfield_server::http::{
+    Request, Response, create_failure_response, create_response, discard_body,
+};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use nearfield_wire::{ErrorCode, Failure, Peer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, timeout_at};
 
-use super::body::discard_body;
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
 use super::input::{Input, read_input};
 use super::{CALL_PATH, parse_query};
@@ -56,12 +57,7 @@ pub(super) async fn serve_call(router: &Router, request: Request, peer: &Peer) -
         }
         Err(failure) => {
             let failure = failure.with_node(&router.context.node.name);
-            router.reactor.with(|endpoint, _, _| {
-                endpoint
-                    .forwarder
-                    .get_observer_mut()
-                    .record_early_refusal(peer, function, &failure)
-            });
+            router.record_early_refusal(&peer.name, function, &failure);
             create_failure_response(&failure)
         }
     };

@@ -20,7 +20,7 @@ const MAX_BLOB_PARTS: usize = 4096;
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
 /// A larger body is parsed and hashed on another thread, so that it delays no other request.
-const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
+pub(crate) const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
 
 pub(super) struct Input {
     pub params: InputParams,

@@ -9,7 +9,7 @@ pub(super) const LARGE_BUFFER_BYTES: usize = 1 << 20;
 const THREADS_PER_SIZE_CLASS: usize = 4;
 
 /// Runs `work` on another thread. Work on a small `byte_count` never queues behind large work.
-pub(super) async fn offload_work<T: Send + 'static>(
+pub(crate) async fn offload_work<T: Send + 'static>(
     byte_count: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {

@@ -2,20 +2,24 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full, Limited};
 use hyper::StatusCode;
+use hyper::body::{Body as _, Incoming};
 use hyper::header::{self, HeaderValue};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use nearfield_wire::{ErrorCode, Failure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// A whole body on the left, or a stream on the right.
 pub type Body =
     Either<Full<Bytes>, Pin<Box<dyn hyper::body::Body<Data = Bytes, Error = Infallible>>>>;
-pub type Request = hyper::Request<hyper::body::Incoming>;
+pub type Request = hyper::Request<Incoming>;
 pub type Response = hyper::Response<Body>;
 
 pub fn create_response(
@@ -74,4 +78,13 @@ pub async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Failu
         .await
         .map_err(|error| refuse(&error))?;
     serde_json::from_slice(&body.to_bytes()).map_err(|error| refuse(&error))
+}
+
+/// Discards the rest of a refused body. Closing the socket instead would reset the connection, and
+/// a client that reads only after it has written would never see the refusal.
+pub fn discard_body(mut body: Incoming) {
+    if !body.is_end_stream() {
+        let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+        tokio::task::spawn_local(tokio::time::timeout(DISCARD_TIMEOUT, discard));
+    }
 }

@@ -61,7 +61,7 @@ pub fn send_call(
     Ok(stream)
 }
 
-pub fn read_reply(stream: TcpStream) -> Result<HttpReply> {
+pub fn read_reply(stream: impl Read) -> Result<HttpReply> {
     let mut reader = BufReader::new(stream);
     let mut lines = reader.by_ref().lines();
     let status_line = lines.next().context("no response")??;

@@ -1,0 +1,18 @@
+//! Each refusal that `docs/security.md` promises, against real processes.
+
+mod commands;
+mod limits;
+mod listeners;
+mod revocation;
+mod roles;
+mod support;
+mod tokens;
+
+#[allow(dead_code, reason = "shared with another test binary")]
+#[path = "../http/support.rs"]
+mod http_support;
+#[allow(dead_code, reason = "shared with another test binary")]
+#[path = "../main_job/raw_device.rs"]
+mod raw_device;
+
+use http_support::TIMEOUT;

@@ -1,0 +1,118 @@
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_local::harness::wait_until;
+use nearfield_wire::ErrorCode;
+
+use crate::support::*;
+
+const REVOKE: [&str; 3] = ["credentials", "revoke", "crane-17"];
+
+fn assert_revoked(cluster: &SecureCluster, token: &str) -> Result<()> {
+    assert_failure(
+        &cluster.send_request(EDGE, CALL, token)?,
+        401,
+        "unauthenticated",
+        "is revoked",
+    );
+    assert_eq!(
+        cluster.connect_device(EDGE, token)?.err(),
+        Some(ErrorCode::Unauthenticated)
+    );
+    Ok(())
+}
+
+#[test]
+fn revocation_closes_idle_connections_of_one_name_and_a_new_token_works() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let open_connections = |token: &str| -> Result<[TlsStream; 2]> {
+        let mut ndn = cluster.connect_device(EDGE, token)?.unwrap();
+        assert_eq!(exchange_interest(&mut ndn, FAULT_FUNCTION, "{}")?, None);
+        let mut http = cluster.connect_http(EDGE)?;
+        exchange_http(&mut http, CALL, &format_bearer(token))?.into_result()?;
+        Ok([ndn, http])
+    };
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    let mut connections = open_connections(&token)?;
+    let [mut other_device, _] =
+        open_connections(&cluster.issue_token("crane-1", "--prefix=/test")?)?;
+
+    let start = Instant::now();
+    cluster.local.run_command(&REVOKE)?;
+    connections.iter_mut().for_each(assert_closed);
+    println!("the connections closed after {:?}", start.elapsed());
+    assert!(start.elapsed() < Duration::from_secs(10));
+    assert_revoked(&cluster, &token)?;
+    cluster.wait_for_logged_failures("crane-17", "unauthenticated", 2)?;
+    assert_eq!(
+        exchange_interest(&mut other_device, FAULT_FUNCTION, "{}")?,
+        None
+    );
+
+    let mut connections = open_connections(&cluster.issue_token("crane-17", "--prefix=/test")?)?;
+    assert_revoked(&cluster, &token)?;
+    cluster.local.run_command(&REVOKE)?;
+    connections.iter_mut().for_each(assert_closed);
+    Ok(())
+}
+
+#[test]
+fn revocation_reaches_an_edge_that_was_down_or_emptied_and_survives_a_restart() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let local = &cluster.local;
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    local.apply_fault(Kill, EDGE)?;
+    assert!(local.run_command(&REVOKE)?.contains("when they reconnect"));
+    for action in [Restart, RestartEmpty] {
+        local.apply_fault(action, EDGE)?;
+        local.wait_until_ready(EDGE)?;
+        assert_revoked(&cluster, &token)?;
+    }
+
+    // With every other node down, the edge has only its own disk.
+    let path = local
+        .load_config()?
+        .get_node_directory(EDGE)
+        .join("revocations-v1.txt");
+    wait_until("the edge has saved the revocation", TIMEOUT, || {
+        Ok(path.exists())
+    })?;
+    for node in local.load_inventory()?.nodes {
+        local.apply_fault(Kill, &node.name)?;
+    }
+    local.apply_fault(Restart, EDGE)?;
+    wait_until("the edge listens", TIMEOUT, || {
+        Ok(cluster.send_request(EDGE, "GET /healthz", "")?.status == 200)
+    })?;
+    assert_revoked(&cluster, &token)
+}
+
+#[test]
+fn the_admin_token_can_be_revoked_only_after_its_replacement() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let old_token = cluster.credentials.read_admin_token()?;
+    let revoke_admin = || {
+        cluster
+            .local
+            .run_command(&["credentials", "revoke", "admin"])
+    };
+    assert!(
+        revoke_admin()
+            .unwrap_err()
+            .to_string()
+            .contains("is the name in admin.token")
+    );
+    cluster
+        .send_request(EDGE, CALL, &old_token)?
+        .into_result()?;
+
+    let path = cluster
+        .local
+        .get_directory()
+        .join("credentials/admin.token");
+    std::fs::write(path, cluster.issue_token("admin-2", "--admin")?)?;
+    revoke_admin()?;
+    cluster.local.run_command(&["status"])?;
+    assert_revoked(&cluster, &old_token)
+}
