@@ -2,7 +2,8 @@
 
 Usage: http_upload.py NEARFIELD_BINARY...
 
-The binaries alternate. Each upload's result is cached, so its time covers the edge router's reading, parsing and hashing.
+The binaries alternate. Each upload's result is cached, so its time covers the edge router's
+reading, parsing and hashing.
 """
 
 import hashlib
@@ -32,7 +33,7 @@ blobs = ["blobs"]
 
 
 def time_calls(address: str, blob_bytes: int, pause_seconds: float) -> list[float]:
-    """Repeats one call for PHASE_SECONDS, and returns the seconds that each took after the first."""
+    """Repeats one call for PHASE_SECONDS, and returns each duration after the first."""
     blob = os.urandom(1024) * (blob_bytes // 1024)
     params = json.dumps({"blobs": [hashlib.sha256(blob).hexdigest()]}).encode()
     part = b'--upload-boundary\r\nContent-Disposition: form-data; name="%b"\r\n\r\n%b\r\n'
@@ -60,7 +61,9 @@ def time_calls(address: str, blob_bytes: int, pause_seconds: float) -> list[floa
 
 def measure_edge(address: str) -> str:
     def measure_p99_ms() -> float:
-        return 1000 * statistics.quantiles(time_calls(address, 1024, PROBE_PAUSE_SECONDS), n=100)[-1]
+        return (
+            1000 * statistics.quantiles(time_calls(address, 1024, PROBE_PAUSE_SECONDS), n=100)[-1]
+        )
 
     idle_p99_ms = measure_p99_ms()
     with ProcessPoolExecutor(1) as pool:
@@ -69,20 +72,31 @@ def measure_edge(address: str) -> str:
         time.sleep(0.5)
         loaded_p99_ms = measure_p99_ms()
         rate = BLOB_BYTES / statistics.median(phases[0].result()) / 1e6
-    return f"{rate:.0f} MB/s; cache hit p99 {idle_p99_ms:.2f} ms alone, {loaded_p99_ms:.2f} ms beside uploads"
+    latencies = f"{idle_p99_ms:.2f} ms alone, {loaded_p99_ms:.2f} ms beside uploads"
+    return f"{rate:.0f} MB/s; cache hit p99 {latencies}"
 
 
 def measure_binary(binary: str) -> str:
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        functions_path, inventory_path = Path(directory, "functions.toml"), Path(directory, "cluster.json")
+        functions_path, inventory_path = (
+            Path(directory, "functions.toml"),
+            Path(directory, "cluster.json"),
+        )
         functions_path.write_text(FUNCTIONS)
-        options = ["--zones=1", "--compute-nodes=3", f"--data-dir={directory}", f"--functions={functions_path}"]
+        options = [
+            "--zones=1",
+            "--compute-nodes=3",
+            f"--data-dir={directory}",
+            f"--functions={functions_path}",
+        ]
         with subprocess.Popen([binary, "up", *options], stdout=subprocess.DEVNULL) as cluster:
             try:
                 while not inventory_path.exists() and cluster.poll() is None:
                     time.sleep(0.05)
                 nodes = json.loads(inventory_path.read_text())["nodes"]
-                return measure_edge(next(node["http_address"] for node in nodes if node["role"] == "edge"))
+                return measure_edge(
+                    next(node["http_address"] for node in nodes if node["role"] == "edge")
+                )
             finally:
                 cluster.terminate()
 

@@ -74,8 +74,12 @@ impl DiskStorage {
         if let Some(sealed_buffer) = recovered_log.sealed_buffer {
             maintenance.start_flush(sealed_buffer);
         }
+        let has_buffered_deletions = recovered_log
+            .buffer
+            .iter()
+            .any(|(_, value)| value.is_none());
         let mut storage = Self {
-            has_buffered_deletions: recovered_log.buffer.values().any(Option::is_none),
+            has_buffered_deletions,
             buffer: recovered_log.buffer,
             log: LogWriter::new(files, checkpoint.salt, recovered_log.position),
             max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,

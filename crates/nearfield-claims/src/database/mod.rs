@@ -121,6 +121,9 @@ impl<S: Storage> Database<S> {
         if std::mem::take(&mut self.has_unlogged_writes) {
             self.storage.write_log()?;
             self.has_uncovered_writes = true;
+        } else if self.is_full() {
+            // A full store flushes its buffered deletions here, which releases their space.
+            self.storage.write_log()?;
         }
         if std::mem::take(&mut self.needs_sync) {
             self.has_uncovered_writes = false;

@@ -3,4 +3,5 @@
 mod cluster;
 mod fixture;
 mod programs;
+mod retention;
 mod workers;

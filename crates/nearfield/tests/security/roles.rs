@@ -7,7 +7,7 @@ use anyhow::Result;
 use nearfield_local::LocalNode;
 use nearfield_local::harness::wait_until;
 use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, LinkMessage};
-use nearfield_wire::{Channel, Content, Data, IdentityRef, Packet, Role, Signature};
+use nearfield_wire::{Channel, Content, Data, FunctionName, IdentityRef, Packet, Role, Signature};
 use tokio_rustls::rustls::ClientConfig;
 
 use crate::support::*;
@@ -161,9 +161,10 @@ fn only_a_compute_node_can_announce_a_function_and_supply_its_result() -> Result
         let Packet::Interest(interest) = Packet::parse(&frame)? else {
             unreachable!()
         };
+        let function: FunctionName = ANNOUNCED_FUNCTION.parse()?;
         let encode_data = |content| {
             let identity = IdentityRef {
-                function: interest.prefix,
+                function: function.as_bytes(),
                 version: b"1",
                 params: interest.params,
             };
