@@ -20,6 +20,9 @@ nodes: the Interest, two claims, two grants, the function's end, two stores and 
 The second is a filter on the coordinator's outgoing messages. The state machine sees only delay and loss, which its model
 check already covers. The hedge has no exact timer: it is checked after every batch, with a 25 ms timer behind it.
 
+It has a price: if the executor and its one grantor are both lost, the survivor has not counted that attempt. An execution
+that outlasts 50 ms therefore sends the omitted claim after all, which limits the gap to executions under 75 ms old.
+
 ## Measurements
 
 Port load on one host, 8 s runs under `SCHED_BATCH`, three alternating rounds. The first round, and the second for
@@ -39,6 +42,6 @@ messages into shared wake-ups, and the third copy still costs its lookup and wri
 
 A node without a free slot used to look the identity up on a quorum before answering busy. The router then tried another
 node, whose claim repeated that lookup. When stolen CPU lengthened claims, slots filled, each request cost up to seven
-lookups, and two of three runs with over 4 cores stolen never recovered. Now only the router's last attempt (`MAY_QUEUE`)
+lookups, and neither of the two runs with over 4 cores stolen recovered. Now only the router's last attempt (`MAY_QUEUE`)
 is looked up, which still answers a saved result when every slot is taken. This change was not measured alone. With it and
 `hedge_delay = "0s"`, two runs with 3.3 and 3.7 cores stolen answered everything, at p99 105 and 139 ms.

@@ -24,6 +24,9 @@ pub const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
 /// Every request is a probe: a replica that leaves it unanswered for this long is suspected, and
 /// only a quorum waits for it until it sends a message again.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+/// A short execution that lasts this long sends its claim to the replica that it omitted, so that
+/// the attempt is still counted if the other two are lost.
+pub const MAX_CLAIM_OMISSION: Duration = Duration::from_millis(50);
 pub const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// An attached coordinator that hears nothing from the holder for this long asks the replicas again.
 pub const HOLDER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -55,7 +55,7 @@ impl<S: Storage> Engine<S> {
         let mut spare = None;
         if let Some(entry) = self.operations.get_mut(&key) {
             entry.content.get_or_insert_with(|| content.clone());
-            if let Hedge::Omitted(node) = entry.hedge
+            if let Hedge::Withheld { node, .. } = entry.hedge
                 && content.len() <= MAX_INLINE_BYTES
             {
                 spare = self.select_spare_replica(key, Some(node));

@@ -21,16 +21,15 @@ pub(super) enum Hedge {
     /// Every replica is asked.
     #[default]
     Off,
+    /// A granted claim stays withheld under a later deadline, and its store must reach `node`.
     Withheld {
         node: NodeId,
         request: Request,
         deadline: Time,
     },
-    /// The claim was granted without this node, so the store must reach it.
-    Omitted(NodeId),
 }
 
-/// The deadline and key of each withheld request, oldest first. Some rounds may have ended.
+/// The deadline and key of each hedged round, oldest first. Some rounds may have ended.
 pub(super) type HedgeQueue = VecDeque<(Time, Key)>;
 
 impl<S: Storage> Engine<S> {

@@ -14,8 +14,8 @@ use super::downloads::Consumer;
 use super::hedging::Hedge;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::{
-    HOLDER_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL,
-    TIMER_GRANULARITY,
+    HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT,
+    RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
 use crate::message::{ClaimMessage, Message};
 use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
@@ -49,8 +49,15 @@ impl Entry {
 
 impl<S: Storage> Engine<S> {
     pub(super) fn expire_operation_timers(&mut self) -> StorageResult {
-        let mut expired = Vec::new();
+        let (mut expired, mut overdue_keys) = (Vec::new(), Vec::new());
         for (key, entry) in &mut self.operations {
+            if let Hedge::Withheld { deadline, .. } = entry.hedge
+                && entry.operation.get_held_claim().is_some()
+                && entry.content.is_none()
+                && self.wakeup.check_deadline(self.now, deadline)
+            {
+                overdue_keys.push(*key);
+            }
             if self.wakeup.check_deadline(self.now, entry.deadline) {
                 entry.quorum_wait = if entry.operation.may_time_out() {
                     entry.quorum_wait + entry.timer_duration
@@ -59,6 +66,9 @@ impl<S: Storage> Engine<S> {
                 };
                 expired.push((*key, entry.quorum_wait >= QUORUM_TIMEOUT));
             }
+        }
+        for key in overdue_keys {
+            self.send_withheld_request(key, self.now);
         }
         expired.into_iter().try_for_each(|(key, has_timed_out)| {
             let is_unavailable = has_timed_out || self.is_in_outage(key.get_shard());
@@ -155,8 +165,10 @@ impl<S: Storage> Engine<S> {
                     }
                 }
                 Action::Run { attempt } => {
-                    if let Hedge::Withheld { node, .. } = entry.hedge {
-                        entry.hedge = Hedge::Omitted(node);
+                    if let Hedge::Withheld { deadline, .. } = &mut entry.hedge {
+                        *deadline = self
+                            .wakeup
+                            .schedule((self.now + MAX_CLAIM_OMISSION).round_up(TIMER_GRANULARITY));
                     }
                     self.counters.claims_granted += 1;
                     self.events.push_back(Event::Granted { key, attempt });

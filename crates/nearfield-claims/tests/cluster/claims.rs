@@ -67,6 +67,25 @@ fn new_request_on_a_replica_takes_eight_messages_or_five_with_hedging() {
 }
 
 #[test]
+fn omitted_replica_learns_of_a_claim_whose_execution_lasts() {
+    let mut cluster = start_hedging_cluster(20);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1);
+    cluster.function.runtime = Duration::from_millis(900);
+    cluster.wait_until(5, |cluster| count_claim_records(cluster) == 0);
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.wait_until(1, |cluster| cluster.history.count_executions(1) == 1);
+    assert_eq!(count_claim_records(&mut cluster), 2);
+    let delay = cluster.wait_until(1, |cluster| count_claim_records(cluster) == 3);
+    assert!(delay < Duration::from_millis(100), "{delay:?}");
+}
+
+fn count_claim_records(cluster: &mut Cluster) -> usize {
+    (0..3)
+        .map(|node| cluster.get_engine(node).get_statistics().claim_records)
+        .sum()
+}
+
+#[test]
 fn hedged_store_turns_to_the_third_replica_when_a_disk_stalls() {
     let mut cluster = start_hedging_cluster(20);
     cluster.expect_outcomes(Call::Claim, 0, 0..1);
