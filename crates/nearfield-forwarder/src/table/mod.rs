@@ -8,5 +8,6 @@ mod lists;
 pub mod next_hop;
 pub mod pit;
 mod prefetch;
+mod slots;
 mod timer_wheel;
 pub mod waiter;

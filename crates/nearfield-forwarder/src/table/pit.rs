@@ -7,6 +7,7 @@ use super::entry::Entry;
 use super::lists::Lists;
 use super::next_hop::HopIndex;
 use super::prefetch::prefetch_value;
+use super::slots::Slots;
 use super::timer_wheel::TimerWheel;
 
 /// A table that has grown beyond this many slots returns its memory when it empties.
@@ -28,7 +29,7 @@ impl EntryId {
 
 #[derive(Debug, Default)]
 pub struct Pit {
-    slots: Vec<Option<Entry>>,
+    slots: Slots<Entry>,
     generations: Vec<u32>,
     free_indexes: Vec<u32>,
     last_generation: u32,
@@ -50,7 +51,7 @@ fn get_hop_list(hop: Option<HopIndex>) -> u32 {
 }
 
 #[inline]
-fn get_occupied(slots: &[Option<Entry>], index: u32) -> &Entry {
+fn get_occupied(slots: &Slots<Entry>, index: u32) -> &Entry {
     slots[index as usize]
         .as_ref()
         .expect("the entry is pending")
@@ -81,16 +82,17 @@ impl Pit {
     #[inline]
     pub fn find_token(&self, token: u64) -> Option<EntryId> {
         let index = token as u32;
-        self.slots.get(index as usize)?.as_ref()?;
+        self.generations.get(index as usize)?;
+        self.slots[index as usize].as_ref()?;
         Some(self.get_id(index)).filter(|id| id.to_token() == token)
     }
 
     #[inline]
     pub fn insert(&mut self, entry: Entry) -> EntryId {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.slots.push(None);
+            self.slots.ensure_index(self.generations.len());
             self.generations.push(0);
-            self.slots.len() as u32 - 1
+            self.generations.len() as u32 - 1
         });
         if let Some(&next_index) = self.free_indexes.last() {
             prefetch_value(&self.slots[next_index as usize]);
@@ -118,7 +120,7 @@ impl Pit {
         self.by_hop.remove(id.index);
         self.timers.remove(id.index);
         self.free_indexes.push(id.index);
-        if self.by_identity.is_empty() && self.slots.len() > RETAINED_SLOT_COUNT {
+        if self.by_identity.is_empty() && self.generations.len() > RETAINED_SLOT_COUNT {
             self.release_memory();
         }
         entry
