@@ -53,5 +53,5 @@ can never see an edge router drop a request.
   process exits from `/proc` and the logs, not from the trace.
 - Two executions are excused if each gave the first result of a different version. A log with one line
   doubled passed that rule, because both lines had the delivered execution ID. The unit tests missed it; a
-  test that doctors a real cluster's log found it.
+  test that mutates a real cluster's log found it.
 - Logs were opened by the node list at the start, so a node that joined later produced `wrong_result`.

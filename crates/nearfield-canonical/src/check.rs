@@ -32,7 +32,7 @@ pub fn validate_canonical(input: &[u8]) -> Result<(), Error> {
 #[inline(always)]
 pub fn skip_value(input: &[u8], depth: usize) -> Option<&[u8]> {
     let (head, rest) = Head::split(input)?;
-    match head.major() {
+    match head.get_major_type() {
         head::TAG.. => is_canonical_simple(head).then_some(rest),
         _ if !head.is_shortest() => None,
         head::TEXT => split_text(head, rest).map(|(_, rest)| rest),
@@ -68,7 +68,7 @@ fn skip_entries(mut input: &[u8], count: u64, depth: usize) -> Option<&[u8]> {
     let mut previous_key = None;
     for _ in 0..count {
         let (head, rest) = Head::split(input)?;
-        if head.major() != head::TEXT || !head.is_shortest() {
+        if head.get_major_type() != head::TEXT || !head.is_shortest() {
             return None;
         }
         let (text, rest) = split_text(head, rest)?;

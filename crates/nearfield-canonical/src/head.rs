@@ -61,14 +61,14 @@ impl Head {
     }
 
     #[inline]
-    pub fn major(self) -> u8 {
+    pub fn get_major_type(self) -> u8 {
         self.initial & MAJOR_MASK
     }
 
     /// Whether no shorter head holds the same integer or length.
     #[inline]
     pub fn is_shortest(self) -> bool {
-        self.initial & !MAJOR_MASK < 24 || self == Self::new(self.major(), self.argument)
+        self.initial & !MAJOR_MASK < 24 || self == Self::new(self.get_major_type(), self.argument)
     }
 
     #[inline]

@@ -138,7 +138,7 @@ impl<'a> Reader<'a> {
 
     fn read_chunk(&mut self, major: u8) -> Result<&'a [u8], Reason> {
         let head = self.read_head()?;
-        if head.major() != major {
+        if head.get_major_type() != major {
             return Err(Reason::Expected("a string chunk of the same type"));
         }
         let chunk = usize::try_from(head.argument)

@@ -20,7 +20,7 @@ fn render_value(reader: &mut Reader, depth: usize, output: &mut Vec<u8>) -> Resu
     let written = match reader.read_token()? {
         Token::Simple(head::NULL) => serde_json::to_writer(output, &()),
         Token::Simple(initial) => serde_json::to_writer(output, &(initial == head::TRUE)),
-        Token::Integer(integer) if integer.major() == head::NEGATIVE => {
+        Token::Integer(integer) if integer.get_major_type() == head::NEGATIVE => {
             serde_json::to_writer(output, &!(integer.argument as i64))
         }
         Token::Integer(integer) => serde_json::to_writer(output, &integer.argument),

@@ -57,7 +57,7 @@ impl<'a> Value<'a> {
     /// Returns the argument and the content if this value has the type `major`.
     fn split_head(self, major: u8) -> Option<(u64, &'a [u8])> {
         let (head, content) = Head::split(self.encoded)?;
-        (head.major() == major).then_some((head.argument, content))
+        (head.get_major_type() == major).then_some((head.argument, content))
     }
 
     /// Iterates over an array's elements, or over a map's keys and values in turn.

@@ -124,20 +124,20 @@ impl ClusterConfig {
         }
         self.router
             .validate()
-            .map_err(|invalid| invalid.within("router"))?;
+            .map_err(|invalid| invalid.prefix_key("router"))?;
         self.compute
             .validate()
-            .map_err(|invalid| invalid.within("compute"))?;
+            .map_err(|invalid| invalid.prefix_key("compute"))?;
         self.store
             .validate()
-            .map_err(|invalid| invalid.within("store"))?;
+            .map_err(|invalid| invalid.prefix_key("store"))?;
         self.control
             .validate()
-            .map_err(|invalid| invalid.within("control"))?;
+            .map_err(|invalid| invalid.prefix_key("control"))?;
         if let Some(stand_ins) = &self.stand_ins {
             stand_ins
                 .validate()
-                .map_err(|invalid| invalid.within("stand_ins"))?;
+                .map_err(|invalid| invalid.prefix_key("stand_ins"))?;
         }
         self.validate_nodes()
     }
@@ -155,7 +155,7 @@ impl ClusterConfig {
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
         for (index, node) in self.nodes.iter().enumerate() {
             node.validate(self.credentials.is_some())
-                .map_err(|invalid| invalid.within(format_args!("node[{index}]")))?;
+                .map_err(|invalid| invalid.prefix_key(format_args!("node[{index}]")))?;
             require(
                 names.insert(&node.name),
                 format_args!("node[{index}].name"),

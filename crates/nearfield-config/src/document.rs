@@ -32,7 +32,7 @@ pub struct InvalidKey {
 
 impl InvalidKey {
     /// Prefixes the key with the path of the `table` that holds it.
-    pub fn within(self, table: impl std::fmt::Display) -> Self {
+    pub fn prefix_key(self, table: impl std::fmt::Display) -> Self {
         Self {
             key: format!("{table}.{}", self.key),
             ..self

@@ -248,7 +248,7 @@ impl FunctionsFile {
             let table = format!("function[{index}]");
             function
                 .validate(cluster)
-                .map_err(|error| error.within(&table))?;
+                .map_err(|error| error.prefix_key(&table))?;
             let FunctionConfig { name, version, .. } = function;
             require(
                 !self.functions[..index]

@@ -48,7 +48,7 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
-    pub fn record(&mut self, latency: Duration) {
+    pub fn record_latency(&mut self, latency: Duration) {
         let latency_us = latency.as_micros() as u64;
         self.buckets[BUCKET_BOUNDS_US.partition_point(|&bound| bound < latency_us)] += 1;
         self.sum_us += latency_us;
@@ -89,10 +89,10 @@ mod tests {
     #[test]
     fn quantiles_of_a_difference_ignore_earlier_samples() {
         let mut earlier = LatencyHistogram::default();
-        (0..1000).for_each(|_| earlier.record(Duration::from_secs(5)));
+        (0..1000).for_each(|_| earlier.record_latency(Duration::from_secs(5)));
         let mut later = earlier.clone();
-        (0..98).for_each(|_| later.record(Duration::from_micros(20_500)));
-        (0..2).for_each(|_| later.record(Duration::from_millis(45)));
+        (0..98).for_each(|_| later.record_latency(Duration::from_micros(20_500)));
+        (0..2).for_each(|_| later.record_latency(Duration::from_millis(45)));
 
         let mut difference = LatencyHistogram::default();
         difference.add_difference(&later, &earlier);
@@ -105,7 +105,7 @@ mod tests {
     #[test]
     fn samples_above_the_last_bound_report_that_bound() {
         let mut histogram = LatencyHistogram::default();
-        histogram.record(Duration::from_secs(600));
+        histogram.record_latency(Duration::from_secs(600));
         assert_eq!(histogram.estimate_quantile_ms(0.99), 120_000.0);
     }
 }

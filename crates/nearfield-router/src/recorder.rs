@@ -106,13 +106,13 @@ impl Observer for ReplyRecorder {
         if let Some(failure) = record.failure {
             self.record_failure(&record.peer.name, record.function, record.identity, failure);
         } else if let Some(histogram) = self.latency.get_mut(record.function) {
-            histogram.record(record.latency);
+            histogram.record_latency(record.latency);
         } else {
             // Only deployed functions have results, which bounds the number of histograms.
             self.latency
                 .entry(record.function.into())
                 .or_default()
-                .record(record.latency);
+                .record_latency(record.latency);
         }
     }
 }

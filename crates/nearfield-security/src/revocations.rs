@@ -27,7 +27,7 @@ impl RevocationList {
             revoked_name,
             revoked_unix_us,
         } = jsonwebtoken::dangerous::insecure_decode(signed)?.claims;
-        if self.covers(&revoked_name, revoked_unix_us) {
+        if self.covers_timestamp(&revoked_name, revoked_unix_us) {
             return Ok(None);
         }
         verifier.verify::<Revocation>(signed)?;
@@ -47,10 +47,10 @@ impl RevocationList {
     }
 
     pub fn is_revoked(&self, grant: &Grant) -> bool {
-        self.covers(&grant.name, grant.issued_unix_us)
+        self.covers_timestamp(&grant.name, grant.issued_unix_us)
     }
 
-    fn covers(&self, name: &str, unix_us: u64) -> bool {
+    fn covers_timestamp(&self, name: &str, unix_us: u64) -> bool {
         self.latest
             .get(name)
             .is_some_and(|(revoked_unix_us, _)| unix_us <= *revoked_unix_us)

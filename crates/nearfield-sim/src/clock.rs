@@ -29,7 +29,7 @@ impl Clock {
         unix_offset: INITIAL_UNIX_TIME,
     };
 
-    pub fn draw(timeline: &mut Timeline) -> Self {
+    pub fn generate_random(timeline: &mut Timeline) -> Self {
         Self {
             origin: (
                 timeline.now,

@@ -91,10 +91,10 @@ impl Simulation {
 
     pub fn wait_until(&mut self, description: &str, check_condition: impl Fn(&Self) -> Condition) {
         let deadline = self.timeline.now + PHASE_TIMEOUT;
-        while let Err(obstacle) = check_condition(self) {
+        while let Err(error) = check_condition(self) {
             assert!(
                 self.timeline.now < deadline,
-                "timed out waiting until {description}: {obstacle}"
+                "timed out waiting until {description}: {error}"
             );
             self.run_for(POLL_INTERVAL);
         }

@@ -116,7 +116,7 @@ impl Host {
     }
 
     pub fn reboot(&mut self, timeline: &mut Timeline) {
-        self.clock = Clock::draw(timeline);
+        self.clock = Clock::generate_random(timeline);
         self.host_locks
             .push(HostLockId(rand::Rng::random(&mut timeline.rng)));
     }

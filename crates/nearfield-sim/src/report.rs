@@ -57,7 +57,7 @@ impl fmt::Display for Coverage {
 /// Runs the scenario that `seed` selects. With `is_tracing`, prints every event to standard output.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut simulation = Simulation::new(Scenario::draw(&mut rng), rng, is_tracing);
+    let mut simulation = Simulation::new(Scenario::generate_random(&mut rng), rng, is_tracing);
     let failure = catch_unwind(AssertUnwindSafe(|| simulation.run_scenario()))
         .err()
         .map(|payload| {

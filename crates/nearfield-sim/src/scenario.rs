@@ -70,7 +70,7 @@ impl Scenario {
         }
     }
 
-    pub fn draw(rng: &mut SmallRng) -> Self {
+    pub fn generate_random(rng: &mut SmallRng) -> Self {
         let mut scenario = Self::new(Topology {
             zone_count: choose_value(rng, &[1, 2, 3, 3, 3, 4]),
             zone_routers_per_zone: choose_value(rng, &[1, 2, 2]),

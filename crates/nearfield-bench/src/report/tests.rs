@@ -75,7 +75,7 @@ fn build_json_report(recording: &mut Recording) -> serde_json::Value {
 }
 
 #[test]
-fn cache_hits_and_refusals_do_not_flatter_latency() {
+fn cache_hits_and_refusals_do_not_lower_reported_latency() {
     let report = build_json_report(&mut build_recording());
     let counts = ["requests", "results", "busy", "failures", "executions"].map(|key| &report[key]);
     assert_eq!(json!(counts), json!([1000, 999, 1, 0, 100]));

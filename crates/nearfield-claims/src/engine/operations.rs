@@ -74,7 +74,8 @@ impl<S: Storage> Engine<S> {
             let is_unavailable = has_timed_out || self.is_in_outage(key.get_shard());
             self.drive_operation(key, |operation, context| {
                 if is_unavailable && operation.may_time_out() {
-                    operation.conclude(context, Conclusion::Failed(FailureReason::Unavailable));
+                    operation
+                        .emit_conclusion(context, Conclusion::Failed(FailureReason::Unavailable));
                 } else {
                     operation.handle_timeout(context);
                 }

@@ -278,7 +278,7 @@ impl<S: Storage> Engine<S> {
         };
         let local = self.topology.local;
         if let Work::Copy(Some(check)) = &task.work {
-            match check.decide(
+            match check.get_decision(
                 task.awaited_peers
                     .iter()
                     .any(|observer| self.topology.map.is_live(*observer)),

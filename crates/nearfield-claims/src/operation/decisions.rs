@@ -23,7 +23,7 @@ impl Operation {
             return true;
         }
         let topology = &*context.topology;
-        let decision = round.decide(
+        let decision = round.evaluate_votes(
             topology.get_voters(self.key.get_shard()),
             topology.local.node,
             |member| !topology.map.is_dead(member) && !(context.is_suspected)(member.node),
@@ -55,7 +55,7 @@ impl Operation {
                 }),
                 Goal::Claim { .. },
             ) => {
-                self.conclude(context, Conclusion::Failed(FailureReason::Exhausted));
+                self.emit_conclusion(context, Conclusion::Failed(FailureReason::Exhausted));
             }
             (Some(Decision::Refused { dead_attempt }), goal) => {
                 if let Goal::Claim { attempt, .. } = goal {
@@ -80,9 +80,9 @@ impl Operation {
             ) => self.propose_outcome(context, ballot, highest, has_dead_attempt),
             (Some(Decision::Saved(outcome)), _) => self.handle_saved_outcome(context, outcome),
             (Some(Decision::Held(holders)), _) => self.query_holders(context, holders),
-            (Some(Decision::NotFound), _) => self.conclude(context, Conclusion::NotFound),
+            (Some(Decision::NotFound), _) => self.emit_conclusion(context, Conclusion::NotFound),
             (Some(Decision::Failed(reason)), _) => {
-                self.conclude(context, Conclusion::Failed(reason))
+                self.emit_conclusion(context, Conclusion::Failed(reason))
             }
         }
         true
@@ -189,6 +189,6 @@ impl Operation {
                 outcome,
             },
         };
-        self.conclude(context, conclusion);
+        self.emit_conclusion(context, conclusion);
     }
 }

@@ -86,7 +86,7 @@ impl Operation {
 
     pub(super) fn attach_to_holder(&mut self, context: &mut Context, holder: Ballot) {
         if matches!(self.goal, Goal::Reset { .. }) {
-            return self.conclude(context, Conclusion::Reset(ResetResult::Running));
+            return self.emit_conclusion(context, Conclusion::Reset(ResetResult::Running));
         }
         self.free_slot(context);
         self.phase = Phase::Attached {

@@ -100,7 +100,8 @@ impl Operation {
             let responsive =
                 VoterSet::select(members, |member| !(context.is_suspected)(member.node));
             if !context.may_claim {
-                return self.conclude(context, Conclusion::Failed(FailureReason::ClaimsSuspended));
+                return self
+                    .emit_conclusion(context, Conclusion::Failed(FailureReason::ClaimsSuspended));
             } else if !voters.intersect(responsive).is_quorum() {
                 self.free_slot(context);
             }
@@ -258,7 +259,7 @@ impl Operation {
         }
     }
 
-    pub fn conclude(&mut self, context: &mut Context, conclusion: Conclusion) {
+    pub fn emit_conclusion(&mut self, context: &mut Context, conclusion: Conclusion) {
         self.end_operation(context);
         context.actions.push(Action::Conclude(conclusion));
     }

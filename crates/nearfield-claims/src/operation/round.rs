@@ -98,7 +98,7 @@ impl Round {
     ///
     /// `is_awaited` tells whether the vote of a member is worth waiting for although a quorum has
     /// answered. `local` is preferred as the source of an outcome.
-    pub fn decide(
+    pub fn evaluate_votes(
         &self,
         voters: VoterSet,
         local: NodeId,

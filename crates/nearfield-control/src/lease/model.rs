@@ -19,7 +19,7 @@ use crate::rules::{REMOVED_RULE, Rule};
 const HOLDER: Incarnation = get_incarnation(0);
 const WITNESS_COUNT: usize = 4;
 /// The index of the witness that may die.
-const MORTAL_WITNESS: usize = 0;
+const FAULTY_WITNESS: usize = 0;
 const START_TIME: Time = Time::from_millis(100_000);
 
 const fn get_incarnation(index: usize) -> Incarnation {
@@ -39,7 +39,7 @@ impl Hash for SharedMap {
         (
             self.get_version(),
             self.get_record(HOLDER),
-            self.is_dead(get_witness(MORTAL_WITNESS)),
+            self.is_dead(get_witness(FAULTY_WITNESS)),
         )
             .hash(hasher);
     }
@@ -70,7 +70,7 @@ struct State {
     holder_map: SharedMap,
     renewal_in_flight: Option<LeaseRequest>,
     witnesses: [(Witness, SharedMap); WITNESS_COUNT],
-    mortal_witness_lease: Holder,
+    faulty_witness_lease: Holder,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,8 +87,8 @@ enum Action {
     /// Proposes the second witness set, or retires the first once the holder has acknowledged it.
     UpdateWitnessSets,
     UpdateHolderMap,
-    RenewMortalWitness,
-    DeclareMortalWitnessDead,
+    RenewFaultyWitness,
+    DeclareFaultyWitnessDead,
     EvictHolder,
     DeclareHolderDead,
 }
@@ -114,7 +114,7 @@ impl State {
             holder_map: map.clone(),
             renewal_in_flight: None,
             witnesses: std::array::from_fn(|_| (Witness::default(), map.clone())),
-            mortal_witness_lease: Holder::default(),
+            faulty_witness_lease: Holder::default(),
         };
         state.commit_witnesses(first_witnesses).unwrap();
         state.holder_map = state.leaders[0].map.clone();
@@ -181,8 +181,8 @@ impl State {
                 .holder
                 .handle_controller_renewal(now, self.renewal_in_flight.take()?),
             Action::RequestFromWitness(index) => {
-                let mut own_lease = self.mortal_witness_lease.clone();
-                if index != MORTAL_WITNESS {
+                let mut own_lease = self.faulty_witness_lease.clone();
+                if index != FAULTY_WITNESS {
                     own_lease.handle_controller_renewal(now, request);
                 }
                 let (witness, witness_map) = &mut self.witnesses[index];
@@ -216,16 +216,16 @@ impl State {
                 self.commit_witnesses((1..4).map(get_witness).collect())?
             }
             Action::UpdateHolderMap if map.is_live(HOLDER) => self.holder_map = map,
-            Action::RenewMortalWitness if map.is_live(get_witness(MORTAL_WITNESS)) => {
-                self.mortal_witness_lease
+            Action::RenewFaultyWitness if map.is_live(get_witness(FAULTY_WITNESS)) => {
+                self.faulty_witness_lease
                     .handle_controller_renewal(now, request);
             }
             // By induction, the invariant holds for a witness that died earlier.
-            Action::DeclareMortalWitnessDead if !self.mortal_witness_lease.is_valid(now) => {
-                self.commit_edit(|draft| draft.declare_dead(get_witness(MORTAL_WITNESS)))?;
+            Action::DeclareFaultyWitnessDead if !self.faulty_witness_lease.is_valid(now) => {
+                self.commit_edit(|draft| draft.declare_dead(get_witness(FAULTY_WITNESS)))?;
                 self.leaders[0]
                     .grantor
-                    .handle_death(now, get_witness(MORTAL_WITNESS));
+                    .handle_death(now, get_witness(FAULTY_WITNESS));
             }
             Action::EvictHolder => {
                 self.commit_edit(|draft| draft.advance_liveness(HOLDER, Liveness::Evicting))?
@@ -275,7 +275,7 @@ impl Scenario {
             }));
         }
         if includes(Self::WitnessDeath) {
-            actions.extend([ElectLeader, RenewMortalWitness, DeclareMortalWitnessDead]);
+            actions.extend([ElectLeader, RenewFaultyWitness, DeclareFaultyWitnessDead]);
             actions.extend((0..3).flat_map(list_witness_actions));
         }
         if includes(Self::WitnessChange) {
@@ -308,11 +308,11 @@ impl Model for LeaseModel {
         if self.scenario == Scenario::WitnessChange {
             // No witness dies in this scenario.
             let request = LeaseRequest {
-                holder: get_witness(MORTAL_WITNESS),
+                holder: get_witness(FAULTY_WITNESS),
                 sent_at_nanos: u64::MAX,
             };
             state
-                .mortal_witness_lease
+                .faulty_witness_lease
                 .handle_controller_renewal(Time::MAX, request);
         }
         vec![state]

@@ -1,4 +1,4 @@
-//! Keeps a function's workers running, and lends each to one execution at a time.
+//! Keeps a function's workers running, and leases each to one execution at a time.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -100,7 +100,7 @@ impl PoolState {
                     if !self.is_available.replace(true) {
                         self.launcher.report_availability(None);
                     }
-                    let request_count = self.lend_until_failure(worker).await;
+                    let request_count = self.lease_worker_until_failure(worker).await;
                     self.ready_count.update(|count| count - 1);
                     if request_count > 0 {
                         restart_delay = MIN_RESTART_DELAY;
@@ -115,7 +115,7 @@ impl PoolState {
     }
 
     /// Returns the number of requests that `worker` was given.
-    async fn lend_until_failure(&self, mut worker: Worker) -> u64 {
+    async fn lease_worker_until_failure(&self, mut worker: Worker) -> u64 {
         let function = &self.launcher.config.name;
         let mut request_count = 0;
         loop {

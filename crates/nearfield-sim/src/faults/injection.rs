@@ -73,7 +73,7 @@ impl Simulation {
             }
             (FaultKind::PowerLoss, _) => self.cut_power(host, duration),
             (FaultKind::Pause, _) => self.pause_host(host, duration),
-            (FaultKind::Reconnection, _) => self.disturb_connections(host),
+            (FaultKind::Reconnection, _) => self.inject_connection_faults(host),
             (FaultKind::ClockStep, _) => self.hosts[host].clock.step_wall_clock(&mut self.timeline),
             (FaultKind::SlowDisk, _) => {
                 disk.set_extra_sync_delay(self.timeline.draw_duration(0.05..=6.0).min(duration));
@@ -193,7 +193,7 @@ impl Simulation {
         });
     }
 
-    fn disturb_connections(&mut self, host: HostId) {
+    fn inject_connection_faults(&mut self, host: HostId) {
         for socket in self.network.list_open_sockets(host, None) {
             let stall = self.timeline.draw_duration(0.0..=1.9);
             self.network.stall_socket(&mut self.timeline, socket, stall);

@@ -79,7 +79,7 @@ fn bad_requests_get_the_same_error_over_http_and_ndn() -> Result<()> {
 }
 
 #[test]
-fn corrupted_and_truncated_interests_disturb_no_node() -> Result<()> {
+fn corrupted_and_truncated_interests_crash_no_node() -> Result<()> {
     let cluster = start_cluster(&[])?;
     let inventory = cluster.load_inventory()?;
     let valid = encode_interest(OCR_FUNCTION, b"{}");

@@ -15,7 +15,7 @@ impl Observers {
     ///
     /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
     /// on them until the shards of one side move, which is after its survivors were checked.
-    pub fn choose(map: &ClusterMap, replica: NodeId) -> Self {
+    pub fn select_for_replica(map: &ClusterMap, replica: NodeId) -> Self {
         let members = map
             .get_copysets()
             .iter()

@@ -78,7 +78,7 @@ impl Permits {
         let mut report = pending_report.unwrap_or_else(|| {
             self.report_count += 1;
             permit.number = self.report_count;
-            let observers = Observers::choose(&topology.map, replica.node);
+            let observers = Observers::select_for_replica(&topology.map, replica.node);
             PendingReport {
                 start_time: now,
                 send_time: now,

@@ -53,7 +53,7 @@ impl SurvivorCheck {
                 .flat_map(|next| &next.sources)
                 .any(|source| source.node == member.node)
         };
-        let observers = Observers::choose(map, local.node);
+        let observers = Observers::select_for_replica(map, local.node);
         let check = Self {
             shards: shards.clone(),
             local_start_time: gaps.start_time,
@@ -107,7 +107,7 @@ impl SurvivorCheck {
     }
 
     /// Returns whether the shards may continue from this node, once that is known.
-    pub fn decide(&self, awaits_observers: bool) -> Option<bool> {
+    pub fn get_decision(&self, awaits_observers: bool) -> Option<bool> {
         if self.has_found_gap || self.required_count == 0 {
             Some(!self.has_found_gap)
         } else {

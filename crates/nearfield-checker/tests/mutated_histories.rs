@@ -1,4 +1,4 @@
-//! Each test doctors a clean history and expects exactly the corresponding violations.
+//! Each test mutates a clean history and expects exactly the corresponding violations.
 
 use nearfield_checker::ViolationKind::{self, *};
 use nearfield_checker::{
@@ -72,9 +72,9 @@ fn build_clean_history() -> History {
 }
 
 #[track_caller]
-fn assert_violations(expected: &[ViolationKind], doctor: impl FnOnce(&mut History)) {
+fn assert_violations(expected: &[ViolationKind], mutate_history: impl FnOnce(&mut History)) {
     let mut history = build_clean_history();
-    doctor(&mut history);
+    mutate_history(&mut history);
     let verdict = check_history(&mut history, &Tolerances::default());
     let actual: Vec<_> = ViolationKind::ALL
         .into_iter()
