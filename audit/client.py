@@ -17,7 +17,8 @@ from audit.workload import Request, build_request
 # How long after its deadline a call waits, to tell a late reply from a missing one.
 LATE_REPLY_TIMEOUT = 5
 LAG_INTERVAL = 0.02
-MAX_IDLE_CONNECTIONS = 64
+LAG_WINDOW = 3
+MAX_IDLE_CONNECTIONS = 256
 BOUNDARY = "audit-6f1c0b7e52d94a38"
 
 
@@ -58,7 +59,7 @@ class Client:
             call.ended_at = self.clock.get_time()
             # A lag that has just ended is measured only when its timer has run.
             await asyncio.sleep(0.001)
-            call.client_lag = self._get_longest_lag(call.sent_at)
+            call.client_lag = self._sum_lags(max(call.sent_at, call.ended_at - LAG_WINDOW))
             self._recorder.append_record(call)
             if call.reply_count and not call.retryable:
                 return
@@ -111,9 +112,9 @@ class Client:
             connection.close()
         return await open_connection(edge, self._context), self._random.choice(self._target.tokens)
 
-    def _get_longest_lag(self, start_time: float) -> float:
+    def _sum_lags(self, start_time: float) -> float:
         recent = takewhile(lambda entry: entry[0] > start_time, reversed(self._lags))
-        return max((lag for _, lag in recent), default=0)
+        return sum(lag for _, lag in recent)
 
     async def _measure_lag(self) -> None:
         while True:

@@ -24,7 +24,7 @@ class Call:
     omitted_blob: bool = False
     sent_at: float = 0
     ended_at: float = 0
-    # How long the client's own event loop was blocked, at most, during the call.
+    # How long the client's own event loop was blocked in the call's last `client.LAG_WINDOW`.
     client_lag: float = 0
     # "result", a documented error code, or one of the client's codes below.
     code: str = ""
@@ -36,8 +36,9 @@ class Call:
     identity: str = ""
     execution_id: str = ""
     body_digest: str = ""
-    # The longest interval without a progress event, and when the fraction last increased.
-    longest_silence: float = 0
+    longest_silence: float = 0  # The longest interval without a progress event.
+    # The last fraction that exceeded its predecessor, and when it arrived.
+    fraction: float = 0
     advanced_at: float = 0
 
 
@@ -113,7 +114,7 @@ def compute_body_digest(body: bytes) -> str:
 
 def encode_record(record: Record) -> bytes:
     values = {
-        field.name: round(value, 4) if isinstance(value, float) else value
+        field.name: round(value, 5) if isinstance(value, float) else value
         for field in fields(record)
         if (value := getattr(record, field.name)) != field.default
     }

@@ -1,6 +1,7 @@
 """Requests again every outcome that a client saw, and every request that never got one."""
 
 import asyncio
+import re
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,15 +14,14 @@ CONCURRENCY = 32
 
 
 def select_keys(history_directory: Path, version: str) -> list[str]:
-    """Returns the keys with a result of `version`; for version 1, also those with no result."""
+    """Returns the keys with an outcome of `version`; for version 1, also those with none."""
     versions: dict[str, set[str]] = {}
     for call in read_records(history_directory, Call):
         seen = versions.setdefault(call.key, set())
         if call.identity:
             seen.add(call.identity.split()[1])
         elif call.execution_id:
-            # A function error does not state its version.
-            seen.add(version)
+            seen.update(re.findall(r"version=(\w+);", call.message))
     return [key for key, seen in versions.items() if version in (seen or {"1"})]
 
 

@@ -41,7 +41,7 @@ async def read_events(
                 raise ValueError(f"unexpected event {event[:80]!r}")
             elif (fraction := json.loads(data)["fraction"]) is not None:
                 if previous_fraction is not None and fraction > previous_fraction:
-                    call.advanced_at = now
+                    call.fraction, call.advanced_at = fraction, now
                 previous_fraction = fraction
 
 

@@ -45,7 +45,8 @@ class Executor:
 
 class Worker:
     def __init__(self, history_directory: Path, function: str, version: str) -> None:
-        self._identity_prefix = f"{function} {version}"
+        self._function = function
+        self._version = version
         self._clock = Clock(history_directory)
         self._recorder = Recorder(history_directory)
         self._executor = Executor()
@@ -66,7 +67,7 @@ class Worker:
 
     def _execute_request(self, request_id: int, params: dict[str, Any]) -> None:
         execution_id = secrets.token_hex(8)
-        identity = f"{self._identity_prefix} {compute_digest(params)}"
+        identity = f"{self._function} {self._version} {compute_digest(params)}"
         append_record, get_time = self._recorder.append_record, self._clock.get_time
         append_record(Start(execution_id, identity, self._executor.name, get_time()))
         self._sleep_with_progress(params["run_ms"] / 1000)
@@ -77,7 +78,7 @@ class Worker:
         if params.get("crash"):
             os.kill(self._executor.pid, signal.SIGKILL)
             signal.pause()
-        label = f"execution={execution_id};"
+        label = f"execution={execution_id};version={self._version};"
         body = label.encode() + os.urandom(params.get("result_bytes", 0))
         append_record(Finish(execution_id, compute_body_digest(body), get_time()))
         if params.get("error"):

@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import dataclass
+from typing import cast
 
 from audit.functions import BLOB_FUNCTION, LONG_FUNCTION, SHORT_FUNCTION, SIBLING_FUNCTION
 
@@ -23,6 +24,9 @@ class Request:
     function: str
     params: dict[str, object]
     blob: bytes = b""
+
+    def get_runtime(self) -> float:
+        return cast(int, self.params["run_ms"]) / 1000
 
 
 def get_kind(key: str) -> str:

@@ -21,6 +21,7 @@ DOCUMENTED_REPLIES = {
 # docs/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
 MAX_DEADLINE_ADVANCE = 0.05
 TIMER_RESOLUTION = 0.002
+SHUTDOWN_MESSAGE = "this edge router is shutting down"
 
 
 def check_one_reply(history: History) -> Iterator[Verdict]:
@@ -69,10 +70,9 @@ def is_expected_when_healthy(call: Call) -> bool:
             return call.deadline < 2 or (get_kind(call.key) == "plan" and call.deadline <= 4)
         case "missing-blob":
             return call.omitted_blob
-        case "unavailable":
-            return False
-    if call.code == DISCONNECTED:
-        # An edge router that exits may close a connection on which it has accepted nothing.
+    if call.code in ("unavailable", DISCONNECTED):
+        # A draining edge router may refuse a new call at once, but not drop an accepted one.
+        is_refusal = call.status == 0 or (call.status == 503 and SHUTDOWN_MESSAGE in call.message)
         duration = call.ended_at - call.sent_at
-        return call.status == 0 and duration < DELIVERY_TOLERANCE + call.client_lag
+        return is_refusal and duration < DELIVERY_TOLERANCE + call.client_lag
     return True

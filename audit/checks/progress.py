@@ -4,20 +4,30 @@ from collections.abc import Iterator
 
 from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict
 from audit.history import History
+from audit.records import Call
+from audit.workload import build_request
 
 PROGRESS_TIMEOUT = 3
-# docs/protocol.md: a compute node reports every 250 ms, so an event can be that old.
-REPORT_INTERVAL = 0.25
 
 
 def check_pending_while_progressing(history: History) -> Iterator[Verdict]:
     for call in history.calls:
-        if call.advanced_at:
-            age = call.ended_at - call.advanced_at
-            minimum = PROGRESS_TIMEOUT - REPORT_INTERVAL - DELIVERY_TOLERANCE - call.client_lag
-            is_early = call.code == "progress-timeout" and age < minimum
-            violation = f"progress-timeout {age:.3f} s after progress" if is_early else ""
-            yield Verdict(call.ended_at, call, violation)
+        if not call.advanced_at:
+            continue
+        violation = ""
+        if call.code == "progress-timeout":
+            age = call.ended_at - compute_report_time(history, call)
+            if age < PROGRESS_TIMEOUT - CLOCK_TOLERANCE:
+                violation = f"progress-timeout {age:.3f} s after progress"
+        yield Verdict(call.ended_at, call, violation)
+
+
+def compute_report_time(history: History, call: Call) -> float:
+    """Returns when the worker reported the last fraction that `call` received."""
+    elapsed = call.fraction * build_request(call.key).get_runtime()
+    candidates = (start.time + elapsed for start in history.starts_by_digest.get(call.digest, []))
+    latest = call.advanced_at + CLOCK_TOLERANCE
+    return max((time for time in candidates if time <= latest), default=call.advanced_at)
 
 
 def check_silence_limit(history: History) -> Iterator[Verdict]:

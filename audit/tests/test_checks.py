@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 from audit.checks import CHECKS
+from audit.checks.delivery import SHUTDOWN_MESSAGE
 from audit.functions import SHORT_FUNCTION
 from audit.history import History
 from audit.records import (
@@ -49,13 +50,21 @@ def build_history() -> History:
         calls=[
             build_result("read", 10),
             build_result("read", 90, replayed=True),
-            build_call("stall", 20, 24, code="progress-timeout", retryable=True, advanced_at=21),
+            build_call(
+                "stall",
+                20,
+                24,
+                code="progress-timeout",
+                retryable=True,
+                fraction=1,
+                advanced_at=21.4,
+            ),
             build_call("crash", 50, 55, code="attempts-exhausted"),
             build_result("stall", 90, replayed=True),
         ],
         starts=[
             Start("read", format_identity("read"), "survivor", 10),
-            Start("stall", format_identity("stall"), "survivor", 20),
+            Start("stall", format_identity("stall"), "survivor", 20.5),
             Start("crash-1", format_identity("crash"), "first", 50),
             Start("crash-2", format_identity("crash"), "second", 52),
         ],
@@ -103,6 +112,11 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("2a", "spurious error", change_record("calls", EXHAUSTED, code="function-error")),
     ("2b", "failure", change_record("calls", RESULT, code="unavailable")),
     ("2b", "expired plan", change_record("calls", TIMEOUT, key="plan/name/90000")),
+    (
+        "2b",
+        "dropped by a drain",
+        change_record("calls", RESULT, code="unavailable", status=503, message=SHUTDOWN_MESSAGE),
+    ),
     ("2b", "rerun", add_start("read", 12)),
     ("2c", "blocked request", change_record("calls", EXHAUSTED, retryable=True)),
     ("3a", "replaced outcome", replace_outcome),
@@ -116,7 +130,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4c", "one run", change_record("starts", 3, identity=format_identity("other"))),
     ("4c", "live executor", change_record("heartbeats", 1, alive_at=70)),
     ("4d", "orphan", change_record("heartbeats", 0, orphaned_for=2)),
-    ("5a", "early timeout", change_record("calls", TIMEOUT, advanced_at=22)),
+    ("5a", "early timeout", change_record("calls", TIMEOUT, ended_at=23.8)),
     ("5b", "silence", change_record("calls", TIMEOUT, longest_silence=3.3)),
     ("5c", "late timeout", change_record("calls", TIMEOUT, ended_at=24.5)),
     ("6", "leaked entry", change_record("probes", 1, actual="1")),
