@@ -22,4 +22,4 @@ class Administrator:
         return parse_tokens(self.run_command("credentials", "issue", *arguments))
 
     def get_status(self) -> dict[str, Any]:
-        return dict(json.loads(self.run_command("status", "--json")))
+        return dict(json.loads(self.run_command("status", "--json", "--timeout", "10s")))

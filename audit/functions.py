@@ -9,24 +9,24 @@ SIBLING_FUNCTION = "/audit/read-seal"
 BLOB_FUNCTION = "/audit/photo"
 LONG_FUNCTION = "/audit/plan"
 
-DECLARATIONS: list[dict[str, object]] = [
-    {"name": SHORT_FUNCTION, "version": "1", "concurrency": 4},
-    {"name": SHORT_FUNCTION, "version": "2", "concurrency": 2},
-    {"name": SIBLING_FUNCTION, "version": "1"},
-    {"name": BLOB_FUNCTION, "version": "1", "blobs": ["image"]},
-    {
-        "name": LONG_FUNCTION,
-        "version": "1",
-        "concurrency": 4,
-        "class": "long",
-        "progress": "reported",
-    },
-]
 
-
-def format_functions_file(history_directory: Path) -> str:
+def format_functions_file(history_directory: Path, concurrency: int = 4) -> str:
+    """`concurrency` is the number of workers per node of the two busiest functions."""
+    declarations: list[dict[str, object]] = [
+        {"name": SHORT_FUNCTION, "version": "1", "concurrency": concurrency},
+        {"name": SHORT_FUNCTION, "version": "2", "concurrency": concurrency // 2},
+        {"name": SIBLING_FUNCTION, "version": "1"},
+        {"name": BLOB_FUNCTION, "version": "1", "blobs": ["image"]},
+        {
+            "name": LONG_FUNCTION,
+            "version": "1",
+            "concurrency": concurrency,
+            "class": "long",
+            "progress": "reported",
+        },
+    ]
     lines = []
-    for declaration in DECLARATIONS:
+    for declaration in declarations:
         arguments = [str(history_directory.resolve()), declaration["name"], declaration["version"]]
         table = declaration | {
             "kind": "worker",

@@ -18,6 +18,8 @@ from audit.transport import Target
 
 RECOVERY_TIMEOUT = 60
 PROCESS_COUNT = 2
+# The workers of all six nodes start at once, on as few as two cores.
+WORKER_CONCURRENCY = 2
 
 
 class LocalAudit:
@@ -31,7 +33,9 @@ class LocalAudit:
         self._recorder = Recorder(self.history_directory)
 
     def record_history(self) -> None:
-        self._functions_file.write_text(format_functions_file(self.history_directory))
+        self._functions_file.write_text(
+            format_functions_file(self.history_directory, WORKER_CONCURRENCY)
+        )
         command = [self._binary, "up", "--secure", "--data-dir", str(self._data_directory)]
         command += ["--functions", str(self._functions_file)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as cluster:
