@@ -1,5 +1,6 @@
 //! The command-line options that locate a cluster file.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use crate::{ClusterConfig, ConfigError};
@@ -28,7 +29,16 @@ impl ClusterArguments {
     }
 
     pub fn load_config(&self) -> Result<ClusterConfig, ConfigError> {
-        ClusterConfig::load(&self.get_config_path())
+        match ClusterConfig::load(&self.get_config_path()) {
+            Err(ConfigError::Read { path, error })
+                if self.config.is_none()
+                    && path == self.get_config_path()
+                    && error.kind() == ErrorKind::NotFound =>
+            {
+                Err(ConfigError::NoLocalCluster(self.data_dir.clone()))
+            }
+            result => result,
+        }
     }
 }
 

@@ -12,6 +12,11 @@ pub enum ConfigError {
         path: PathBuf,
         error: std::io::Error,
     },
+    #[error(
+        "no cluster in {}; start one with `nearfield up`, or pass --data-dir or --config",
+        .0.display()
+    )]
+    NoLocalCluster(PathBuf),
     #[error("{}:{line}: {key}: {message}", path.display())]
     Invalid {
         path: PathBuf,

@@ -1,4 +1,4 @@
-use nearfield_config::ClusterConfig;
+use nearfield_config::{ClusterArguments, ClusterConfig};
 
 const VALID_FILE: &str = r#"version = 1
 data_directory = "data"
@@ -93,4 +93,15 @@ fn errors_name_the_file_line_and_key() {
         let error = load_text(&VALID_FILE.replace(original, replacement)).unwrap_err();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn a_data_directory_without_a_cluster_suggests_starting_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ClusterArguments {
+        data_dir: directory.path().into(),
+        config: None,
+    };
+    let message = arguments.load_config().unwrap_err().to_string();
+    assert!(message.contains("`nearfield up`"), "{message}");
 }
