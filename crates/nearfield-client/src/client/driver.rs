@@ -94,7 +94,7 @@ async fn run_instructions(
     config: ClientConfig,
 ) {
     let call_waiting = Rc::new(Notify::new());
-    spawn_local(fail_hopeless_calls(
+    spawn_local(fail_unrecoverable_calls(
         reactor.clone(),
         call_waiting.clone(),
         config,
@@ -122,7 +122,7 @@ async fn run_instructions(
 
 /// Calls wait through an outage for 3 s. A refused token or a wrong address will not recover, so
 /// this task fails the calls early, with the cause.
-async fn fail_hopeless_calls(
+async fn fail_unrecoverable_calls(
     reactor: Reactor<Driver>,
     call_waiting: Rc<Notify>,
     config: ClientConfig,
