@@ -50,6 +50,8 @@ SUITES = {
     "pending": Suite(
         ("nearfield-holding/native", "nearfield-holding/stock"), connections=400, depth=9000
     ),
+    # The share of one router when six hold the 3.6 million entries above.
+    "pending-share": Suite(("nearfield-holding/native",), connections=100, depth=6000),
 }
 
 
@@ -135,7 +137,7 @@ def run_case(
 ) -> dict[str, float]:
     server, protocol = case.split("/")
     with start_deployment(SERVERS[server], binary_directory.resolve(), options.cpu) as deployment:
-        if suite is SUITES["pending"]:
+        if server == "nearfield-holding":
             return measure_pending_entries(deployment, suite, protocol)
         return measure_throughput(deployment, suite, protocol, options.seconds)
 

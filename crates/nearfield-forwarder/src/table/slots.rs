@@ -1,7 +1,6 @@
 //! An array that grows by chunks.
 //!
-//! Doubling a vector of millions of entries would pause the router for the copy, and leave the old
-//! allocation resident.
+//! Doubling a vector of millions of entries would pause the router for the copy.
 
 use std::ops::{Index, IndexMut};
 

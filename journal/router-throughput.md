@@ -1,0 +1,61 @@
+# One router core
+
+## Problem and roofline
+
+The aim was 1,000,000 distinct 300-byte requests/s on one core, and twice nats-server. That is 1 µs for
+two frames in and two out, about 1,700 bytes through sockets. The first complete router did 329,000
+requests per CPU second against nats-server's 206,000 (one run).
+
+Without sockets, in batches of 256, the forwarder now takes 290 to 330 ns per Interest and 180 to
+200 ns per Data when the core is undisturbed. The kernel is about a third of a running router's profile,
+and waking the idle readers is over a third of that. The limit of this design is therefore a little
+above 1,000,000/s. The best single runs reach it; the median is 581,000.
+
+All runs were on a shared host where the same binary varies twofold, apparently with the use of the
+sibling hyperthread. Differences under about 20% below are not established. Current figures are in
+[the benchmark's README](../benchmarks/peers/README.md).
+
+## Designed in from the start
+
+One allocation per entry; the PIT token is the entry's index; timers and per-face lists are linked by
+index; the content store is a circular log, so an insertion neither allocates nor evicts. No
+alternative to these was built.
+
+## Changes, each by itself
+
+Thousands of requests per CPU second, as median (range) of alternating runs.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Prefetch the log lines of the next cache record | 297 (265 to 308) | 343 (276 to 345) | yes |
+| On Data, prefetch the next entries of that next hop and their index bucket | 297 | 345 (277 to 420) | yes |
+| Prefetch the index bucket during the Interest's SHA-256 | 297 | 302 (264 to 323) | no: it hashed twice |
+| All three | 297 | 372 (348 to 395) | |
+| mimalloc | 372 | 365 (293 to 507) | no effect here |
+| Read 1 MiB instead of 128 KiB from a node before yielding | 500 (404 to 767) | 504 (394 to 887) | no |
+| Accept a native device's name digest unverified | 504 | 937 (627 to 1,209) | yes |
+| Fat LTO with one codegen unit, without sockets | 788 ns | 758 ns | no |
+
+The digest row overstates its gain, because the host was quieter for those runs: without sockets it is
+240 ns of 712. It was rejected at first as a weakened identity check. It is not one, since bytes decide
+equality; [identity.md](identity.md) has the argument. Three later sessions gave 2.16, 1.43 and 1.79
+times nats-server, so twice is reached only in some runs.
+
+Unmodified NDN clients stay at about half the native rate, slightly below nats-server. They need three
+SHA-256 passes (their digest, the canonical digest, the Data signature) and a JSON conversion.
+
+## Millions of pending entries
+
+- The first attempt to fill the PIT from 400 pipelined connections never completed. Nothing limited the
+  queue to the next hop, and the driver closes a link at 256 MiB. The forwarder now answers busy at
+  64 MiB. The benchmark also paces its fill: progress reports for 3,600,000 entries take half a core.
+- Freeing 3,600,000 entries took 45.8 s, 12 µs each, in allocations and wake-ups of the failure log's
+  thread. Sharing one failure and its JSON across entries, together with sampling the log before
+  allocating ([failure-log.md](failure-log.md)), gave 6.6 s; they were not measured apart. One core
+  still cannot send 3,600,000 notices in the second after the timeout. 600,000, the share of one of six
+  routers, are freed at 3.4 s.
+- With mimalloc an entry grew from 208 to 220 bytes. The guess that leftovers of the doubling entry
+  vector caused it was wrong: growing by chunks gave 223. The chunks stay because they remove a 285 MB
+  copy from the event loop.
+- An unmodified client's waiter also keeps its own name digest, 48 bytes, which puts it at 268 against
+  the aim of 256.
