@@ -37,6 +37,8 @@ struct FunctionUsage {
     total: u32,
     free: u32,
     queued: u32,
+    /// How many of `total` executions would have to wait for a worker to start.
+    unready: u32,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,7 @@ impl Scheduler {
                     total,
                     free: total,
                     queued: 0,
+                    unready: 0,
                 }
             })
             .collect();
@@ -83,6 +86,18 @@ impl Scheduler {
     pub fn count_free_slots(&self, function_index: usize) -> u32 {
         let function = &self.functions[function_index];
         function.free.min(self.pools[function.class as usize].free)
+    }
+
+    /// Like [`Self::count_free_slots`], without the slots whose worker is still starting.
+    pub fn count_ready_slots(&self, function_index: usize) -> u32 {
+        let function = &self.functions[function_index];
+        self.count_free_slots(function_index)
+            .min(function.free.saturating_sub(function.unready))
+    }
+
+    pub fn set_ready_workers(&mut self, function_index: usize, ready_count: u32) {
+        let function = &mut self.functions[function_index];
+        function.unready = function.total.saturating_sub(ready_count);
     }
 
     pub fn acquire_slot(&mut self, function_index: usize) -> Option<Slot> {

@@ -102,10 +102,12 @@ impl<S: Storage> Executor<S> {
         let job = get_job(&mut self.jobs, key);
         match job.function_index {
             Some(index) if refusal.is_none() && self.catalog.get_start_error(index).is_none() => {
-                job.slot = job
-                    .slot
-                    .take()
-                    .or_else(|| self.scheduler.acquire_slot(index));
+                if job.slot.is_none()
+                    && (job.queue_policy != QueuePolicy::Never
+                        || self.scheduler.count_ready_slots(index) > 0)
+                {
+                    job.slot = self.scheduler.acquire_slot(index);
+                }
                 let function = self.catalog.get_installed(index);
                 let has_inputs = match &job.inputs {
                     Some(inputs) => inputs.is_complete(),
@@ -130,6 +132,7 @@ impl<S: Storage> Executor<S> {
         // refusal that the router will follow with another Interest skips that.
         let has_later_attempt = job.slot.is_none()
             && job.queue_policy == QueuePolicy::Never
+            && refusal != Some(Refusal::LeaseLow)
             && job
                 .function_index
                 .is_some_and(|index| self.catalog.get_start_error(index).is_none());

@@ -95,6 +95,13 @@ impl<S: Storage> Executor<S> {
         self.engine.handle_sync_completed(now, id);
     }
 
+    /// Sets how many of an installed function's workers have started. The node accepts more
+    /// executions than that only from a router that has no other node to try.
+    pub fn set_ready_workers(&mut self, function_index: usize, ready_count: u32) {
+        self.scheduler
+            .set_ready_workers(function_index, ready_count);
+    }
+
     /// Takes time in proportion to the number of jobs.
     pub fn get_statistics(&self) -> Statistics {
         let executions = self.jobs.values().filter_map(|job| match job.phase {

@@ -20,7 +20,7 @@ pub(super) enum Reply {
     Failure(Failure),
 }
 
-/// Why a node answers busy.
+/// Why a node does not accept a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Refusal {
     #[error("every execution slot for the function is in use")]
@@ -45,7 +45,9 @@ impl Refusal {
     fn to_failure(self, class: FunctionClass) -> Failure {
         let retry_after_ms = match (self, class) {
             (Self::DiskFull | Self::ReplicaDiskFull, _) => 5000,
-            (Self::LeaseLow, _) | (Self::NoSlot, FunctionClass::Long) => 1000,
+            // The node is cut off rather than loaded, so the caller should try another edge router.
+            (Self::LeaseLow, _) => return Failure::new(ErrorCode::Unavailable, self.to_string()),
+            (Self::NoSlot, FunctionClass::Long) => 1000,
             _ => 100,
         };
         Failure::new_busy(self.to_string(), retry_after_ms)
@@ -91,7 +93,7 @@ impl<S: Storage> Executor<S> {
                 if self.find_refusal(now).is_none()
                     && self.catalog.get_start_error(index).is_none() =>
             {
-                Some(self.scheduler.count_free_slots(index))
+                Some(self.scheduler.count_ready_slots(index))
             }
             _ => Some(0),
         };

@@ -184,3 +184,25 @@ fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
     cluster.send_interest(1, &create_plain_identity(1));
     assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
 }
+
+#[test]
+fn node_whose_workers_are_starting_accepts_only_a_final_attempt() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0]
+        .node
+        .get_executor_mut()
+        .unwrap()
+        .set_ready_workers(0, 0);
+    let token = cluster.send_interest(0, &create_plain_identity(1));
+    assert_eq!(cluster.get_reply(token), BUSY);
+    cluster.send_flagged_interest(0, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
+    cluster.finish_execution(0, Ok(b""));
+
+    cluster.hosts[0]
+        .node
+        .get_executor_mut()
+        .unwrap()
+        .set_ready_workers(0, 1);
+    cluster.send_interest(0, &create_plain_identity(2));
+    assert_eq!(cluster.count_executions(), 2);
+}

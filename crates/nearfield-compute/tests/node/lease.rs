@@ -42,7 +42,7 @@ fn node_with_half_its_lease_left_claims_nothing_and_returns_its_queue() {
     for token in [queued, cluster.send_interest(1, &create_plain_identity(3))] {
         assert_eq!(
             cluster.get_reply(token),
-            Some(Reply::Failure(ErrorCode::Busy))
+            Some(Reply::Failure(ErrorCode::Unavailable))
         );
     }
     assert_eq!(cluster.count_executions(), 1);
