@@ -33,6 +33,9 @@ executor, and no third run among 78 rerun identities. It found:
   events are older. It now derives the report's time from its fraction, and requires 2.9 s where it required 2.55 s.
 - It allowed for the client's longest stall, but consecutive stalls add up: 11 replies seemed late at a client that was blocked
   for up to 0.38 s at a time. It now sums the call's last 3 s, and reconnects less.
+- It required two recorded starts before `attempts-exhausted`, and failed once in CI. A claim is saved before its function starts,
+  so a crash in between uses an attempt. It now requires two dead executors, and counts one without a start only if it died
+  after the first request and while no recorded execution held the claim. This is weaker than before.
 - On two cores, 72 workers starting at once made `nearfield status` time out. The local mode starts 42, and waits 10 s for it.
 
 One local run with random faults, on a shared host where the clients themselves stalled for up to 2 s, broke no safety promise

@@ -94,6 +94,12 @@ def replace_outcome(history: History) -> None:
     history.calls[REPLAY].execution_id = "extra"
 
 
+def make_crash_unrelated(history: History) -> None:
+    """The second executor dies during the first execution, so it cannot have held the claim."""
+    history.starts.pop()
+    history.heartbeats[1].alive_at = 50.5
+
+
 # The check's number, the defect, and the mutation that introduces it.
 DEFECTS: list[tuple[str, str, Mutation]] = [
     ("1a", "other parameters", change_record("calls", RESULT, execution_id="stall")),
@@ -127,7 +133,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4a", "overlap", change_record("heartbeats", 0, alive_at=52.2)),
     ("4a", "same executor", change_record("starts", 3, executor="first")),
     ("4b", "third run", add_start("crash", 60)),
-    ("4c", "one run", change_record("starts", 3, identity=format_identity("other"))),
+    ("4c", "one run", make_crash_unrelated),
     ("4c", "live executor", change_record("heartbeats", 1, alive_at=70)),
     ("4d", "orphan", change_record("heartbeats", 0, orphaned_for=2)),
     ("5a", "early timeout", change_record("calls", TIMEOUT, ended_at=23.8)),
@@ -169,3 +175,8 @@ class CheckTests(unittest.TestCase):
 
     def test_unexercised_check_fails(self) -> None:
         assert not is_passing(replace(build_history(), probes=[]))
+
+    def test_crash_before_the_start_uses_an_attempt(self) -> None:
+        history = build_history()
+        history.starts.pop()
+        assert find_violated_checks(history) == set()
