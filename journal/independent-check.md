@@ -1,6 +1,6 @@
 # The independent check
 
-The product's checkers were written with its code, so they can share its mistakes. `audit/` was written from the brief, the
+The product's checkers were written with its code, so they can share its mistakes. `audit/` was written from the requirements, the
 README, docs/ and `--help`. docs/audit.md has the last run.
 
 ## Design

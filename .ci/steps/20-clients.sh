@@ -5,9 +5,6 @@ set -euo pipefail
 python3 -m venv target/clients-venv
 . target/clients-venv/bin/activate
 pip install --quiet --requirement python/requirements-dev.txt
-if ! command -v chromium > /dev/null || ! command -v curl > /dev/null; then
-    apt-get update -qq && apt-get install -y -qq chromium curl > /dev/null
-fi
 npm ci --prefix interop --silent
 
 ruff format --check

@@ -2,9 +2,6 @@
 # Type-checks the examples, and runs both through a cluster.
 set -euo pipefail
 
-if ! dpkg --status tesseract-ocr-eng &> /dev/null; then
-    apt-get update -qq && apt-get install -y -qq --no-install-recommends tesseract-ocr-eng > /dev/null
-fi
 python3 -m venv target/examples-venv
 . target/examples-venv/bin/activate
 pip install --quiet --constraint python/requirements-dev.txt mypy pytest --requirement examples/requirements.txt

@@ -2,7 +2,6 @@
 # Lints and type-checks the dashboard, then tests it in headless Chromium against a real cluster.
 set -euo pipefail
 
-command -v chromium > /dev/null || { apt-get update -qq && apt-get install -y -qq chromium > /dev/null; }
 cd crates/nearfield-monitor/dashboard
 npm ci --silent
 npm run --silent check

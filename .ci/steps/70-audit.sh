@@ -2,10 +2,6 @@
 # Tests the audit's checks, then audits a secured local cluster under faults (docs/audit.md).
 set -euo pipefail
 
-if ! command -v python3 > /dev/null; then
-    apt-get update -qq && apt-get install -y -qq python3 > /dev/null
-fi
-
 python3 -m unittest discover --start-directory audit/tests --top-level-directory .
 rm -rf target/audit
 python3 -m audit local --binary "$NEARFIELD_BINARY" target/audit

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Installs the Debian packages that later steps need, unless the machine already has the tool.
+set -euo pipefail
+
+packages=(tesseract-ocr-eng)
+for tool in chromium curl npm; do
+    command -v "$tool" > /dev/null || packages+=("$tool")
+done
+python3 -c 'import ensurepip' 2> /dev/null || packages+=(python3-venv)
+
+export DEBIAN_FRONTEND=noninteractive
+apt-get -qq -o Acquire::Retries=3 update
+apt-get -qq -o Acquire::Retries=3 -o DPkg::Lock::Timeout=120 install --no-install-recommends \
+    "${packages[@]}" > /dev/null
