@@ -35,6 +35,9 @@ pub const MIN_BACKOFF: Duration = Duration::from_millis(2);
 pub const MAX_BACKOFF: Duration = Duration::from_millis(128);
 /// An operation that holds no claim fails as unavailable after waiting this long for a quorum.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Once a shard has had no quorum for that long, a new operation waits only this long. Routers try
+/// several nodes, and a claim holds a slot on each.
+pub const OUTAGE_PROBE_TIMEOUT: Duration = Duration::from_millis(5);
 /// A download fails after this many consecutive retransmissions.
 pub const MAX_DOWNLOAD_RETRIES: u32 = 4;
 

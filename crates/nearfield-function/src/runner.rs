@@ -127,6 +127,18 @@ impl Runner {
         })
     }
 
+    /// Returns `None` for a function that has no persistent workers.
+    pub fn count_ready_workers(&self, function_index: usize) -> Option<u32> {
+        match &*self.functions[function_index] {
+            Function::Workers(pool) => Some(pool.count_ready_workers()),
+            _ => None,
+        }
+    }
+
+    pub fn count_functions(&self) -> usize {
+        self.functions.len()
+    }
+
     pub fn start(&self, execution: Execution) {
         let function = self.functions[execution.function_index].clone();
         let progress = ProgressReporter::new(execution.id, self.on_event.clone());

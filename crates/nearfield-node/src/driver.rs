@@ -85,6 +85,13 @@ impl Endpoint for Driver {
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        if let Some(executor) = self.node.get_executor_mut() {
+            for index in 0..self.runner.count_functions() {
+                if let Some(ready_count) = self.runner.count_ready_workers(index) {
+                    executor.set_ready_workers(index, ready_count);
+                }
+            }
+        }
         self.node.handle_batch_end(now, out);
         while let Some(action) = self.node.poll_action() {
             self.perform_action(action);

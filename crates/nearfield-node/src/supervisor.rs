@@ -69,6 +69,8 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
         Signal::SIGALRM,
     ]);
     signals.thread_block()?;
+    // The kernel sends SIGHUP to a stopped process group that the node's death leaves orphaned.
+    SigSet::from(Signal::SIGHUP).thread_block()?;
 
     let mut restart_count = 0;
     loop {

@@ -14,8 +14,8 @@ use super::downloads::Consumer;
 use super::hedging::Hedge;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::{
-    HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT,
-    RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
+    HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, OUTAGE_PROBE_TIMEOUT,
+    PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
 use crate::message::{ClaimMessage, Message};
 use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
@@ -253,6 +253,13 @@ impl<S: Storage> Engine<S> {
                 .flatten();
             engine.drive_hedged_operation(key, spare, Operation::start_round)
         });
+        if self.is_in_outage(key.get_shard())
+            && let Some(entry) = self.operations.get_mut(&key)
+        {
+            entry.deadline = self
+                .wakeup
+                .schedule(entry.deadline.min(now + OUTAGE_PROBE_TIMEOUT));
+        }
         true
     }
 

@@ -50,6 +50,10 @@ impl WorkerPool {
         Self { state }
     }
 
+    pub fn count_ready_workers(&self) -> u32 {
+        self.state.ready_count.get()
+    }
+
     pub async fn run_execution(
         &self,
         execution: Execution,

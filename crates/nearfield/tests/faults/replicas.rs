@@ -1,5 +1,6 @@
 //! Two replicas of a shard are slow or lost.
 
+use std::collections::HashSet;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -55,7 +56,19 @@ fn shards_that_lose_two_of_six_nodes_continue_from_the_survivor() -> Result<()> 
     }
     let end_of_fault_us = read_unix_us();
 
-    let requests = load.check_promises()?.select_unclaimed(end_of_fault_us);
+    // An identity stays in doubt if the survivor has its grant and not its outcome. That includes
+    // one whose result a device received just before the loss.
+    let requests = load.check_promises()?;
+    let doubt_interval = fault_us - 100_000..=end_of_fault_us;
+    let in_doubt: HashSet<_> = requests
+        .0
+        .iter()
+        .filter(|request| !request.is_repeat && doubt_interval.contains(&request.sent_us))
+        .map(|request| request.identity)
+        .collect();
+    let requests = requests
+        .select_unclaimed(end_of_fault_us)
+        .select_requests(|request| !in_doubt.contains(&request.identity));
     let failed = requests.select_requests(|request| request.get_failure().is_some());
     let recovery_us = failed
         .0

@@ -4,6 +4,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 
 use crate::support::*;
 
@@ -33,5 +35,18 @@ fn a_second_start_of_a_running_node_is_refused() -> Result<()> {
     assert!(!output.status.success());
     assert!(String::from_utf8(output.stderr)?.contains("may already be running"));
     assert_eq!(read_map(&cluster)?.get_nodes()[0].generation, 1);
+    Ok(())
+}
+
+#[test]
+fn the_supervisor_survives_sighup_to_its_process_group() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    killpg(
+        Pid::from_raw(cluster.get_node("compute-0")?.pid.cast_signed()),
+        Signal::SIGHUP,
+    )?;
+    wait_for_map(&cluster, "the node has restarted", |map| {
+        map.get_nodes()[0].generation == 2
+    })?;
     Ok(())
 }
