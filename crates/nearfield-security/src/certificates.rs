@@ -70,6 +70,6 @@ pub(crate) fn create_node_certificate(
         ExtendedKeyUsagePurpose::ServerAuth,
         ExtendedKeyUsagePurpose::ClientAuth,
     ];
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     Ok(params.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
 }
