@@ -19,6 +19,10 @@ pub const MAX_DELIVERY_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// Messages for a face with more queued bytes are dropped, and retransmitted later.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 
+/// Up to this many compute nodes all connect in advance, because a full node's requests run on any
+/// neighbour and handshakes are costly just then. Larger clusters dial on demand.
+pub const MAX_MESH_NODES: usize = 256;
+
 /// Deadlines other than back-offs are rounded up to this, so that they share wake-ups.
 pub const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
 /// Every request is a probe: a replica that leaves it unanswered for this long is suspected, and

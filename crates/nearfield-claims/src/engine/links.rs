@@ -6,7 +6,7 @@ use nearfield_control::{ClusterMap, NodeId, NodeState};
 use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
 
-use crate::limits::{MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
+use crate::limits::{MAX_MESH_NODES, MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
 use crate::message::Message;
 use crate::topology::Topology;
 
@@ -19,6 +19,18 @@ struct Link {
     suspected_since: Option<Time>,
     /// Maintenance intervals since the oldest request that no message has followed.
     silent_intervals: Option<u8>,
+}
+
+impl Link {
+    fn dial_node(&mut self, map: &ClusterMap, node: NodeId, out: &mut impl Outbox) {
+        if self.dialed_address.is_none()
+            && let Some(node) = map.get_node(node)
+            && !node.records.is_empty()
+        {
+            out.connect(&node.name, &node.address);
+            self.dialed_address = Some(node.address.clone());
+        }
+    }
 }
 
 struct Face {
@@ -39,6 +51,7 @@ pub(super) struct Links {
     silent_faces: Vec<FaceId>,
     /// The names of dialed nodes that were removed or have another address.
     obsolete_dials: Vec<String>,
+    has_new_map: bool,
 }
 
 impl Links {
@@ -52,6 +65,7 @@ impl Links {
             bulk_loopback: Vec::new(),
             silent_faces: Vec::new(),
             obsolete_dials: Vec::new(),
+            has_new_map: false,
         }
     }
 
@@ -160,7 +174,8 @@ impl Links {
         Some(node)
     }
 
-    pub fn cancel_obsolete_dials(&mut self, map: &ClusterMap) {
+    pub fn update_dials(&mut self, map: &ClusterMap) {
+        self.has_new_map = true;
         for (id, link) in &mut self.links {
             if let Some(node) = map.get_node(*id)
                 && link
@@ -196,17 +211,25 @@ impl Links {
         self.obsolete_dials
             .drain(..)
             .for_each(|name| out.disconnect(&name));
+        if std::mem::take(&mut self.has_new_map) && topology.map.get_nodes().len() <= MAX_MESH_NODES
+        {
+            for node in topology
+                .map
+                .get_nodes()
+                .iter()
+                .filter(|node| node.id < self.local)
+            {
+                self.links
+                    .entry(node.id)
+                    .or_default()
+                    .dial_node(&topology.map, node.id, out);
+            }
+        }
         let mut sent_count = 0;
         for (node, message) in self.outgoing.drain(..) {
             let link = self.links.entry(node).or_default();
             let Some(&face) = link.faces.last() else {
-                if link.dialed_address.is_none()
-                    && let Some(node) = topology.map.get_node(node)
-                    && !node.records.is_empty()
-                {
-                    out.connect(&node.name, &node.address);
-                    link.dialed_address = Some(node.address.clone());
-                }
+                link.dial_node(&topology.map, node, out);
                 continue;
             };
             if message.expects_reply() {

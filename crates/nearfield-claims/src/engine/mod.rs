@@ -287,7 +287,7 @@ impl<S: Storage> Engine<S> {
     }
 
     fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
-        self.links.cancel_obsolete_dials(&self.topology.map);
+        self.links.update_dials(&self.topology.map);
         self.resolve_faces()?;
         let topology = &self.topology;
         if previous.is_some_and(|previous| {
