@@ -55,3 +55,6 @@ can never see an edge router drop a request.
   doubled passed that rule, because both lines had the delivered execution ID. The unit tests missed it; a
   test that mutates a real cluster's log found it.
 - Logs were opened by the node list at the start, so a node that joined later produced `wrong_result`.
+- On a saturated host the generator stalled for 0.1 s, then read 11 replies before running the timers that
+  were due. Replies 3 ms past the deadline counted as late, although the other order allows 300 ms. A
+  timeout that was due is now recorded first.

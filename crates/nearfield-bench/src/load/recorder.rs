@@ -167,6 +167,10 @@ impl Recorder {
             }
             return;
         }
+        // After a stall, this process may read a socket before it runs a timer that was due earlier.
+        if now_us > self.records[id as usize].deadline_us {
+            self.record_device_timeout(now_us, id, ErrorCode::DeadlineExceeded);
+        }
         let record = &mut self.records[id as usize];
         if record
             .reply
@@ -298,6 +302,18 @@ mod tests {
             find_violations([(950, network_reply), (951, EXTRA_REPLY)]),
             [DuplicateReply]
         );
+    }
+
+    #[test]
+    fn the_verdict_is_the_same_if_a_reply_is_read_before_the_due_timer_runs() {
+        for (reply_ms, expected) in [(1003, vec![]), (1400, vec![LateReply])] {
+            let reply = (reply_ms, build_reply(ReplyOrigin::Network));
+            assert_eq!(
+                find_violations([(reply_ms, OVERDUE), reply.clone()]),
+                expected
+            );
+            assert_eq!(find_violations([reply]), expected);
+        }
     }
 
     #[test]
