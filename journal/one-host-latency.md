@@ -1,0 +1,58 @@
+# First-seen p99 on one host
+
+## Problem
+
+At port load the baseline kept 28 of 32 cores busy, and requests waited for a core at each of ten hops
+([baseline.md](baseline.md)). The goal was a p99 of 25 ms. Every comparison below is three alternating rounds of 6 to 15 s
+on an otherwise idle machine. Steal varied from 0 to 5 cores between runs and moved p99 more than most changes did, so I
+compared cores used as well, and runs of similar steal.
+
+## Kept
+
+| Change | Gain by itself |
+|---|---|
+| `SCHED_BATCH` for the nodes of a crowded `up`, so that a woken node does not preempt its waker | p99 116, 47, 40 → 37, 34, 32 ms. Only `up` sets it: on its own machine a node should preempt functions. |
+| [Asking a quorum first](hedged-quorums.md) | Compute 17.6 → 15.5 cores |
+| Growing the descriptor table at start | The first second's p99 was 59 to 80 ms against 25 later; now it is within 3 ms of the next seconds'. |
+| mimalloc | Compute 15.0, 15.1 → 14.7, 14.9 cores in the two quiet rounds |
+| Change log polls from memory, integer key comparison, and re-evaluating one copyset per gap report (measured together) | Nothing at port load. At 150,000/s on 15 nodes, p99 48, 40, 39 → 42, 30, 29 ms. |
+| Connecting all compute nodes in advance, and P-256 in place of rcgen's default P-384 (measured together) | With TLS at port load, p50 284 to 3,098 ms with failures → 27 to 65 ms with none. At half load, p99.9 32 → 25 to 28 ms. |
+
+The slow first second vanished with 16 slots, so I first blamed queueing. The real chain was longer. A full node's request
+runs on a neighbour, which dials three new peers. Its descriptor table doubles, and in a process with threads the kernel
+waits for an RCU grace period to do that. The same dialing later sank TLS: thousands of handshakes under load filled more
+slots, which caused more dialing.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Pin each node to one core | 2 fewer cores, but p99 51 and 53 ms against 43, and one collapse: no idle core can help a busy one. |
+| Separate core sets for compute nodes and routers | Within noise |
+| `SCHED_IDLE` for the stores' flush threads | Within noise in 15 s runs. Not tried on long runs, where it might help. |
+| Lower priority for edges and compute nodes | Send lag 1.1 → 0.8 ms, but p99 26.5 → 28.5 ms |
+| Twelve load processes, not six | Within noise |
+| Fat LTO with one codegen unit | Within noise, for three times the build time |
+| Huge pages for glibc's heap | At most 2% of compute CPU |
+| Huge pages for the code | Inconclusive: the benchmark machine did not map them. |
+| No address randomization, so that processes share branch history | 4% of compute CPU. Not worth the protection. |
+| A direct epoll or io_uring loop | Not built. tokio is 6% of a compute node and 13% of an edge, about 2 cores in all. |
+
+## Trade-offs
+
+| Choice | Default | Alternative | Why |
+|---|---|---|---|
+| Placement (`router.placement`) | In-zone replica: p99 26.5, 26.5 ms, 15.0 to 15.4 compute cores | Least-loaded: 32.9, 32.7 ms, 18.0 cores | A non-replica needs three remote replicas. |
+| Grants (`compute.sync_grants_first`) | Overlap, as above | Sync first: 26.8, 27.0 ms, 17.5 cores on tmpfs | It asks all three replicas, and on a disk adds a second sync to the path. |
+| Copyset width (`control.copyset_width`) | 10: p99 30.6, 28.5 ms, 16.1, 15.8 cores | 2: 29.1, 25.4 ms, 15.1, 15.0 cores | Narrow is faster, though its second run also had less steal. But then a node's data has two sources and one copyset to move, and one pair of failures takes all of it offline. Repair time was not measured. |
+| `compute.hedge_delay` | 4 ms | 20 ms: about 0.2 fewer cores | On [separate machines](separate-machines.md) 20 ms had the worse p99. |
+
+## Where it ends
+
+Short quiet runs reach 25 ms; the 120 s run gives 29. Compute nodes use a core more once their stores hold flushed
+tables, and the host runs at 81% with no slack for steal.
+
+Ten times the traffic would need about 45 µs of compute CPU per new request. At 120,000/s on 15 nodes the profile was 37%
+socket calls, 13% lookups of absent keys on three replicas, 13% flush and compaction, and flat otherwise. Five times is what
+the host sustains. Nodes shed load by slots and queues, not by event-loop delay, so with a thousand sleeping slots per node a
+saturated event loop misses deadlines instead of answering busy.
