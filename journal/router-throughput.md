@@ -38,7 +38,7 @@ Thousands of requests per CPU second, as median (range) of alternating runs.
 
 The digest row overstates its gain, because the host was quieter for those runs: without sockets it is
 240 ns of 712. It was rejected at first as a weakened identity check. It is not one, since bytes decide
-equality; [identity.md](identity.md) has the argument. Three later sessions gave 2.16, 1.43 and 1.79
+equality; [identity.md](identity.md) has the argument. Three later series gave 2.16, 1.43 and 1.79
 times nats-server, so twice is reached only in some runs.
 
 Unmodified NDN clients stay at about half the native rate, slightly below nats-server. They need three
