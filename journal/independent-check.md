@@ -10,7 +10,7 @@ README, docs/ and `--help`. docs/audit.md has the last run.
 - **Liveness of the node, not of the execution.** Non-overlapping runs are weaker than the promise, which also forbids a rerun
   after a live node has finished. Workers therefore poll their node's process every 100 ms, even when idle.
 - **`CLOCK_BOOTTIME` plus one offset per boot**, so that clock steps of a day do not reorder the history.
-- **No exemption for the documented data-loss and third-run limits.** They have not occurred.
+- **No exemption for the documented data-loss and third-run limits.** The brief has none.
 
 ## First run on separate machines
 
@@ -24,6 +24,24 @@ executor, and no third run among 78 rerun identities. It found:
 | Recovery from two lost replicas exceeded the documented 15 s | Requests sent 18.8 s and 15.5 s after the loss were still `unavailable`. |
 | A node without a lease answered `busy`, not `unavailable` | 443 replies on the minority side of partitions, 3 of them for saved results. |
 | A stall was noticed after 4.8 s | 3 calls on one execution, whose node was paused for 2 s at the last report. |
+
+## Second run
+
+Commit 0bfe974, with the same load and faults. The rolling restart made no short request miss a 2 s deadline, no supervisor died of
+SIGHUP, and no saved result was refused for a lapsed lease. The 15 s bound and the late stall notice were changed in
+docs/guarantees.md, not in the system; check 5c is unchanged, and a pause at the same instant would fail it again.
+
+It found three new violations, which docs/audit.md describes. The serious one is a third run of a 90 s plan:
+
+| Time | Event |
+|---|---|
+| 0 s | compute-2 starts it, 4 s after its zone's partition has healed. |
+| 61 s | compute-2 and compute-5 are cut off and lose power. They return at 81 s. |
+| 78 s | compute-1 starts it. |
+| 96 s | Every compute machine loses power. |
+| 105 s | compute-4 starts it. |
+
+Two later changes, P-256 certificates and links opened in advance, were not in this run.
 
 ## Where the check was wrong
 
