@@ -69,3 +69,8 @@ fn control_traffic_per_node_does_not_grow_with_the_cluster() {
         );
     }
 }
+
+#[test]
+fn deposed_leader_does_not_refuse_a_node_that_has_rejoined() {
+    assert_eq!(run_seed(17_307, false).failure, None);
+}

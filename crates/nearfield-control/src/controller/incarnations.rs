@@ -47,7 +47,14 @@ pub(super) fn check_registration(
         )
     } else if label.node_name != *name {
         format!("belongs to node {}", label.node_name)
-    } else if node.is_some_and(|node| node.state == NodeState::ForceRemoved) {
+    } else if node.is_some_and(|node| {
+        // A later generation has rejoined since this map, which a deposed leader may still hold.
+        node.state == NodeState::ForceRemoved
+            && label
+                .generations
+                .iter()
+                .all(|generation| *generation <= node.generation)
+    }) {
         "was abandoned by `node remove --force`".to_owned()
     } else {
         return RegistrationStatus::New;
