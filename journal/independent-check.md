@@ -59,3 +59,11 @@ Two later changes, P-256 certificates and links opened in advance, were not in t
 One local run with random faults, on a shared host where the clients themselves stalled for up to 2 s, broke no safety promise
 but had 161 timing violations. They include 15 closed connections that were not explained. The timing checks need a machine
 that gives the routers CPU time, as docs/guarantees.md says.
+
+## After the check
+
+An executor stopped sending its claim once two replicas had granted it, so a replica whose link was down at that moment
+never learned of a 90 s attempt. That matches the third run, which began 4 s after a partition healed, though the logs do not
+prove it. The claim is now repeated every second to replicas that have not granted it, with a regression test. The check on
+separate machines has not been repeated since. The causes of the other two violations are not confirmed; the suspect for the
+`busy` is a refusal without a lookup ([hedged-quorums.md](hedged-quorums.md)) that became the router's final answer.

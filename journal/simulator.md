@@ -75,3 +75,9 @@ delays; partitions from the controllers alone; and the invariant that a dead inc
 Detected lease rules rose from 1 of 10 to 8. The guess that triggered faults would expose the claim
 rules was wrong: at this seed count, 13 of 17 stay undetected. Those rules guard particular orders of
 a few messages about one identity, so the evidence for them is the model check, not the simulator.
+
+## 100,000 seeds
+
+Seed 17,307 failed. A node was removed by force, rejoined with an empty disk and crashed. A deposed leader, whose map still
+showed the removal, refused its registration, which is fatal. A disk whose generation is newer than the map no longer counts
+as abandoned.

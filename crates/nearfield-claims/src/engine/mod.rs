@@ -191,8 +191,9 @@ impl<S: Storage> Engine<S> {
             if engine.wakeup.check_deadline(now, engine.sync_deadline) {
                 engine.replica.database.schedule_sync();
             }
-            engine.run_maintenance()?;
+            // Maintenance drives operations, which would reschedule their expired deadlines.
             engine.expire_operation_timers()?;
+            engine.run_maintenance()?;
             engine.expire_download_timers()?;
             engine
                 .gaps

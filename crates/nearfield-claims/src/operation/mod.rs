@@ -234,6 +234,31 @@ impl Operation {
         }
     }
 
+    /// Repeats a running execution's claim to the replicas that have not granted it, so that its
+    /// attempt is still counted if the others are lost.
+    pub fn repeat_held_claim(&self, context: &mut Context) {
+        if let (Phase::Running, Some(HeldClaim { ballot, attempt })) =
+            (&self.phase, self.held_claim)
+            && self.is_current(context, ballot)
+        {
+            let request = ClaimMessage::Request(Request::Claim {
+                ballot,
+                attempt,
+                sync_first: attempt > 1,
+            });
+            let members = &context
+                .topology
+                .get_configuration(self.key.get_shard())
+                .members;
+            let uninformed_members = members
+                .iter()
+                .filter(|member| !self.grantors.contains(member));
+            context.actions.extend(
+                uninformed_members.map(|member| Action::Send(member.node, request.clone())),
+            );
+        }
+    }
+
     /// Repeats what `node` may have missed while it had no connection.
     pub fn handle_reconnection(&self, context: &mut Context, node: NodeId) {
         self.send_request(context, |member| member == node);

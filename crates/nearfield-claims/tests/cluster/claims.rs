@@ -79,6 +79,19 @@ fn omitted_replica_learns_of_a_claim_whose_execution_lasts() {
     assert!(delay < Duration::from_millis(100), "{delay:?}");
 }
 
+#[test]
+fn replica_that_missed_a_long_claim_learns_of_it_after_reconnecting() {
+    let mut cluster = Cluster::start(3);
+    cluster.set_isolated(2, true);
+    cluster.start_execution(0, 1, 60);
+    // The silent link closes meanwhile, which drops the queued claim.
+    let heal_time = cluster.now + Duration::from_secs(7);
+    cluster.wait_until(8, |cluster| cluster.now >= heal_time);
+    assert_eq!(count_claim_records(&mut cluster), 2);
+    cluster.set_isolated(2, false);
+    cluster.wait_until(3, |cluster| count_claim_records(cluster) == 3);
+}
+
 fn count_claim_records(cluster: &mut Cluster) -> usize {
     (0..3)
         .map(|node| cluster.get_engine(node).get_statistics().claim_records)
