@@ -81,3 +81,6 @@ a few messages about one identity, so the evidence for them is the model check, 
 Seed 17,307 failed. A node was removed by force, rejoined with an empty disk and crashed. A deposed leader, whose map still
 showed the removal, refused its registration, which is fatal. A disk whose generation is newer than the map no longer counts
 as abandoned.
+
+All 100,000 then passed. Repeating running claims changed the schedules, and two other seeds fail; docs/testing.md lists
+them. A clean sweep is therefore weak evidence against faults this rare. Both are open.
