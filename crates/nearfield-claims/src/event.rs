@@ -67,7 +67,7 @@ pub enum FailureReason {
     #[error("fewer than two replicas of the request's shard are reachable")]
     Unavailable,
     #[error(
-        "the outcome may be saved on two lost replicas; restore them or run `nearfield node remove --force`"
+        "two lost replicas may have the outcome or an earlier attempt; restore them or run `nearfield node remove --force`"
     )]
     InDoubt,
     #[error("disk full: fewer than two replicas of the request's shard have free space")]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nearfield_control::{Configuration, Incarnation, NodeId, Step};
 use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Ballot;
 use crate::database::LogPosition;
@@ -80,6 +80,8 @@ pub(crate) enum ClaimMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Request {
     Lookup(Ballot),
+    /// With `sync_first` this is a *synced claim*: its grants are synced before they are acknowledged,
+    /// and the replica that misses it copies it like an outcome.
     Claim {
         ballot: Ballot,
         attempt: u8,
@@ -103,6 +105,10 @@ impl Request {
 
     pub fn is_store(&self) -> bool {
         matches!(self, Self::Store { .. })
+    }
+
+    pub fn is_synced_claim(&self) -> bool {
+        matches!(self, Self::Claim { sync_first, .. } if *sync_first)
     }
 }
 
@@ -167,6 +173,9 @@ pub(crate) enum CatchUpMessage {
     Listing {
         listing: Listing,
         map_version: u64,
+        /// The records with synced claims that have changed within or after the listed range.
+        #[serde(deserialize_with = "deserialize_trailing_field")]
+        records: Vec<(Key, ClaimRecord)>,
     },
     /// The change log does not reach back to the position, or belongs to another disk.
     UnknownPosition,
@@ -254,7 +263,51 @@ impl Listing {
     }
 }
 
+/// Decodes the last field of a message, which the first release neither sends nor reads.
+fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 /// Formats the payload of a message on the Replica channel, for traces.
 pub fn describe_message(payload: &[u8]) -> String {
     format!("{:?}", decode_message::<(u32, Message)>(payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listing_extends_the_encoding_of_the_first_release() {
+        let released_bytes = [4, 7, 1, 0, 2, 9, 1, 5];
+        let create_message = |records| {
+            let listing = Listing {
+                entries: Vec::new(),
+                position: LogPosition {
+                    generation: 2,
+                    sequence: 9,
+                },
+                is_complete: true,
+            };
+            Message::CatchUp(
+                7,
+                CatchUpMessage::Listing {
+                    listing,
+                    map_version: 5,
+                    records,
+                },
+            )
+        };
+        assert_eq!(
+            decode_message(&released_bytes),
+            Ok(create_message(Vec::new()))
+        );
+
+        let message = create_message(vec![(Key([1; 32]), ClaimRecord::default())]);
+        let bytes = postcard::to_io(&message, Vec::new()).unwrap();
+        assert!(bytes.starts_with(&released_bytes));
+        assert_eq!(decode_message(&bytes), Ok(message));
+    }
 }

@@ -38,6 +38,12 @@ pub(crate) enum Rule {
     DoubtUnfinishedClaims,
     /// Live executors restore their grants in a recovery without a quorum.
     ReassertClaims,
+    /// A synced claim runs only after the third replica knows of it, or its gap is recorded.
+    AwaitThirdGrant,
+    /// A short function does not rerun while missing disks may record an earlier attempt.
+    DoubtShortReruns,
+    /// Dead holders' first attempts in different configurations count separately.
+    CountAttemptsPerConfiguration,
 }
 
 #[cfg(test)]

@@ -133,6 +133,19 @@ impl Topology {
             || (self.map.get_record(member).is_some() && !self.map.is_live(member))
     }
 
+    /// Returns whether the map describes the shard's newest known configuration.
+    pub fn is_configuration_mapped(&self, shard: Shard) -> bool {
+        self.newer_configurations.get(&shard).is_none_or(|newer| {
+            self.get_reconfiguration(shard)
+                .is_some_and(|next| next.configuration.number == newer.number)
+        })
+    }
+
+    /// Returns whether an attempt in `shard` may be recorded on missing disks only.
+    pub fn may_have_unknown_attempts(&self, shard: Shard) -> bool {
+        self.has_missing_disks(shard) || !self.is_configuration_mapped(shard)
+    }
+
     pub fn has_missing_disks(&self, shard: Shard) -> bool {
         let copyset = self.map.get_shard_copyset(shard);
         !copyset.missing_disks.is_empty()

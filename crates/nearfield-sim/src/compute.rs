@@ -143,6 +143,7 @@ impl Simulation {
             process,
             started_us,
         });
+        self.record_unsynced_attempt(execution_id, execution);
         self.recorder.coverage.increment(
             "execution",
             if execution.attempt == 1 {

@@ -63,6 +63,9 @@ fn sweep_seeds(first_seed: u64, count: u64) -> bool {
                     )
                 });
             }
+            for name in report.coverage.iter_names("exception") {
+                progress.suspend(|| println!("seed {seed} needs an exception: {name}"));
+            }
             progress.inc(1);
             report
         })

@@ -1,14 +1,16 @@
 //! Checks the history against P1 to P5. Every exception that the simulator allows is in this file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use nearfield_checker::{
     ExecutionRecord, History, IdentityId, RequestRecord, Tolerances, ViolationKind, check_history,
 };
+use nearfield_compute::Execution;
 use nearfield_control::{Copyset, Operation, Recovery};
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, Packet};
+use nearfield_wire::{Channel, Key, Packet, Role, Shard};
 
 use crate::function::{FUNCTION_NAMES, SHORT_FUNCTION_INDEX};
 use crate::host::HostId;
@@ -19,14 +21,30 @@ pub struct Exceptions {
     /// The longest time for which a fault has delayed a progress report. A report's age leaves that
     /// time out, so a device can believe that progress is more recent than it is.
     max_progress_delay: Duration,
-    /// Executions of short functions whose grant was lost, unsynced, in a power loss. They may not
-    /// count towards the limit of two attempts.
-    unsynced_executions: BTreeSet<u64>,
+    /// The first attempts of short functions, by execution ID.
+    unsynced_attempts: BTreeMap<u64, UnsyncedAttempt>,
     /// Identities that three overlapping faults may have erased. They may be computed again.
     erasable_identities: BTreeSet<IdentityId>,
 }
 
+/// An execution that began before its grants were synced. It may not count towards the limit of two
+/// attempts if a power loss has erased a grant and no disk with another one remains.
+struct UnsyncedAttempt {
+    key: Key,
+    recording_hosts: BTreeSet<HostId>,
+    has_lost_power: bool,
+}
+
 impl Exceptions {
+    /// Notes that the claim records of `shards` on the disk of `host` are destroyed or given up.
+    pub fn record_disk_loss(&mut self, host: HostId, shards: impl RangeBounds<Shard>) {
+        for attempt in self.unsynced_attempts.values_mut() {
+            if shards.contains(&attempt.key.get_shard()) {
+                attempt.recording_hosts.remove(&host);
+            }
+        }
+    }
+
     pub fn record_delay(&mut self, frame: &[u8], delay: Duration) {
         if delay > self.max_progress_delay
             && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
@@ -50,7 +68,9 @@ impl Exceptions {
             .exits
             .iter()
             .find(|exit| exit.process == execution.process);
-        self.unsynced_executions.contains(&id)
+        self.unsynced_attempts
+            .get(&id)
+            .is_some_and(|attempt| attempt.has_lost_power && attempt.recording_hosts.is_empty())
             && find_next()
                 .zip(exit)
                 .is_some_and(|(next, exit)| exit.last_alive_us <= next.started_us)
@@ -63,36 +83,45 @@ impl Exceptions {
 }
 
 impl Simulation {
+    pub fn record_unsynced_attempt(&mut self, execution_id: u64, execution: &Execution) {
+        if execution.attempt > 1
+            || execution.function_index != usize::from(SHORT_FUNCTION_INDEX)
+            || self.scenario.compute.sync_grants_first
+        {
+            return;
+        }
+        let key = execution.identity.compute_key();
+        let recording_hosts = self
+            .list_hosts(Role::Compute)
+            .filter(|host| self.hosts[*host].disk.read_claim_record(&key).is_some())
+            .collect();
+        let attempt = UnsyncedAttempt {
+            key,
+            recording_hosts,
+            has_lost_power: false,
+        };
+        self.recorder
+            .exceptions
+            .unsynced_attempts
+            .insert(execution_id, attempt);
+    }
+
     pub fn lose_unsynced_writes(&mut self, host: HostId) {
-        let (disk, subjects) = (&self.hosts[host].disk, &self.workload.subjects);
-        let claim_records = Vec::from_iter(
-            subjects
-                .iter()
-                .map(|subject| disk.read_claim_record(&subject.key)),
-        );
+        let disk = &self.hosts[host].disk;
+        let attempts = self.recorder.exceptions.unsynced_attempts.values_mut();
+        let claim_records =
+            Vec::from_iter(attempts.map(|attempt| (disk.read_claim_record(&attempt.key), attempt)));
         disk.lose_power(&mut self.timeline.rng);
-        for (subject, record) in subjects.iter().zip(claim_records) {
-            let overlaps_sync = subject.identity.function == SHORT_FUNCTION_INDEX
-                && !self.scenario.compute.sync_grants_first;
-            if overlaps_sync && disk.read_claim_record(&subject.key) != record {
-                let executions = self
-                    .recorder
-                    .history
-                    .executions
-                    .iter()
-                    .flatten()
-                    .filter(|execution| execution.identity == subject.identity);
-                self.recorder
-                    .exceptions
-                    .unsynced_executions
-                    .extend(executions.map(|execution| execution.execution_id));
+        for (record, attempt) in claim_records {
+            if disk.read_claim_record(&attempt.key) != record {
+                attempt.has_lost_power |= attempt.recording_hosts.remove(&host);
             }
         }
     }
 
-    /// Notes a recovery that gives up on one member's disk while it trusts another member's backup.
-    /// Whatever the third member had missed is then on no disk.
-    pub fn record_undetected_rollback(&mut self, copyset: &Copyset) {
+    /// Notes a recovery that gives up on one member's disk. If it also trusts another member's backup,
+    /// whatever the third member had missed is on no disk.
+    pub fn record_recovery_from_disks(&mut self, copyset: &Copyset) {
         let Some(next) = copyset
             .next
             .as_ref()
@@ -109,6 +138,12 @@ impl Simulation {
         let (present, missing): (Vec<_>, Vec<_>) = voters
             .copied()
             .partition(|voter| next.sources.iter().any(|source| source.node == voter.node));
+        for voter in &missing {
+            let host = self.network.resolve_address(&map[voter.node].address);
+            self.recorder
+                .exceptions
+                .record_disk_loss(host, copyset.shards.clone());
+        }
         let trusts_backup = present.iter().any(|voter| {
             let node = &map[voter.node];
             node.disk_generations.contains(&voter.generation)

@@ -31,6 +31,11 @@ impl Coverage {
         *self.0.entry((category, name)).or_default() += 1;
     }
 
+    pub fn iter_names(&self, category: &str) -> impl Iterator<Item = &'static str> {
+        let keys = self.0.keys().filter(move |key| key.0 == category);
+        keys.map(|(_, name)| *name)
+    }
+
     pub fn get_count(&self, category: &'static str, name: &'static str) -> u64 {
         self.0.get(&(category, name)).copied().unwrap_or(0)
     }

@@ -50,6 +50,7 @@ impl<S: Storage> Engine<S> {
             .filter(|node| *node != local);
         let is_stable = members.len() == REPLICA_COUNT
             && self.topology.get_reconfiguration(shard).is_none()
+            && !self.topology.may_have_unknown_attempts(shard)
             && peers.clone().all(|node| self.links.is_responsive(node));
         if !is_stable || self.settings.hedge_delay.is_zero() {
             return None;

@@ -199,10 +199,7 @@ impl<S: Storage> Engine<S> {
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
-                for (key, other) in &records {
-                    self.replica
-                        .update_record(*key, |record| record.merge_record(other))?;
-                }
+                self.replica.merge_records(&records)?;
                 positions.insert(sender, position);
                 self.catch_up.request_polls(|node| node == sender.node);
             }

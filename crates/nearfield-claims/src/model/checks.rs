@@ -26,10 +26,11 @@ impl System {
     pub fn check_safety(&self, state: &State) -> Result<(), Violation> {
         let (mut run_count, mut live_run_count, mut is_running, mut is_exhausted) =
             (0, 0, false, false);
-        let mut reported_executor = None;
+        let (mut attempt_count, mut reported_executor) = (0, None);
         for node in self.scenario.get_coordinators() {
             let process = self.get_process(state, node);
             run_count += u8::from(process.has_run);
+            attempt_count += u8::from(process.has_run || process.has_awaited_third_replica);
             live_run_count += u8::from(process.has_run && self.is_alive(state, node));
             match process.status {
                 Status::Reported(executor)
@@ -71,7 +72,7 @@ impl System {
                 Violation::TooFewCopies,
             ),
             (
-                is_exhausted && hears_every_replica && run_count < MAX_ATTEMPTS,
+                is_exhausted && hears_every_replica && attempt_count < MAX_ATTEMPTS,
                 Violation::ExhaustedWithoutRuns,
             ),
         ];

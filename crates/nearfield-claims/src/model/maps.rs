@@ -23,6 +23,8 @@ pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| {
 pub enum Decision {
     /// Seals the configuration. Its live members are the sources.
     Seal(Recovery, [usize; 3]),
+    /// Seals the configuration to merge the missing disks into the same members.
+    ReturnDisks,
     Abandon,
     Open,
     DeclareDead(&'static [usize]),
@@ -74,6 +76,22 @@ pub fn apply_decision(map: &ClusterMap, decision: Decision) -> Arc<ClusterMap> {
                     .filter(|_| recovery == Recovery::Survivor)
                     .map(|member| member.node)
                     .collect(),
+            });
+        }
+        Decision::ReturnDisks => {
+            let members = &copyset.current.members;
+            let disks = copyset.missing_disks.iter();
+            copyset.next = Some(Reconfiguration {
+                configuration: Configuration {
+                    number: map.get_version() + 1,
+                    members: members.clone(),
+                },
+                phase: Phase::Sealing,
+                recovery: Recovery::Quorum,
+                sources: members.clone(),
+                returned_disks: disks.map(|node| get_incarnation(node.to_index())).collect(),
+                receivers: members.clone(),
+                missing_disks: Vec::new(),
             });
         }
         Decision::Abandon => copyset.next = None,

@@ -1,5 +1,6 @@
 //! One node of the model: the production state machines, driven one input at a time.
 
+use std::cell::Cell;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ pub struct Process {
     pub topology: Topology,
     pub status: Status,
     pub has_run: bool,
+    /// Whether a round has had a quorum and waited for the third replica. A crash then uses an attempt.
+    pub has_awaited_third_replica: bool,
     /// The lookups, claims and prepares that the operation has started.
     pub round_count: u8,
     pub outcome: Option<Arc<OutcomeRecord>>,
@@ -65,6 +68,7 @@ impl Process {
             topology: Topology::new(incarnation, Arc::clone(map)),
             status: Status::Idle,
             has_run: false,
+            has_awaited_third_replica: false,
             round_count: 0,
             outcome: None,
             has_survivor,
@@ -205,6 +209,7 @@ impl Process {
         let (mut actions, mut envelopes) = (Vec::new(), Vec::new());
         let survivor = Some(get_incarnation(0))
             .filter(|_| self.has_survivor && !self.topology.has_missing_disks(KEY.get_shard()));
+        let is_waiting = Cell::new(false);
         if let Some(operation) = &mut self.operation {
             drive(
                 operation,
@@ -213,11 +218,15 @@ impl Process {
                     clock: &mut self.clock,
                     may_claim: true,
                     is_suspected: &|_| false,
-                    may_bypass: &|replica| Some(replica) != survivor,
+                    may_bypass: &|replica| {
+                        is_waiting.set(Some(replica) == survivor);
+                        !is_waiting.get()
+                    },
                     actions: &mut actions,
                 },
             );
         }
+        self.has_awaited_third_replica |= is_waiting.get() && !self.has_run;
         let starts_round = |action: &Action| matches!(action, Action::Send(_, ClaimMessage::Request(request)) if !request.is_store());
         self.round_count += u8::from(
             actions.contains(&Action::SetTimer(Timer::Probe)) && actions.iter().any(starts_round),
@@ -269,6 +278,7 @@ impl Process {
             &self.topology,
             self.status,
             self.has_run,
+            self.has_awaited_third_replica,
             self.round_count,
             &self.outcome,
             &self.clock,

@@ -13,6 +13,8 @@ pub enum Prefix {
     Step(Step),
     /// Delivers the messages in flight to these nodes, and loses the others.
     DeliverOnlyTo(&'static [usize]),
+    /// Takes map updates and merges until every node has seen this many decisions.
+    CompleteDecisions(usize),
 }
 
 #[derive(Clone)]
@@ -57,6 +59,13 @@ impl Scenario {
             Prefix::DeliverOnlyTo(replicas),
             Prefix::Step(Step::Crash(coordinator)),
         ]);
+        self
+    }
+
+    pub fn complete_decisions(mut self, decisions: &[Decision]) -> Self {
+        self.decisions.extend(decisions);
+        self.prefix
+            .push(Prefix::CompleteDecisions(self.decisions.len()));
         self
     }
 

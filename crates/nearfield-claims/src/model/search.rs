@@ -62,6 +62,19 @@ fn apply_prefix(system: &mut System, state: &mut State) {
     for prefix in system.scenario.prefix.clone() {
         match prefix {
             Prefix::Step(step) => system.apply_step(state, step),
+            Prefix::CompleteDecisions(count) => {
+                while let Some(step) =
+                    system
+                        .list_steps(state)
+                        .into_iter()
+                        .find(|step| match step {
+                            Step::Decide => usize::from(state.decision_count) < count,
+                            _ => matches!(step, Step::InstallMap(_) | Step::Merge { .. }),
+                        })
+                {
+                    system.apply_step(state, step);
+                }
+            }
             Prefix::DeliverOnlyTo(receivers) => {
                 for id in std::mem::take(&mut state.network) {
                     if receivers.contains(&system.get_envelope(id).receiver) {

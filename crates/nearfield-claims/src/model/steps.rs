@@ -101,9 +101,12 @@ impl System {
                 may_open &= is_complete && has_latest_map(receiver);
                 if !is_complete && has_latest_map(receiver) {
                     let sources = next.sources.iter().map(|source| source.node.to_index());
+                    let disks = next.returned_disks.iter().map(|disk| disk.node.to_index());
                     steps.extend(
                         sources
-                            .filter(|source| !is_merged(*source) && has_latest_map(*source))
+                            .filter(|source| has_latest_map(*source))
+                            .chain(disks)
+                            .filter(|source| !is_merged(*source))
                             .map(|source| Step::Merge { source, receiver }),
                     );
                 }

@@ -163,6 +163,44 @@ fn loss_of_both_copies() {
 }
 
 #[test]
+fn loss_of_both_grantors_of_a_second_attempt() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (SECOND_CLAIM, 1), (CLAIM, 1)])
+        .start_round(FIRST, &[1, 2])
+        .crash_during_store(FIRST, &[])
+        .start_round(SECOND, &[1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.budget.crashes = 1;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::AwaitThirdGrant]);
+}
+
+/// The first coordinator has run and crashed, and the shard has continued without its grantors.
+fn start_with_unknown_attempt() -> Scenario {
+    Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (CLAIM, 2)])
+        .start_round(FIRST, &[1, 2])
+        .crash_during_store(FIRST, &[])
+        .complete_decisions(&LOSE_TWO_REPLICAS)
+}
+
+#[test]
+fn crash_while_an_attempt_is_on_missing_disks() {
+    let mut scenario = start_with_unknown_attempt();
+    scenario.budget.crashes = 1;
+    scenario.check(&[Rule::DoubtShortReruns]);
+}
+
+#[test]
+fn return_of_disks_with_an_unknown_attempt() {
+    let mut scenario = start_with_unknown_attempt()
+        .start_round(SECOND, &[0, 3, 4])
+        .crash_during_store(SECOND, &[]);
+    scenario
+        .decisions
+        .extend([Decision::ReturnDisks, Decision::Open]);
+    scenario.check(&[Rule::CountAttemptsPerConfiguration]);
+}
+
+#[test]
 #[ignore = "millions of states"]
 fn two_contenders_with_a_timeout() {
     let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 1)]);

@@ -28,9 +28,16 @@ impl Operation {
             topology.local.node,
             |member| !topology.map.is_dead(member) && !(context.is_suspected)(member.node),
         );
-        if let Some(Decision::Saved(outcome)) = &decision
-            && !self.check_third_replica(context, round, outcome.record.header.ballot)
-        {
+        let decided_ballot = match &decision {
+            Some(Decision::Saved(outcome)) if Rule::AwaitThirdReplica.is_enforced() => {
+                Some(outcome.record.header.ballot)
+            }
+            Some(Decision::Granted) if Rule::AwaitThirdGrant.is_enforced() => {
+                round.request.is_synced_claim().then_some(ballot)
+            }
+            _ => None,
+        };
+        if decided_ballot.is_some_and(|ballot| !self.check_third_replica(context, round, ballot)) {
             return false;
         }
         match (decision, &mut self.goal) {
@@ -88,20 +95,20 @@ impl Operation {
         true
     }
 
-    /// Returns whether the outcome saved under `ballot` may be reported. A replica that survives the
-    /// other two must know of it, or be able to learn that it has a gap.
+    /// Returns whether the outcome under `ballot` may be reported, or its claim may run. A replica
+    /// that survives the other two must know of it, or be able to learn that it has a gap.
     fn check_third_replica(&self, context: &mut Context, round: &Round, ballot: Ballot) -> bool {
         let mut uninformed_members = round.iter_uninformed_members(ballot);
         match uninformed_members.find(|(member, _)| {
             !self.grantors.contains(member) && !context.topology.is_evicted(*member)
         }) {
-            Some((member, is_expected)) if Rule::AwaitThirdReplica.is_enforced() => {
+            Some((member, is_expected)) => {
                 if !is_expected || (context.is_suspected)(member.node) {
                     context.actions.push(Action::ReportGap(member));
                 }
                 (context.may_bypass)(member)
             }
-            _ => true,
+            None => true,
         }
     }
 

@@ -20,8 +20,9 @@ use round::{Holders, Round};
 
 use crate::message::{ClaimMessage, HeldClaim, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::rule::Rule;
 use crate::topology::VoterSet;
-use crate::{Ballot, FailureReason, OutcomeKind};
+use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind};
 
 /// After this many timeouts, a claim without a quorum frees its slot, and a store whose segments
 /// come from another node looks for a new source.
@@ -106,20 +107,33 @@ impl Operation {
                 self.free_slot(context);
             }
         }
-        if !voters.is_quorum() {
+        // Only a claim that is not synced can be unknown to a survivor.
+        let may_have_run = context.topology.may_have_unknown_attempts(shard);
+        let may_be_exhausted = may_have_run
+            && matches!(
+                self.goal,
+                Goal::Claim {
+                    attempt: MAX_ATTEMPTS..,
+                    sync_first: false
+                }
+            )
+            && Rule::DoubtShortReruns.is_enforced();
+        if may_be_exhausted && context.topology.is_configuration_mapped(shard) {
+            return self.emit_conclusion(context, Conclusion::Failed(FailureReason::InDoubt));
+        } else if may_be_exhausted || !voters.is_quorum() {
             return context.actions.push(Action::SetTimer(Timer::Retransmit));
         }
         let ballot = self.create_ballot(context);
         let request = match self.goal {
             Goal::Lookup => Request::Lookup(ballot),
-            // A second attempt may supersede a stored outcome, so its promise must be durable.
+            // A second run may supersede a stored outcome, and no recovery may forget it.
             Goal::Claim {
                 attempt,
                 sync_first,
             } => Request::Claim {
                 ballot,
                 attempt,
-                sync_first: sync_first || attempt > 1,
+                sync_first: sync_first || attempt > 1 || may_have_run,
             },
             Goal::Save(_) | Goal::Reset { .. } => Request::Prepare(ballot),
         };

@@ -85,9 +85,15 @@ impl Round {
         &self,
         ballot: Ballot,
     ) -> impl Iterator<Item = (Incarnation, bool)> {
+        let is_own_ballot = ballot == self.request.get_ballot();
         self.iter_members()
             .filter_map(move |(member, vote)| match vote {
-                Some(Vote::Accepted | Vote::Refused { .. }) if self.request.is_store() => None,
+                Some(Vote::Accepted) if is_own_ballot => None,
+                Some(Vote::Refused { .. }) if self.request.is_store() => None,
+                // The replica counts this attempt already, for a dead holder that never ran.
+                Some(Vote::Refused { dead_attempt, .. })
+                    if is_own_ballot
+                        && matches!(self.request, Request::Claim { attempt, .. } if attempt <= *dead_attempt) => None,
                 Some(Vote::Outcome { record, .. }) if record.header.ballot >= ballot => None,
                 Some(Vote::Held(holder)) if *holder == ballot => None,
                 _ => Some((member, vote.is_none() && self.timeout_count == 0)),

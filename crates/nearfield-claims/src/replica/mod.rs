@@ -15,7 +15,7 @@ use nearfield_wire::{Key, Shard};
 use recent_writes::RecentWrites;
 pub(crate) use record::ClaimRecord;
 
-use crate::database::{Database, StorageResult, get_first_key};
+use crate::database::{Database, LogPosition, StorageResult, get_first_key};
 use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
@@ -54,6 +54,9 @@ pub(crate) struct Replica<S> {
     pub database: Database<S>,
     pub recent_writes: RecentWrites,
     entries: BTreeMap<Key, Entry>,
+    /// The entries in which this incarnation has granted a synced claim, each with the end of the
+    /// change log at its latest change.
+    synced_claims: BTreeMap<Key, LogPosition>,
     /// The highest counter of any expired outcome. New claims must exceed it, so that a copy on a
     /// replica with a slow clock cannot override their outcomes.
     expired_counter: u64,
@@ -69,6 +72,7 @@ impl<S: Storage> Replica<S> {
             recent_writes: RecentWrites::new(database.schedule_sync()),
             database,
             entries: BTreeMap::new(),
+            synced_claims: BTreeMap::new(),
             expired_counter: 0,
             expiry_start: 0,
         };
@@ -99,12 +103,29 @@ impl<S: Storage> Replica<S> {
             .map(|(key, entry)| (*key, &entry.record))
     }
 
+    /// Iterates over the records with synced claims that a peer with `cursor` may not have copied.
+    pub fn iter_synced_claims(
+        &self,
+        cursor: Option<LogPosition>,
+    ) -> impl Iterator<Item = (Key, &ClaimRecord)> {
+        self.synced_claims
+            .iter()
+            .filter(move |(_, position)| Some(**position) >= cursor)
+            .filter_map(|(key, _)| Some((*key, self.get_record(*key)?)))
+    }
+
     pub fn update_record(
         &mut self,
         key: Key,
         update: impl FnOnce(&mut ClaimRecord),
     ) -> StorageResult {
         self.update_entry(key, |entry| update(&mut entry.record))
+    }
+
+    pub fn merge_records(&mut self, records: &[(Key, ClaimRecord)]) -> StorageResult {
+        records.iter().try_for_each(|(key, other)| {
+            self.update_record(*key, |record| record.merge_record(other))
+        })
     }
 
     /// Stores a copy of another replica's outcome, unless this one has a higher ballot.
@@ -136,6 +157,8 @@ impl<S: Storage> Replica<S> {
             }
             entry.age != 0 || entry.record.has_promise()
         });
+        self.synced_claims
+            .retain(|key, _| self.entries.contains_key(key));
         old_grants
     }
 
@@ -224,6 +247,10 @@ impl<S: Storage> Replica<S> {
         }
         if entry.record.is_empty() {
             slot.remove();
+        } else if let Some(position) = self.synced_claims.get_mut(&key)
+            && entry.record != previous.record
+        {
+            *position = self.database.get_log_end();
         }
         Ok(result)
     }

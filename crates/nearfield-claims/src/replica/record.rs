@@ -4,9 +4,9 @@ use nearfield_control::{ClusterMap, ConfigurationNumber, Incarnation};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Ballot;
 use crate::message::HeldClaim;
 use crate::rule::Rule;
+use crate::{Ballot, MAX_ATTEMPTS};
 
 /// The state of one claim only moves down this list, so merging takes the maximum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,13 +79,26 @@ impl ClaimRecord {
             .find(|ballot| ballot.owner != requester)
     }
 
-    /// Returns the highest attempt that was granted to a dead holder, or 0.
+    /// Returns the number of attempts that dead holders have used.
+    ///
+    /// A configuration that continues from a survivor may grant a first attempt that the lost
+    /// replicas have granted too. Both are in the record once their disks have returned.
     pub fn get_dead_attempt(&self, map: &ClusterMap) -> u8 {
-        self.iter_grants()
-            .filter(|grant| map.is_dead(grant.ballot.owner))
-            .map(|grant| grant.attempt)
-            .max()
-            .unwrap_or(0)
+        let mut dead_grants = self
+            .iter_grants()
+            .filter(|grant| map.is_dead(grant.ballot.owner));
+        let Some(first) = dead_grants.next() else {
+            return 0;
+        };
+        dead_grants.fold(first.attempt, |attempt, grant| {
+            let is_repeated = grant.ballot.configuration != first.ballot.configuration
+                && Rule::CountAttemptsPerConfiguration.is_enforced();
+            attempt.max(if is_repeated {
+                MAX_ATTEMPTS
+            } else {
+                grant.attempt
+            })
+        })
     }
 
     /// Returns whether a round from before a survivor recovery may have saved an outcome.

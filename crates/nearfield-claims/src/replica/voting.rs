@@ -63,13 +63,11 @@ impl<S: Storage> Replica<S> {
             return Ok(None);
         };
         let sync = match (request, &vote) {
-            (
-                Request::Claim {
-                    sync_first: true, ..
-                },
-                Vote::Accepted,
-            )
-            | (Request::Prepare(_), Vote::Empty { .. } | Vote::Outcome { .. }) => {
+            (_, Vote::Accepted) if request.is_synced_claim() => {
+                self.synced_claims.insert(key, self.database.get_log_end());
+                self.database.schedule_sync()
+            }
+            (Request::Prepare(_), Vote::Empty { .. } | Vote::Outcome { .. }) => {
                 self.database.schedule_sync()
             }
             (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {

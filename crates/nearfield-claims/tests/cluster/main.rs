@@ -9,3 +9,5 @@ mod network;
 mod node;
 mod random_faults;
 mod replica_loss;
+mod scenario;
+mod unknown_attempts;

@@ -1,77 +1,10 @@
 //! The loss of one, two or all three replicas of a shard.
 
-use nearfield_claims::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_claims::{FailureReason, MemoryStorage, Table};
 use nearfield_control::Operation;
 
 use crate::harness::{Call, Cluster};
-use crate::node::compute_key;
-
-/// A six-node cluster, and the roles of its nodes for one copyset.
-struct Scenario {
-    cluster: Cluster,
-    survivor: usize,
-    lost_nodes: [usize; 2],
-    non_replica: usize,
-    /// Requests of that copyset.
-    requests: [u32; 3],
-}
-
-impl Scenario {
-    fn start() -> Self {
-        let mut cluster = Cluster::start(6);
-        cluster.run_for_millis(20);
-        let replicas = cluster.get_replicas(0);
-        let mut requests = (0..).filter(|request| cluster.get_replicas(*request) == replicas);
-        let requests = std::array::from_fn(|_| requests.next().unwrap());
-        Self {
-            survivor: replicas[0],
-            lost_nodes: [replicas[1], replicas[2]],
-            non_replica: cluster.find_non_replica(0),
-            requests,
-            cluster,
-        }
-    }
-
-    fn kill_lost_nodes(&mut self) {
-        self.lost_nodes
-            .iter()
-            .for_each(|node| self.cluster.kill_node(*node));
-    }
-
-    /// Waits until the copyset has opened another configuration.
-    #[track_caller]
-    fn wait_for_recovery(&mut self, timeout_seconds: u64) {
-        let get_number = |cluster: &Cluster| {
-            cluster
-                .get_map()
-                .get_shard_copyset(compute_key(0).get_shard())
-                .current
-                .number
-        };
-        let initial_number = get_number(&self.cluster);
-        self.cluster.wait_until(timeout_seconds, |cluster| {
-            get_number(cluster) > initial_number
-        });
-        self.cluster.run_for_millis(10);
-    }
-
-    /// Saves request 0 on the lost nodes only, after the survivor has granted it, and kills them.
-    fn lose_both_copies(&mut self) {
-        let executor = self.lost_nodes[0];
-        self.cluster.start_execution(executor, 0, 1);
-        self.cluster.run_for_millis(900);
-        self.cluster.set_isolated(self.survivor, true);
-        assert!(matches!(
-            self.cluster.finish_call(executor, 0),
-            Event::Saved { .. }
-        ));
-        self.kill_lost_nodes();
-        self.cluster.set_isolated(self.survivor, false);
-        self.wait_for_recovery(40);
-        self.cluster
-            .expect_failure(self.survivor, 0, FailureReason::InDoubt);
-    }
-}
+use crate::scenario::Scenario;
 
 #[test]
 fn shards_of_a_dead_node_move_to_the_others() {
@@ -226,15 +159,7 @@ fn survivor_qualifies_soon_after_it_was_bypassed() {
 fn two_replicas_cut_off_together_report_nothing_that_the_survivor_lacks() {
     let mut scenario = Scenario::start();
     let [first, second] = scenario.lost_nodes;
-    scenario
-        .lost_nodes
-        .iter()
-        .for_each(|node| scenario.cluster.set_isolated(*node, true));
-    scenario
-        .cluster
-        .network
-        .blocked_links
-        .retain(|link| ![(first, second), (second, first)].contains(link));
+    scenario.isolate_lost_nodes_together();
     scenario.cluster.start_execution(first, 0, 0);
     scenario.cluster.run_for_millis(500);
     scenario

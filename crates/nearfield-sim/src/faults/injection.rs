@@ -180,6 +180,7 @@ impl Simulation {
         }
         self.cut_power(host, duration);
         self.hosts[host].disk.replace_content(content);
+        self.recorder.exceptions.record_disk_loss(host, ..);
         self.hosts[host].disk.set_full(false);
         true
     }

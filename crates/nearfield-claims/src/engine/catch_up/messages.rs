@@ -21,22 +21,12 @@ impl<S: Storage> Engine<S> {
         id: u64,
         message: CatchUpMessage,
     ) -> StorageResult {
-        let database = &self.replica.database;
-        let create_reply = |listing| CatchUpMessage::Listing {
-            listing,
-            map_version: self.topology.map.get_version(),
-        };
         let reply = match message {
-            CatchUpMessage::List(ListRequest::Changes { shards, position }) => database
-                .list_changes(&shards, position)?
-                .map_or(CatchUpMessage::UnknownPosition, create_reply),
-            CatchUpMessage::List(ListRequest::Outcomes { start, end_shard }) => {
-                create_reply(database.list_outcomes(start, end_shard, LISTING_SIZE)?)
-            }
+            CatchUpMessage::List(request) => self.create_listing(request)?,
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
                 for key in keys {
-                    let record = database.read_outcome(key)?;
+                    let record = self.replica.database.read_outcome(key)?;
                     size += record.as_ref().map_or(0, OutcomeRecord::estimate_size);
                     records.push(record);
                     if size >= FETCH_BYTES {
@@ -70,6 +60,35 @@ impl<S: Storage> Engine<S> {
         Ok(())
     }
 
+    fn create_listing(&self, request: ListRequest) -> StorageResult<CatchUpMessage> {
+        let database = &self.replica.database;
+        let (listing, shards, cursor) = match request {
+            ListRequest::Changes { shards, position } => {
+                let Some(listing) = database.list_changes(&shards, position)? else {
+                    return Ok(CatchUpMessage::UnknownPosition);
+                };
+                (listing, shards, Some(position))
+            }
+            ListRequest::Outcomes { start, end_shard } => {
+                let listing = database.list_outcomes(start, end_shard, LISTING_SIZE)?;
+                let listed_end = listing
+                    .get_resume_key()
+                    .map_or(end_shard, |key| key.get_shard() + 1);
+                let listed_shards = start.get_shard()..listed_end;
+                (listing, vec![listed_shards], None)
+            }
+        };
+        let records = self
+            .replica
+            .iter_synced_claims(cursor)
+            .filter(|(key, _)| shards.iter().any(|range| range.contains(&key.get_shard())));
+        Ok(CatchUpMessage::Listing {
+            listing,
+            map_version: self.topology.map.get_version(),
+            records: records.map(|(key, record)| (key, record.clone())).collect(),
+        })
+    }
+
     fn handle_pull_reply(
         &mut self,
         sender: Incarnation,
@@ -89,9 +108,11 @@ impl<S: Storage> Engine<S> {
                 CatchUpMessage::Listing {
                     listing,
                     map_version,
+                    records,
                 },
                 _,
             ) => {
+                self.replica.merge_records(&records)?;
                 pull.is_peer_map_current = map_version >= self.gaps.last_join.1;
                 for (key, ballot) in &listing.entries {
                     if !self.replica.recent_writes.contains(*key, *ballot)
