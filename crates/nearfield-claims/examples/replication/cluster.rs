@@ -16,12 +16,21 @@ use slotmap::SlotMap;
 const LAST_NODE: usize = REPLICA_COUNT - 1;
 /// The simulated time of one exchange of messages while nothing else advances the clock.
 const IDLE_STEP: Duration = Duration::from_micros(1);
+const MAX_PENDING_REQUESTS: u64 = 2000;
+const FUNCTION_RUNTIME: Duration = Duration::from_millis(20);
+/// The defaults of a compute node.
+const SETTINGS: Settings = Settings {
+    sync_grants_first: false,
+    hedge_delay: Duration::from_millis(4),
+};
 
 struct Process {
     engine: Engine<DiskStorage>,
     syncs: mpsc::Receiver<Result<SyncId, StorageError>>,
     /// Frames, each with the index of its sender.
     inbox: VecDeque<(usize, Vec<u8>)>,
+    /// The running functions, each with its end time.
+    executions: VecDeque<(Time, Key)>,
 }
 
 pub struct Cluster {
@@ -94,7 +103,7 @@ impl Cluster {
             );
             self.exchange_messages(interval)?;
             // A store delays its syncs while its flushes lag.
-            self.wait_until(|cluster| cluster.saved_count + 1000 > request)?;
+            self.wait_until(|cluster| cluster.saved_count + MAX_PENDING_REQUESTS > request)?;
         }
         self.wait_until(|cluster| cluster.saved_count == requests.end)?;
         Ok(requests)
@@ -170,7 +179,7 @@ impl Cluster {
             storage,
             incarnation,
             Arc::clone(&self.map),
-            Settings::default(),
+            SETTINGS,
             index as u64,
         )?;
         engine.set_claim_deadline(Time::MAX);
@@ -184,6 +193,7 @@ impl Cluster {
             engine,
             syncs,
             inbox: VecDeque::new(),
+            executions: VecDeque::new(),
         });
         Ok(())
     }
@@ -248,6 +258,7 @@ impl Cluster {
             engine,
             syncs,
             inbox,
+            executions,
         } = &mut self.processes[index];
         for sync in syncs.try_iter() {
             engine.handle_sync_completed(self.now, sync?);
@@ -258,10 +269,13 @@ impl Cluster {
             }
         }
         engine.handle_timeout(self.now);
+        while let Some((_, key)) = executions.pop_front_if(|(end_time, _)| *end_time <= self.now) {
+            engine.save_outcome(self.now, key, create_outcome(key), None);
+        }
         while let Some(event) = engine.poll_event() {
             match event {
                 Event::Granted { key, .. } => {
-                    engine.save_outcome(self.now, key, create_outcome(key), None)
+                    executions.push_back((self.now + FUNCTION_RUNTIME, key))
                 }
                 Event::Saved { key, outcome } if outcome == create_outcome(key) => {
                     self.saved_count += 1

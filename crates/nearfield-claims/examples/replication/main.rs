@@ -13,6 +13,10 @@ use nix::time::{ClockId, clock_gettime};
 
 use cluster::Cluster;
 
+/// The allocator of the `nearfield` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// The directory in which to create the temporary stores.
