@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use nearfield_config::NodeArguments;
-use nearfield_server::{Reactor, run_node};
+use nearfield_server::{Reactor, run_node, spawn_task};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::link::{
     Announcement, FunctionClass, FunctionRoute, LinkMessage, ProgressReport, decode_token,
@@ -135,7 +135,7 @@ pub async fn serve_http(address: &str) -> Result<()> {
     let listener = TcpListener::bind(address).await?;
     loop {
         let mut connection = Connection::new(listener.accept().await?.0)?;
-        tokio::task::spawn_local(async move {
+        spawn_task(async move {
             while connection
                 .exchange_messages(answer_http_request)
                 .await

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use tokio::task::spawn_local;
+use nearfield_server::spawn_task;
 
 use crate::FunctionResult;
 use crate::process::{Launcher, Program, WorkerPool};
@@ -142,7 +142,7 @@ impl Runner {
     pub fn start(&self, execution: Execution) {
         let function = self.functions[execution.function_index].clone();
         let progress = ProgressReporter::new(execution.id, self.on_event.clone());
-        spawn_local(async move {
+        spawn_task(async move {
             // Boxing the large futures keeps the allocation for a stand-in's task small.
             let result = match &*function {
                 Function::StandIn(stand_in) => {

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use nearfield_config::{FunctionConfig, FunctionKind, StandInSettings};
 use nearfield_function::{Event, Execution, Runner, RunnerOptions, derive_container_number};
+use nearfield_server::create_runtime;
 use nix::time::ClockId;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc::unbounded_channel;
-use tokio::task::LocalSet;
 
 const OCR_INDEX: usize = 0;
 const STACK_PLAN_INDEX: usize = 1;
@@ -22,7 +22,7 @@ struct Observation {
     log_entry: Value,
 }
 
-async fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observation {
+fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observation {
     let directory = tempfile::tempdir().unwrap();
     let log_path = directory.path().join("executions/compute-7.jsonl");
     let mut functions = StandInSettings { cpu_share }.list_functions().to_vec();
@@ -42,25 +42,23 @@ async fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> O
     let params_sha256 = Sha256::digest(&params).into();
     let (sender, mut events) = unbounded_channel();
     let mut fractions = Vec::new();
-    let (result, runtime) = LocalSet::new()
-        .run_until(async {
-            let runner = Runner::new(options, move |event| sender.send(event).unwrap()).unwrap();
-            let start_time = Instant::now();
-            runner.start(Execution {
-                id: 9,
-                function_index,
-                params: params.into(),
-                blobs: Vec::new(),
-            });
-            loop {
-                match events.recv().await.unwrap() {
-                    Event::Progress { id: 9, fraction } => fractions.push(fraction),
-                    Event::Finished { id: 9, result } => break (result, start_time.elapsed()),
-                    event => panic!("unexpected {event:?}"),
-                }
+    let (result, runtime) = create_runtime().unwrap().block_on(async {
+        let runner = Runner::new(options, move |event| sender.send(event).unwrap()).unwrap();
+        let start_time = Instant::now();
+        runner.start(Execution {
+            id: 9,
+            function_index,
+            params: params.into(),
+            blobs: Vec::new(),
+        });
+        loop {
+            match events.recv().await.unwrap() {
+                Event::Progress { id: 9, fraction } => fractions.push(fraction),
+                Event::Finished { id: 9, result } => break (result, start_time.elapsed()),
+                event => panic!("unexpected {event:?}"),
             }
-        })
-        .await;
+        }
+    });
     Observation {
         params_sha256,
         result: result.map(|bytes| serde_json::from_slice(&bytes).unwrap()),
@@ -70,9 +68,9 @@ async fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> O
     }
 }
 
-#[tokio::test]
-async fn ocr_answers_for_its_own_parameters_and_logs_the_execution() {
-    let observation = run_stand_in(OCR_INDEX, 0.0, json!({"chunks": ["a", "b", "c", "d"]})).await;
+#[test]
+fn ocr_answers_for_its_own_parameters_and_logs_the_execution() {
+    let observation = run_stand_in(OCR_INDEX, 0.0, json!({"chunks": ["a", "b", "c", "d"]}));
     let (result, log_entry) = (observation.result.unwrap(), observation.log_entry);
     assert!(observation.runtime >= Duration::from_millis(20));
     assert_eq!(observation.fractions, []);
@@ -89,8 +87,8 @@ async fn ocr_answers_for_its_own_parameters_and_logs_the_execution() {
     assert!(log_entry["unix_us"].is_u64());
 }
 
-#[tokio::test]
-async fn a_plan_has_a_slot_per_container_and_reports_progress() {
+#[test]
+fn a_plan_has_a_slot_per_container_and_reports_progress() {
     let containers: Vec<_> = (0..400)
         .map(|index| json!({"id": format!("C{index}"), "weight_kg": 9000, "departure": index}))
         .collect();
@@ -98,8 +96,7 @@ async fn a_plan_has_a_slot_per_container_and_reports_progress() {
         STACK_PLAN_INDEX,
         0.0,
         json!({"manifest": {"containers": containers}}),
-    )
-    .await;
+    );
     assert!(observation.runtime >= Duration::from_millis(1200));
     assert!(observation.fractions[0] > Some(0.0) && observation.fractions.is_sorted());
     let slots = &observation.result.unwrap()["slots"];
@@ -114,8 +111,8 @@ async fn a_plan_has_a_slot_per_container_and_reports_progress() {
     );
 }
 
-#[tokio::test]
-async fn the_cpu_share_burns_outside_the_event_loop() {
+#[test]
+fn the_cpu_share_burns_outside_the_event_loop() {
     let read_cpu_times = || {
         [
             ClockId::CLOCK_PROCESS_CPUTIME_ID,
@@ -125,7 +122,6 @@ async fn the_cpu_share_burns_outside_the_event_loop() {
     };
     let [process_start, thread_start] = read_cpu_times();
     run_stand_in(OCR_INDEX, 0.5, json!({"chunks": vec!["a"; 120]}))
-        .await
         .result
         .unwrap();
     let [process_end, thread_end] = read_cpu_times();
@@ -136,21 +132,19 @@ async fn the_cpu_share_burns_outside_the_event_loop() {
     );
 }
 
-#[tokio::test]
-async fn invalid_parameters_name_the_missing_field() {
+#[test]
+fn invalid_parameters_name_the_missing_field() {
     for (function_index, field) in [(OCR_INDEX, "`chunks`"), (STACK_PLAN_INDEX, "`manifest`")] {
         let message = run_stand_in(function_index, 0.0, json!({}))
-            .await
             .result
             .unwrap_err();
         assert!(message.contains(field), "{message}");
     }
 }
 
-#[tokio::test]
-async fn the_fault_function_stalls_silently_and_fails() {
-    let observation =
-        run_stand_in(FAULT_INDEX, 0.0, json!({"stall_ms": 700, "then": "error"})).await;
+#[test]
+fn the_fault_function_stalls_silently_and_fails() {
+    let observation = run_stand_in(FAULT_INDEX, 0.0, json!({"stall_ms": 700, "then": "error"}));
     assert!(observation.runtime >= Duration::from_millis(700));
     assert_eq!(observation.fractions, [None]);
     assert_eq!(

@@ -10,10 +10,9 @@ use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
 use nearfield_function::{Event, Runner, RunnerOptions};
-use nearfield_server::{Links, NodeContext, Reactor, http};
+use nearfield_server::{Links, NodeContext, Reactor, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
-use tokio::task::spawn_local;
 
 use crate::administration::handle_request;
 use crate::driver::{Driver, exit_process};
@@ -71,8 +70,8 @@ pub(crate) async fn run_process(
     http::serve(&context, move |request, _| {
         handle_request(http_context.clone(), http_reactor.clone(), request)
     })?;
-    spawn_local(forward_syncs(context.clone(), reactor.clone(), syncs));
-    spawn_local(forward_wall_clock(reactor.clone()));
+    spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
+    spawn_task(forward_wall_clock(reactor.clone()));
     reactor.with(|_, _, links| {
         let routers = context
             .config

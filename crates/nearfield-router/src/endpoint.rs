@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::rc::Weak;
 
 use nearfield_forwarder::Forwarder;
+use nearfield_server::spawn_task;
 use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Role, Time};
 
 use crate::call::CallTable;
@@ -50,7 +51,7 @@ impl Endpoint for RouterEndpoint {
             && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
         {
             let task = forward_large_frame(router, now, face, device.clone(), frame.into());
-            tokio::task::spawn_local(task);
+            spawn_task(task);
         } else {
             self.forwarder.handle_frame(now, face, frame, out);
         }

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio_rustls::TlsConnector;
 
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
-use crate::{BoxedStream, NodeContext, http};
+use crate::{BoxedStream, NodeContext, http, spawn_task};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -142,7 +142,7 @@ impl AdminClient {
             );
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-            tokio::spawn(connection);
+            spawn_task(connection);
             let response = sender.send_request(request).await?;
             anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
         };

@@ -2,48 +2,38 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use nearfield_wire::Time;
-use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
-use nix::time::ClockId;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+
+use crate::runtime::{Direction, Registration, SourceKind};
 
 /// Reads `CLOCK_BOOTTIME`.
 #[inline]
 pub fn read_clock() -> Time {
-    let since_boot = Duration::from(
-        ClockId::CLOCK_BOOTTIME
-            .now()
-            .expect("Linux has CLOCK_BOOTTIME"),
-    );
-    Time::ZERO + since_boot
+    let since_boot = clock_gettime(ClockId::Boottime);
+    Time::ZERO + Duration::new(since_boot.tv_sec as u64, since_boot.tv_nsec as u32)
 }
 
 /// A reusable timerfd.
 pub struct PreciseTimer {
-    // Declared first, so that the descriptor is deregistered before it is closed.
-    registration: AsyncFd<RawFd>,
-    timer: TimerFd,
+    timer: Registration,
     armed: Option<Time>,
 }
 
 impl PreciseTimer {
     pub fn new() -> io::Result<Self> {
-        let timer = TimerFd::new(
-            timerfd::ClockId::CLOCK_BOOTTIME,
-            TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC,
-        )?;
-        // SAFETY: `timer` keeps the descriptor open until after `registration` is dropped.
-        let registration = unsafe {
-            AsyncFd::register_with_interest(timer.as_fd().as_raw_fd(), Interest::READABLE)
-        }?;
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         Ok(Self {
-            registration,
-            timer,
+            timer: Registration::new(
+                timerfd_create(TimerfdClockId::Boottime, flags)?,
+                SourceKind::Timer,
+            )?,
             armed: None,
         })
     }
@@ -65,18 +55,19 @@ impl PreciseTimer {
             if self.armed.is_none_or(|armed| deadline < armed) {
                 // An expiry of zero would disarm the timer.
                 let expiry = Duration::from_nanos(deadline.as_nanos().max(1));
-                self.timer
-                    .set(
-                        Expiration::OneShot(expiry.into()),
-                        TimerSetTimeFlags::TFD_TIMER_ABSTIME,
-                    )
+                let setting = Itimerspec {
+                    it_interval: Timespec::default(),
+                    it_value: expiry.try_into().expect("64 bits of nanoseconds fit"),
+                };
+                timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)
                     .expect("the descriptor and the expiry are valid");
                 self.armed = Some(deadline);
             }
             // Each expiry is a new edge for epoll, so the descriptor needs no read.
-            ready!(self.registration.poll_read_ready(context))
-                .expect("the runtime is running")
-                .clear_ready();
+            let expiry = self
+                .timer
+                .poll_operation(context, Direction::Read, |_| Ok(((), true)));
+            ready!(expiry).expect("the operation cannot fail");
             self.armed = None;
             if read_clock() >= deadline {
                 return Poll::Ready(());

@@ -16,12 +16,11 @@ use nearfield_wire::{
 use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, connect_stream};
-use crate::{BoxedStream, Caller, NodeContext, Stream};
+use crate::{BoxedStream, Caller, NodeContext, Socket, Stream};
 
 /// The time that a peer has for TLS and its Hello.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -133,7 +132,7 @@ pub(crate) async fn connect_node(
 
 pub(crate) async fn accept_node(
     context: &NodeContext,
-    stream: TcpStream,
+    stream: Socket,
 ) -> io::Result<NodeConnection> {
     match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await,
@@ -146,7 +145,7 @@ pub(crate) async fn accept_node(
 
 async fn exchange_plain_hellos(
     context: &NodeContext,
-    mut stream: TcpStream,
+    mut stream: Socket,
 ) -> io::Result<NodeConnection> {
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     Ok(NodeConnection {
@@ -158,7 +157,7 @@ async fn exchange_plain_hellos(
 
 async fn exchange_tls_hellos(
     context: &NodeContext,
-    mut stream: TlsStream<TcpStream>,
+    mut stream: TlsStream<Socket>,
 ) -> io::Result<NodeConnection> {
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     verify_node_certificate(
@@ -207,7 +206,7 @@ async fn exchange_hellos(
 
 pub(crate) async fn accept_device(
     context: &NodeContext,
-    stream: TcpStream,
+    stream: Socket,
     address: SocketAddr,
 ) -> io::Result<(BoxedStream, Caller)> {
     let is_open = context.node.open_listeners.contains(&Listener::Ndn);

@@ -18,8 +18,6 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::Listener;
 use nearfield_wire::{ErrorCode, Failure};
-use tokio::net::TcpStream;
-use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
 
 pub use body::{
@@ -30,7 +28,7 @@ pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
-use crate::{BoxedStream, Caller, NodeContext};
+use crate::{BoxedStream, Caller, NodeContext, Socket, spawn_task};
 
 /// Takes a JSON array of signed revocations.
 pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
@@ -62,12 +60,12 @@ where
     let refusal_observer: RefusalObserver = Rc::new(refusal_observer);
     let listener = context.bind_listener(Listener::Http)?;
     let (context, handler) = (context.clone(), Rc::new(handler));
-    spawn_local(async move {
+    spawn_task(async move {
         loop {
             let (stream, address) = accept_stream(&listener, DEVICE_SILENCE_TIMEOUT).await;
             let connection = Connection::new(context.clone(), address, refusal_observer.clone());
             let handler = handler.clone();
-            spawn_local(async move {
+            spawn_task(async move {
                 if let Err(error) = connection.serve(stream, &*handler).await {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
@@ -105,7 +103,7 @@ impl Connection {
 
     async fn serve<F: Future<Output = Response>>(
         &self,
-        stream: TcpStream,
+        stream: Socket,
         handler: &impl Fn(Request, Rc<Caller>) -> F,
     ) -> anyhow::Result<()> {
         let stream: BoxedStream = match &self.context.authenticator {

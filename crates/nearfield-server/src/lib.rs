@@ -10,12 +10,14 @@ mod handshake;
 pub mod http;
 mod node;
 mod reactor;
+mod runtime;
 mod socket;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
 pub use clock::{PreciseTimer, read_clock};
 pub use handshake::{DeviceCredentials, connect_device};
-pub use node::{NodeContext, create_runtime, init_logging, raise_file_limit, run_node};
+pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use reactor::{Dialer, Links, Reactor};
-pub use socket::{BoxedStream, Stream};
+pub use runtime::{Runtime, Task, consume_budget, create_runtime, spawn_scoped_task, spawn_task};
+pub use socket::{BoxedStream, Socket, Stream};

@@ -15,14 +15,14 @@ use nearfield_wire::Role;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
+
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::authenticator::Authenticator;
-use crate::socket;
+use crate::{create_runtime, socket};
 
 const RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 
@@ -132,19 +132,7 @@ pub fn run_node(
     init_logging();
     reserve_descriptor_table(raise_file_limit()?)?;
     let context = NodeContext::load(arguments, roles)?;
-    let runtime = create_runtime()?;
-    let outcome = runtime.block_on(main(context));
-    runtime.shutdown_background();
-    outcome
-}
-
-/// Creates the one-thread runtime that a [`Reactor`](crate::Reactor) needs.
-///
-/// Waking the future given to `block_on` costs a system call, so hot paths belong in `spawn_local`.
-pub fn create_runtime() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread()
-        .enable_all()
-        .build_local(LocalOptions::default())
+    create_runtime()?.block_on(main(context))
 }
 
 /// Logs JSON lines to standard error, at the level in `NEARFIELD_LOG` or else `info`.

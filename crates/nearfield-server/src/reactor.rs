@@ -17,14 +17,13 @@ use std::task::{Context, Poll, Waker};
 
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::task::{AbortHandle, coop, spawn_local};
 
 pub use connections::Dialer;
 use framer::{Framer, FramerEvent};
 pub use links::Links;
 
 use crate::authenticator::Authenticator;
-use crate::{PreciseTimer, Stream, read_clock};
+use crate::{PreciseTimer, Stream, Task, read_clock, spawn_task};
 
 /// The most that one face reads before the other faces and the driver run.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -36,7 +35,7 @@ struct Shared<E> {
     core: RefCell<Core<E>>,
     dialer: Dialer,
     /// The address and task of each connection that the endpoint keeps open.
-    dials: RefCell<HashMap<String, (String, AbortHandle)>>,
+    dials: RefCell<HashMap<String, (String, Task<()>)>>,
     authenticator: Option<Rc<Authenticator>>,
 }
 
@@ -87,11 +86,11 @@ impl<E: Endpoint + 'static> Reactor<E> {
             authenticator,
         }));
         let driver = reactor.clone();
-        spawn_local(coop::unconstrained(poll_fn(move |context| {
+        spawn_task(poll_fn(move |context| {
             driver.end_batch(context, &mut timer);
             Poll::<()>::Pending
-        })));
-        spawn_local(reactor.clone().announce_revocations());
+        }));
+        spawn_task(reactor.clone().announce_revocations());
         Ok(reactor)
     }
 

@@ -2,11 +2,17 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::runtime::{Direction, Registration, SourceKind};
 
 /// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
 /// recovers from a partition sooner than TCP's exponential backoff, which could outlast a lease.
@@ -23,6 +29,82 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 pub type BoxedStream = Box<dyn Stream + Send>;
 
+/// A connected TCP or Unix socket. Only the runtime in which it was created may poll it.
+pub struct Socket(Registration);
+
+impl Socket {
+    /// `socket` must be non-blocking.
+    pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
+        Registration::new(socket.into(), SourceKind::Socket).map(Self)
+    }
+}
+
+impl AsyncRead for Socket {
+    #[inline]
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.0.poll_operation(context, Direction::Read, |socket| {
+            // SAFETY: `recv` writes only initialized bytes, the first `byte_count` of the slice.
+            let byte_count = unsafe {
+                let (_, byte_count) =
+                    rustix::net::recv(socket, buffer.unfilled_mut(), RecvFlags::empty())?;
+                buffer.assume_init(byte_count);
+                byte_count
+            };
+            buffer.advance(byte_count);
+            Ok(((), byte_count > 0 && buffer.remaining() > 0))
+        })
+    }
+}
+
+impl AsyncWrite for Socket {
+    #[inline]
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.0.poll_operation(context, Direction::Write, |socket| {
+            Ok((
+                rustix::net::send(socket, bytes, SendFlags::NOSIGNAL)?,
+                false,
+            ))
+        })
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if let [bytes] = slices {
+            return self.poll_write(context, bytes);
+        }
+        self.0.poll_operation(context, Direction::Write, |socket| {
+            let control = &mut SendAncillaryBuffer::default();
+            Ok((
+                rustix::net::sendmsg(socket, slices, control, SendFlags::NOSIGNAL)?,
+                false,
+            ))
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(rustix::net::shutdown(&self.0, Shutdown::Write)?))
+    }
+}
+
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() {
         TcpSocket::new_v4()
@@ -31,15 +113,16 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     }
 }
 
-fn configure_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Result<()> {
-    let socket = SockRef::from(stream);
+fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
+    let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(silence_timeout)
             .with_interval(silence_timeout / 2),
     )?;
-    socket.set_tcp_user_timeout(Some(silence_timeout))
+    socket.set_tcp_user_timeout(Some(silence_timeout))?;
+    Socket::new(stream.into_std()?)
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -53,13 +136,14 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn accept_stream(
     listener: &TcpListener,
     silence_timeout: Duration,
-) -> (TcpStream, SocketAddr) {
+) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, address)) if configure_stream(&stream, silence_timeout).is_ok() => {
-                return (stream, address);
+            Ok((stream, address)) => {
+                if let Ok(socket) = configure_stream(stream, silence_timeout) {
+                    return (socket, address);
+                }
             }
-            Ok(_) => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -72,7 +156,7 @@ pub(crate) async fn connect_stream(
     address: &str,
     source_ip: Option<IpAddr>,
     silence_timeout: Duration,
-) -> io::Result<TcpStream> {
+) -> io::Result<Socket> {
     let mut last_error = io::Error::other(format!("{address} resolves to no address"));
     for resolved in tokio::net::lookup_host(address).await? {
         let socket = create_socket(resolved)?;
@@ -80,7 +164,7 @@ pub(crate) async fn connect_stream(
             socket.bind(SocketAddr::new(source_ip, 0))?;
         }
         match socket.connect(resolved).await {
-            Ok(stream) => return configure_stream(&stream, silence_timeout).map(|()| stream),
+            Ok(stream) => return configure_stream(stream, silence_timeout),
             Err(error) => last_error = error,
         }
     }

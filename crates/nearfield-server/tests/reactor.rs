@@ -1,9 +1,11 @@
 use std::time::Duration;
 
-use nearfield_server::{Dialer, PreciseTimer, Reactor, create_runtime, read_clock};
+use nearfield_server::{
+    Dialer, PreciseTimer, Reactor, Socket, create_runtime, read_clock, spawn_task,
+};
 use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time, tlv};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tokio::task::{spawn_local, yield_now};
+use tokio::task::yield_now;
 
 #[derive(Default)]
 struct Echo {
@@ -55,7 +57,7 @@ async fn wait_until(reactor: &Reactor<Echo>, condition: impl Fn(&Echo) -> bool) 
 async fn attach_pipe(reactor: &Reactor<Echo>) -> (DuplexStream, FaceId) {
     let (client, server) = tokio::io::duplex(16);
     let (index, attached) = (reactor.inspect(|echo| echo.faces.len()), reactor.clone());
-    spawn_local(async move { attached.attach(server, &Peer::new_device("device")).await });
+    spawn_task(async move { attached.attach(server, &Peer::new_device("device")).await });
     wait_until(reactor, |echo| echo.faces.len() > index).await;
     (client, reactor.inspect(|echo| echo.faces[index]))
 }
@@ -123,14 +125,16 @@ fn lazy_frame_arrives_alone_and_close_writes_the_queue() {
 #[test]
 fn input_that_arrived_during_a_pause_precedes_the_timeout() {
     run_with_reactor(async |reactor| {
-        let (mut client, server) = tokio::net::UnixStream::pair().unwrap();
+        let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
+        server.set_nonblocking(true).unwrap();
+        let server = Socket::new(server).unwrap();
         let attached = reactor.clone();
-        spawn_local(async move { attached.attach(server, &Peer::new_device("device")).await });
+        spawn_task(async move { attached.attach(server, &Peer::new_device("device")).await });
         wait_until(&reactor, |echo| !echo.faces.is_empty()).await;
-        client.writable().await.unwrap();
+
         reactor.with(|echo, now, _| echo.timeout = Some(now + Duration::from_millis(1)));
         std::thread::sleep(Duration::from_millis(5));
-        client.write_all(&create_frame(1, 4)).await.unwrap();
+        std::io::Write::write_all(&mut client, &create_frame(1, 4)).unwrap();
         wait_until(&reactor, |echo| echo.events.len() == 2).await;
         assert_eq!(
             reactor.inspect(|echo| echo.events.clone()),

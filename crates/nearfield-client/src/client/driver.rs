@@ -6,10 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nearfield_server::{Dialer, Reactor, connect_device, create_runtime};
+use nearfield_server::{
+    Dialer, Reactor, connect_device, consume_budget, create_runtime, spawn_task,
+};
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::task::spawn_local;
 
 use crate::{CallResult, ClientConfig, Device, DeviceConfig, Event, Progress, Request};
 
@@ -43,26 +44,22 @@ struct Driver {
 pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSender<Instruction>> {
     // Each queued instruction belongs to a `Call` that the caller made, which bounds the queue.
     let (sender, instructions) = mpsc::unbounded_channel();
-    let (error_sender, startup_error) = std::sync::mpsc::sync_channel(1);
+    let (startup_sender, startup) = std::sync::mpsc::channel();
     std::thread::Builder::new()
         .name("nearfield-client".into())
         .spawn(move || {
-            let startup = create_runtime().and_then(|runtime| {
-                let reactor = runtime.block_on(async { start_reactor(&config) })?;
-                Ok((
-                    runtime.spawn_local(run_instructions(reactor, instructions, config)),
-                    runtime,
-                ))
+            let outcome = create_runtime().and_then(|runtime| {
+                runtime.block_on(async {
+                    let reactor = start_reactor(&config)?;
+                    let _ = startup_sender.send(Ok(()));
+                    run_instructions(reactor, instructions, config).await;
+                    Ok(())
+                })
             });
-            match startup {
-                Ok((task, runtime)) => {
-                    drop(error_sender);
-                    let _ = runtime.block_on(task);
-                }
-                Err(error) => drop(error_sender.send(error)),
-            }
+            let _ = startup_sender.send(outcome);
         })?;
-    startup_error.recv().map_or(Ok(sender), Err)
+    startup.recv().map_err(io::Error::other)??;
+    Ok(sender)
 }
 
 fn start_reactor(config: &ClientConfig) -> io::Result<Reactor<Driver>> {
@@ -94,12 +91,13 @@ async fn run_instructions(
     config: ClientConfig,
 ) {
     let call_waiting = Rc::new(Notify::new());
-    spawn_local(fail_unrecoverable_calls(
+    spawn_task(fail_unrecoverable_calls(
         reactor.clone(),
         call_waiting.clone(),
         config,
     ));
     while let Some(instruction) = instructions.recv().await {
+        consume_budget().await;
         reactor.with(|driver, now, out| match instruction {
             Instruction::Submit {
                 id,

@@ -95,7 +95,10 @@ impl Command {
                 arguments,
                 trust_disk,
             } => run_node(&arguments, &[Role::Controller], async |context| {
-                run_controller(context, trust_disk).await
+                // The Raft library spawns its tasks through tokio.
+                tokio::task::LocalSet::new()
+                    .run_until(run_controller(context, trust_disk))
+                    .await
             }),
             Self::Bootstrap(cluster) => run_with_client(&cluster, async |client| {
                 let response = client.bootstrap_cluster().await?;

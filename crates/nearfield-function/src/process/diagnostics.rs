@@ -33,7 +33,7 @@ impl Diagnostics {
         let (mut window_start, mut logged_count) = (Instant::now(), 0);
         loop {
             // Buffered lines cost no I/O, so a process that prints in a loop would starve the node.
-            tokio::task::coop::consume_budget().await;
+            nearfield_server::consume_budget().await;
             bytes.clear();
             let mut limited_reader = (&mut reader).take(MAX_MESSAGE_BYTES as u64);
             if let Ok(0) | Err(_) = limited_reader.read_until(b'\n', &mut bytes).await {

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use nearfield_server::spawn_task;
 use tokio::sync::{Notify, oneshot};
-use tokio::task::spawn_local;
 
 use super::worker::Worker;
 use super::{Launcher, convert_params_to_json};
@@ -45,7 +45,7 @@ impl WorkerPool {
             is_available: Cell::new(true),
         });
         for _ in 0..state.launcher.config.concurrency.unwrap_or(1) {
-            spawn_local(state.clone().maintain_worker());
+            spawn_task(state.clone().maintain_worker());
         }
         Self { state }
     }

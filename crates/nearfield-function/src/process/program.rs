@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use bytes::Bytes;
+use nearfield_server::spawn_task;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -26,7 +27,7 @@ pub(crate) struct Program {
 
 impl Program {
     pub fn new(launcher: Rc<Launcher>, scratch_directory: PathBuf) -> Self {
-        tokio::task::spawn_local(report_missing_executable(launcher.clone()));
+        spawn_task(report_missing_executable(launcher.clone()));
         Self {
             launcher,
             scratch_directory,

@@ -3,11 +3,11 @@
 use std::io;
 
 use bytes::Bytes;
+use nearfield_server::Socket;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::UnixStream;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -47,11 +47,11 @@ impl From<io::Error> for ProtocolError {
 }
 
 pub(super) struct Connection {
-    socket: BufReader<UnixStream>,
+    socket: BufReader<Socket>,
 }
 
 impl Connection {
-    pub fn new(socket: UnixStream) -> Self {
+    pub fn new(socket: Socket) -> Self {
         Self {
             socket: BufReader::new(socket),
         }
@@ -88,7 +88,7 @@ impl Connection {
     }
 
     pub async fn read_message(&mut self) -> Result<WorkerMessage, ProtocolError> {
-        tokio::task::coop::consume_budget().await;
+        nearfield_server::consume_budget().await;
         let mut line = Vec::new();
         let mut reader = (&mut self.socket).take(MAX_LINE_BYTES);
         reader.read_until(b'\n', &mut line).await?;

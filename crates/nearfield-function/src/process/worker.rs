@@ -6,10 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::net::UnixStream;
+use nearfield_server::{Socket, Task, spawn_scoped_task};
+
 use tokio::net::unix::pipe;
 use tokio::process::Command;
-use tokio::task::{JoinHandle, spawn_local};
+
 use tokio::time::timeout;
 
 use super::diagnostics::{Diagnostics, MAX_MESSAGE_BYTES};
@@ -27,7 +28,7 @@ pub(super) struct Worker {
     /// Each reply must repeat this, so that a worker's extra reply never answers the next request.
     request_id: u64,
     diagnostics: Rc<Diagnostics>,
-    output_task: JoinHandle<()>,
+    output_task: Task<()>,
 }
 
 impl Worker {
@@ -42,7 +43,7 @@ impl Worker {
             connection: Connection::new(socket),
             request_id: 0,
             diagnostics: diagnostics.clone(),
-            output_task: spawn_local({
+            output_task: spawn_scoped_task({
                 let launcher = launcher.clone();
                 async move {
                     diagnostics
@@ -128,7 +129,7 @@ impl Worker {
 
 /// Makes stdin the protocol's socket, which leaves stdout and stderr free for any library to print
 /// to. Returns the node's end of the socket and of the pipe that those two share.
-fn redirect_streams(command: &mut Command) -> io::Result<(UnixStream, pipe::Receiver)> {
+fn redirect_streams(command: &mut Command) -> io::Result<(Socket, pipe::Receiver)> {
     let (node_socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
     let (output_reader, output_writer) = io::pipe()?;
     command
@@ -137,7 +138,7 @@ fn redirect_streams(command: &mut Command) -> io::Result<(UnixStream, pipe::Rece
         .stderr(output_writer);
     node_socket.set_nonblocking(true)?;
     Ok((
-        UnixStream::from_std(node_socket)?,
+        Socket::new(node_socket)?,
         pipe::Receiver::from_owned_fd(output_reader.into())?,
     ))
 }

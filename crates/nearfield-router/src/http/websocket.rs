@@ -12,8 +12,8 @@ use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use http_body_util::{Either, Full};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use nearfield_server::Caller;
 use nearfield_server::http::{Request, Response};
+use nearfield_server::{Caller, spawn_task};
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{ErrorCode, Failure, tlv};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -44,7 +44,7 @@ pub(super) fn accept_upgrade(
                 format!("invalid WebSocket handshake: {error}"),
             )
         })?;
-    tokio::task::spawn_local(async move {
+    spawn_task(async move {
         if let Ok(upgraded) = hyper::upgrade::on(request).await {
             serve_connection(&router, upgraded, &caller).await;
         }

@@ -1,5 +1,6 @@
 //! Builds responses and reads request bodies.
 
+use crate::spawn_task;
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::time::Duration;
@@ -85,6 +86,6 @@ pub async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Failu
 pub fn discard_body(mut body: Incoming) {
     if !body.is_end_stream() {
         let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-        tokio::task::spawn_local(tokio::time::timeout(DISCARD_TIMEOUT, discard));
+        spawn_task(tokio::time::timeout(DISCARD_TIMEOUT, discard));
     }
 }

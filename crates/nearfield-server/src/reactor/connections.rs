@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
-use tokio::net::TcpStream;
-use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Reactor;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
-use crate::{DeviceCredentials, NodeContext, connect_device};
+use crate::{
+    DeviceCredentials, NodeContext, Socket, connect_device, spawn_scoped_task, spawn_task,
+};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
@@ -42,11 +42,11 @@ impl<E: Endpoint + 'static> Reactor<E> {
         } else {
             NODE_SILENCE_TIMEOUT
         };
-        spawn_local(async move {
+        spawn_task(async move {
             loop {
                 let (stream, address) = accept_stream(&listener, silence_timeout).await;
                 let (reactor, context) = (acceptor.clone(), context.clone());
-                spawn_local(async move {
+                spawn_task(async move {
                     if let Err(error) = reactor.serve_accepted(&context, stream, address).await {
                         tracing::debug!(%address, %error, "handshake failed");
                     }
@@ -60,7 +60,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
     async fn serve_accepted(
         &self,
         context: &NodeContext,
-        stream: TcpStream,
+        stream: Socket,
         address: SocketAddr,
     ) -> io::Result<()> {
         if context.node.role == Role::Edge {
@@ -132,12 +132,11 @@ impl<E: Endpoint + 'static> Reactor<E> {
         if dials.get(&name).map(|(current, _)| current) == address.as_ref() {
             return;
         }
-        if let Some((_, task)) = dials.remove(&name) {
-            task.abort();
-        }
+        dials.remove(&name);
         if let Some(address) = address {
-            let task = spawn_local(self.clone().keep_connected(name.clone(), address.clone()));
-            dials.insert(name, (address, task.abort_handle()));
+            let task =
+                spawn_scoped_task(self.clone().keep_connected(name.clone(), address.clone()));
+            dials.insert(name, (address, task));
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_function::{Event, Execution, Runner, RunnerOptions};
+use nearfield_server::Runtime;
 use tempfile::TempDir;
-use tokio::runtime::LocalRuntime;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,7 +49,7 @@ pub struct TestRunner {
     results: BTreeMap<u64, Result<String, String>>,
     execution_count: u64,
     runner: Runner,
-    runtime: LocalRuntime,
+    runtime: Runtime,
     events: UnboundedReceiver<Event>,
     directory: TempDir,
 }
