@@ -1,7 +1,7 @@
 //! Cluster membership: the cluster map, shard placement, leases and the controllers' decisions.
 //!
-//! Each compute node embeds an [`Agent`]. Each controller runs a [`Controller`] on top of a
-//! replicated log that its driver supplies.
+//! Each compute node embeds an [`Agent`]. Each controller runs a [`ControllerEndpoint`] on top of a
+//! [`ReplicatedLog`] that its driver supplies.
 //!
 //! This crate is sans-IO. It reads no clock, opens no socket and may depend only on `nearfield-wire`.
 
@@ -15,7 +15,10 @@ mod rules;
 mod settings;
 
 pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
-pub use controller::{Command, Controller, ControllerAction, Operation, OperationError};
+pub use controller::{
+    Command, Controller, ControllerAction, ControllerEndpoint, Operation, OperationError,
+    ReplicatedLog,
+};
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::*;
 pub use message::*;

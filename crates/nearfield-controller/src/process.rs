@@ -17,7 +17,7 @@ use openraft::{ReadPolicy, ServerState};
 use tokio::sync::mpsc;
 
 use crate::api;
-use crate::endpoint::{ControllerEndpoint, Job};
+use crate::endpoint::{ControllerEndpoint, Job, RaftAdapter};
 use crate::raft::{self, Network, Raft, Rpc, StateFile, StateMachine, Vote};
 
 /// The limit on queued jobs, and on running ones.
@@ -41,7 +41,10 @@ pub async fn run_controller(
 ) -> anyhow::Result<ExitCode> {
     let termination = context.watch_termination()?;
     let (job_sender, mut job_receiver) = mpsc::channel(MAX_JOBS);
-    let endpoint = ControllerEndpoint::new(context.config.control.0.clone(), job_sender);
+    let endpoint = ControllerEndpoint::new(
+        context.config.control.0.clone(),
+        RaftAdapter::new(job_sender),
+    );
     let process = Rc::new(Process {
         reactor: Reactor::listen(&context, endpoint)?,
         dashboard: Dashboard::default(),

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use nearfield_control::{ClusterId, ClusterMap, Command, ControllerAction, Recovery};
+use nearfield_control::{ClusterId, ClusterMap, Command, Recovery};
 use nearfield_wire::Role;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use crate::controller::LogRequest;
 use crate::faults::Trigger;
 use crate::host::{ConsensusInput, HostId, Input, Process};
 use crate::lifecycle::to_descriptor;
@@ -26,7 +27,7 @@ pub struct Consensus {
     log: Vec<Command>,
     map: Option<Arc<ClusterMap>>,
     /// The leader's requests that await a majority.
-    pending_requests: Vec<ControllerAction>,
+    pending_requests: Vec<LogRequest>,
 }
 
 impl Consensus {
@@ -57,8 +58,8 @@ impl Simulation {
         let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
             return;
         };
-        let requests = std::mem::take(&mut process.requests);
-        if !requests.is_empty() && process.term == Some(self.consensus.term) {
+        let requests = std::mem::take(&mut process.log.requests);
+        if !requests.is_empty() && process.log.term == Some(self.consensus.term) {
             self.consensus.pending_requests.extend(requests);
             let round_trip =
                 2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
@@ -107,10 +108,10 @@ impl Simulation {
         };
         for request in std::mem::take(&mut self.consensus.pending_requests) {
             match request {
-                ControllerAction::Propose(command) if self.timeline.rng.random() => {
+                LogRequest::Propose(command) if self.timeline.rng.random() => {
                     self.commit_command(command)
                 }
-                ControllerAction::Propose(_) => break,
+                LogRequest::Propose(_) => break,
                 _ => {}
             }
         }
@@ -134,19 +135,19 @@ impl Simulation {
         let mut confirmations = Vec::new();
         for request in std::mem::take(&mut self.consensus.pending_requests) {
             match request {
-                ControllerAction::Propose(command) => self.commit_command(command),
-                ControllerAction::ConfirmQuorum(id) => {
+                LogRequest::Propose(command) => self.commit_command(command),
+                LogRequest::ConfirmQuorum(id) => {
                     confirmations.push(ConsensusInput::QuorumConfirmed(id))
                 }
-                ControllerAction::Send { .. } => unreachable!("the process sends its own messages"),
             }
         }
         for host in Vec::from_iter(self.list_reachable_controllers(leader)) {
             let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
                 continue;
             };
-            let start = std::mem::replace(&mut process.replicated_count, self.consensus.log.len());
-            let is_deposed = host != leader && process.term.is_some();
+            let start =
+                std::mem::replace(&mut process.log.replicated_count, self.consensus.log.len());
+            let is_deposed = host != leader && process.log.term.is_some();
             let mut inputs = Vec::from_iter(is_deposed.then_some(ConsensusInput::Leadership(None)));
             inputs.extend(
                 self.consensus.log[start..]

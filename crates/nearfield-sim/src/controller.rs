@@ -1,107 +1,54 @@
-//! The driver of a controller, on top of the consensus model.
+//! Connects a controller's endpoint to the consensus model.
 
-use nearfield_control::{ControlSettings, Controller, ControllerAction};
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Time, decode_message};
+use nearfield_control::{Command, ControllerEndpoint, ReplicatedLog};
+use nearfield_wire::{FaceId, PacketError, Time};
 
 use crate::host::ConsensusInput;
 
-pub struct ControllerProcess {
-    controller: Controller,
-    /// In order of opening. A peer's latest face carries the messages to it.
-    faces: Vec<(FaceId, String)>,
+pub type ControllerProcess = ControllerEndpoint<LogReplica>;
+
+pub enum LogRequest {
+    Propose(Command),
+    ConfirmQuorum(u64),
+}
+
+/// One controller process's part of the consensus model.
+#[derive(Default)]
+pub struct LogReplica {
     /// The term in which this process believes that it leads.
     pub term: Option<u64>,
     /// The number of log entries that have been queued for this process.
     pub replicated_count: usize,
-    /// Proposals and quorum confirmations of this batch.
-    pub requests: Vec<ControllerAction>,
+    /// The requests of this batch.
+    pub requests: Vec<LogRequest>,
 }
 
-impl ControllerProcess {
-    pub fn new(settings: ControlSettings) -> Self {
-        Self {
-            controller: Controller::new(settings),
-            faces: Vec::new(),
-            term: None,
-            replicated_count: 0,
-            requests: Vec::new(),
-        }
+impl ReplicatedLog for LogReplica {
+    fn propose_command(&mut self, command: Command) {
+        self.requests.push(LogRequest::Propose(command));
     }
 
-    pub fn handle_input(&mut self, now: Time, input: ConsensusInput) {
-        match input {
-            ConsensusInput::Leadership(term) => {
-                self.term = term;
-                self.controller.handle_leadership(now, term.is_some());
-            }
-            ConsensusInput::Commit(command) => self.controller.handle_commit(now, &command),
-            ConsensusInput::QuorumConfirmed(id) => self.controller.handle_quorum_confirmed(now, id),
-            // A refused operation is a fault that did not happen.
-            ConsensusInput::Operation(operation) => {
-                _ = self.controller.submit_operation(now, *operation)
-            }
-        }
+    fn confirm_quorum(&mut self, id: u64) {
+        self.requests.push(LogRequest::ConfirmQuorum(id));
     }
 
-    fn find_face_index(&self, face: FaceId) -> usize {
-        self.faces
-            .iter()
-            .position(|(id, _)| *id == face)
-            .expect("the face is open")
+    fn handle_message(&mut self, _face: FaceId, _payload: &[u8]) -> Result<(), PacketError> {
+        unreachable!("simulated controllers have no faces to each other")
     }
 
-    fn find_face(&self, name: &str) -> Option<FaceId> {
-        self.faces
-            .iter()
-            .rfind(|(_, peer)| peer == name)
-            .map(|(face, _)| *face)
-    }
+    fn handle_close(&mut self, _face: FaceId) {}
 }
 
-impl Endpoint for ControllerProcess {
-    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, _out: &mut impl Outbox) {
-        self.faces.push((face, peer.name.clone()));
-        self.controller.handle_peer_down(now, &peer.name);
-        self.controller.handle_peer_up(now, &peer.name);
-    }
-
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], _out: &mut impl Outbox) {
-        let Ok(Packet::Message(Channel::Control, payload)) = Packet::parse(frame) else {
-            panic!("a controller received a frame outside the control channel");
-        };
-        let (_, name) = &self.faces[self.find_face_index(face)];
-        self.controller.handle_message(
-            now,
-            name,
-            decode_message(payload).expect("the message is valid"),
-        );
-    }
-
-    fn handle_close(&mut self, now: Time, face: FaceId, _out: &mut impl Outbox) {
-        let (_, name) = self.faces.remove(self.find_face_index(face));
-        if self.find_face(&name).is_none() {
-            self.controller.handle_peer_down(now, &name);
+pub fn handle_consensus_input(process: &mut ControllerProcess, now: Time, input: ConsensusInput) {
+    let controller = &mut process.controller;
+    match input {
+        ConsensusInput::Leadership(term) => {
+            process.log.term = term;
+            controller.handle_leadership(now, term.is_some());
         }
-    }
-
-    fn handle_timeout(&mut self, now: Time, _out: &mut impl Outbox) {
-        self.controller.handle_timeout(now);
-    }
-
-    fn handle_batch_end(&mut self, _now: Time, out: &mut impl Outbox) {
-        while let Some(action) = self.controller.poll_action() {
-            match action {
-                ControllerAction::Send { to, message } => {
-                    if let Some(face) = self.find_face(&to) {
-                        out.send_message(face, Channel::Control, &message);
-                    }
-                }
-                request => self.requests.push(request),
-            }
-        }
-    }
-
-    fn poll_timeout(&self) -> Option<Time> {
-        self.controller.poll_timeout()
+        ConsensusInput::Commit(command) => controller.handle_commit(now, &command),
+        ConsensusInput::QuorumConfirmed(id) => controller.handle_quorum_confirmed(now, id),
+        // A refused operation is a fault that did not happen.
+        ConsensusInput::Operation(operation) => _ = controller.submit_operation(now, *operation),
     }
 }

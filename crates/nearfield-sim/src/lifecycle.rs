@@ -9,7 +9,7 @@ use nearfield_wire::{Outbox, Peer, Role};
 use rand::Rng;
 
 use crate::compute::ComputeProcess;
-use crate::controller::ControllerProcess;
+use crate::controller::{ControllerProcess, LogReplica};
 use crate::function::list_functions;
 use crate::host::{HostId, Process};
 use crate::network::HostOutbox;
@@ -65,9 +65,9 @@ impl Simulation {
         trace!(self, "process {} starts", peer.name);
         let mut process = match peer.role {
             Role::Compute => self.create_compute_node(id),
-            Role::Controller => {
-                Process::Controller(ControllerProcess::new(self.scenario.control.clone()).into())
-            }
+            Role::Controller => Process::Controller(
+                ControllerProcess::new(self.scenario.control.clone(), LogReplica::default()).into(),
+            ),
             Role::Edge | Role::ZoneRouter => self.create_router(&peer),
             Role::Device | Role::Admin => self.create_device(id),
         };

@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::consensus::Consensus;
+use crate::controller::handle_consensus_input;
 use crate::faults::FaultState;
 use crate::host::{Host, HostId, Input, Process, list_peers, with_endpoint};
 use crate::network::{HostOutbox, Network};
@@ -242,7 +243,7 @@ impl Simulation {
                 process.advance_execution(now, id, out)
             }
             (Some(Input::Consensus(input)), Process::Controller(process)) => {
-                process.handle_input(now, input)
+                handle_consensus_input(process, now, input)
             }
             _ => unreachable!("{name} received an input of another role"),
         }

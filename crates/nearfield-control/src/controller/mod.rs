@@ -6,6 +6,7 @@
 
 mod balancer;
 mod drain;
+mod endpoint;
 mod incarnations;
 mod leader;
 mod observations;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use nearfield_wire::Time;
 use serde::{Deserialize, Serialize};
 
+pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
 use self::leader::Leader;
 pub use self::operation::{Operation, OperationError};
 use crate::{ClusterMap, ControlMessage, ControlSettings, MapDelta};

@@ -73,9 +73,10 @@ pub struct Network(pub Reactor<ControllerEndpoint>);
 impl Network {
     /// Returns `None` if the controller named `peer` gives no answer.
     pub async fn call_peer(&self, peer: &str, request: RpcRequest) -> Option<RpcResponse> {
-        let response = self
-            .0
-            .with(|endpoint, _, links| endpoint.start_call(peer, request, links))?;
+        let response = self.0.with(|endpoint, _, links| {
+            let face = endpoint.find_face(peer)?;
+            Some(endpoint.log.start_call(face, request, links))
+        })?;
         tokio::time::timeout(RPC_TIMEOUT, response).await.ok()?.ok()
     }
 }

@@ -3,7 +3,9 @@
 use std::io;
 
 use futures_util::{Stream, TryStreamExt};
+use nearfield_control::{Command, Controller, Node};
 use nearfield_server::Reactor;
+use nearfield_wire::Time;
 use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
@@ -51,8 +53,9 @@ impl RaftStateMachine<Types> for StateMachine {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => {
-                    self.reactor
-                        .with(|endpoint, now, _| endpoint.handle_commit(now, &command));
+                    self.reactor.with(|endpoint, now, _| {
+                        apply_command(&mut endpoint.controller, now, &command)
+                    });
                 }
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership =
@@ -121,5 +124,32 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
             meta: meta.clone(),
             snapshot: map.clone(),
         })
+    }
+}
+
+/// Applies a committed entry, and logs its changes to nodes' states and to shards' availability.
+fn apply_command(controller: &mut Controller, now: Time, command: &Command) {
+    let previous_map = controller.get_map().cloned();
+    controller.handle_commit(now, command);
+    let Some((previous_map, map)) = previous_map.zip(controller.get_map()) else {
+        return;
+    };
+    let map_version = map.get_version();
+    let summarize_node = |node: &Node| (node.generation, node.describe_state());
+    for node in map.get_nodes() {
+        if previous_map.get_node(node.id).map(summarize_node) != Some(summarize_node(node)) {
+            let (generation, state) = summarize_node(node);
+            tracing::info!(
+                node = node.name,
+                generation,
+                state,
+                map_version,
+                "membership changed"
+            );
+        }
+    }
+    let unavailable_shards = map.count_unavailable_shards();
+    if unavailable_shards != previous_map.count_unavailable_shards() {
+        tracing::info!(unavailable_shards, map_version, "availability changed");
     }
 }
