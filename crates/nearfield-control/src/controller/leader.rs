@@ -1,16 +1,16 @@
 //! One term of leadership: answers the compute nodes and schedules proposals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::incarnations::{self, RegistrationStatus};
 use super::observations::Observations;
 use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
-use super::{Actions, Command, ControllerAction, Operation, witnesses};
+use super::registrations::Registrations;
+use super::{Actions, Command, ControllerAction, Operation, incarnations, witnesses};
 use crate::lease::Grantor;
 use crate::map::Draft;
 use crate::*;
@@ -21,8 +21,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const RENEWAL_BATCH_DELAY: Duration = Duration::from_millis(100);
 /// How long an event waits to share a planning pass.
 const PLAN_BATCH_DELAY: Duration = Duration::from_millis(1);
-/// How long registrations wait after the previous ones, since every delta goes to every node.
-const REGISTRATION_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// When a proposal or a quorum confirmation is considered lost.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -33,9 +31,7 @@ pub(super) struct Leader {
     reconfigurator: Reconfigurator,
     /// The names of the nodes that receive every delta.
     subscribers: BTreeSet<String>,
-    /// Registrations that have not committed yet, by node name.
-    registrations: BTreeMap<String, Registration>,
-    next_registration_at: Time,
+    registrations: Registrations,
     operations: Vec<Operation>,
     /// A quorum confirmation has succeeded, so the map includes every earlier term.
     is_map_current: bool,
@@ -53,8 +49,7 @@ impl Leader {
             observations: Observations::new(now),
             reconfigurator: Reconfigurator::default(),
             subscribers: BTreeSet::new(),
-            registrations: BTreeMap::new(),
-            next_registration_at: now,
+            registrations: Registrations::default(),
             operations: Vec::new(),
             is_map_current: false,
             confirming_since: None,
@@ -66,6 +61,7 @@ impl Leader {
 
     pub fn handle_peer_down(&mut self, name: &str) {
         self.subscribers.remove(name);
+        self.registrations.handle_peer_down(name);
     }
 
     pub fn submit_operation(&mut self, now: Time, operation: Operation) {
@@ -87,7 +83,14 @@ impl Leader {
         };
         match message {
             ControlMessage::Register(registration) if registration.descriptor.name == from => {
-                self.handle_registration(now, *registration, map, out);
+                if self
+                    .registrations
+                    .handle_registration(now, *registration, map, out)
+                {
+                    self.subscribers.insert(from.to_owned());
+                } else {
+                    self.schedule_plan(now.max(self.registrations.get_next_batch_time()));
+                }
             }
             ControlMessage::Heartbeat(heartbeat) if is_sender(heartbeat.request.holder) => {
                 let is_new_subscriber =
@@ -104,36 +107,6 @@ impl Leader {
                 self.schedule_plan(now);
             }
             _ => {}
-        }
-    }
-
-    fn handle_registration(
-        &mut self,
-        now: Time,
-        registration: Registration,
-        map: &Arc<ClusterMap>,
-        out: &mut Actions,
-    ) {
-        let name = registration.descriptor.name.clone();
-        match incarnations::check_registration(&registration, map) {
-            RegistrationStatus::New => {
-                self.registrations.insert(name, registration);
-                self.schedule_plan(now.max(self.next_registration_at));
-            }
-            RegistrationStatus::Committed => {
-                out.send(&name, ControlMessage::Snapshot(Arc::clone(map)));
-                self.subscribers.insert(name);
-            }
-            RegistrationStatus::Superseded => {}
-            RegistrationStatus::Refused(reason) => {
-                out.send(
-                    &name,
-                    ControlMessage::Refused {
-                        launch: registration.launch,
-                        reason,
-                    },
-                );
-            }
         }
     }
 
@@ -167,6 +140,8 @@ impl Leader {
         if self.confirming_since == Some(Time::from_nanos(id)) {
             self.is_map_current = true;
             self.observations.record_quorum(now);
+            self.registrations
+                .send_refusals(Time::from_nanos(id), map, out);
             self.end_confirmation(true, map, out);
         }
     }
@@ -202,9 +177,8 @@ impl Leader {
         for name in &self.subscribers {
             out.send(name, ControlMessage::Delta(Arc::clone(delta)));
         }
-        for registration in std::mem::take(&mut self.registrations).into_values() {
-            self.handle_registration(now, registration, map, out);
-        }
+        self.subscribers
+            .extend(self.registrations.handle_commit(map, out));
         self.proposed_at = None;
         self.schedule_plan(now);
     }
@@ -266,15 +240,8 @@ impl Leader {
         settings: &ControlSettings,
     ) -> Option<MapDelta> {
         let mut draft = Draft::new(map);
-        if !self.registrations.is_empty() {
-            if now >= self.next_registration_at {
-                self.next_registration_at = now + REGISTRATION_BATCH_INTERVAL;
-                self.registrations
-                    .values()
-                    .for_each(|registration| incarnations::register(registration, &mut draft));
-            } else {
-                self.schedule_plan(self.next_registration_at);
-            }
+        if self.registrations.plan_incarnations(now, &mut draft) {
+            self.schedule_plan(self.registrations.get_next_batch_time());
         }
         self.operations
             .drain(..)

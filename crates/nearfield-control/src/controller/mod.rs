@@ -13,6 +13,7 @@ mod observations;
 mod operation;
 mod reconfiguration;
 mod recovery;
+mod registrations;
 mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};

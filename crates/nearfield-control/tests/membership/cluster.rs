@@ -28,6 +28,8 @@ pub struct Cluster {
     pub now: Time,
     pub controller: Controller,
     pub is_controller_running: bool,
+    /// While this is `Some`, the log has no quorum and collects the controller's requests.
+    pub stalled_log: Option<Vec<ControllerAction>>,
     /// Host `i` runs the node named `i`, which has `NodeId(i)`.
     pub hosts: Vec<Host>,
     pub sent_bytes: usize,
@@ -70,6 +72,7 @@ impl Cluster {
             now,
             controller,
             is_controller_running: true,
+            stalled_log: None,
             hosts: Vec::new(),
             sent_bytes: 0,
             sealed: Vec::new(),
@@ -196,22 +199,34 @@ impl Cluster {
             self.controller.handle_timeout(self.now);
         }
         while let Some(action) = self.controller.poll_action() {
-            match action {
-                ControllerAction::Send { to, message } => {
-                    self.messages.push((None, to.parse().ok(), message))
+            self.perform_action(action);
+        }
+    }
+
+    /// Completes the requests that the log has collected, in order.
+    pub fn resume_log(&mut self) {
+        for action in self.stalled_log.take().into_iter().flatten() {
+            self.perform_action(action);
+        }
+    }
+
+    fn perform_action(&mut self, action: ControllerAction) {
+        match (action, &mut self.stalled_log) {
+            (ControllerAction::Send { to, message }, _) => {
+                self.messages.push((None, to.parse().ok(), message))
+            }
+            (request, Some(requests)) => requests.push(request),
+            (ControllerAction::ConfirmQuorum(id), None) => {
+                self.controller.handle_quorum_confirmed(self.now, id)
+            }
+            (ControllerAction::Propose(command), None) => {
+                if let Command::Update(delta) = &command {
+                    let sealed_copysets =
+                        delta.copysets.iter().filter(|copyset| copyset.is_sealed());
+                    self.sealed
+                        .extend(sealed_copysets.filter_map(|copyset| copyset.next.clone()));
                 }
-                ControllerAction::ConfirmQuorum(id) => {
-                    self.controller.handle_quorum_confirmed(self.now, id)
-                }
-                ControllerAction::Propose(command) => {
-                    if let Command::Update(delta) = &command {
-                        let sealed_copysets =
-                            delta.copysets.iter().filter(|copyset| copyset.is_sealed());
-                        self.sealed
-                            .extend(sealed_copysets.filter_map(|copyset| copyset.next.clone()));
-                    }
-                    self.controller.handle_commit(self.now, &command);
-                }
+                self.controller.handle_commit(self.now, &command);
             }
         }
     }

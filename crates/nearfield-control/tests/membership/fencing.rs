@@ -14,31 +14,6 @@ fn a_restart_on_the_same_host_proves_the_predecessor_dead() {
 }
 
 #[test]
-fn a_delayed_registration_does_not_kill_its_successor() {
-    let mut cluster = Cluster::start(3, 3);
-    let AgentConfig {
-        descriptor,
-        launch,
-        dead_host_locks,
-        disk_label,
-        ..
-    } = cluster.hosts[0].config.clone();
-    cluster.restart_host(0);
-    cluster.run_until_healthy(seconds(1));
-    let registration = Box::new(Registration {
-        descriptor,
-        launch,
-        dead_host_locks,
-        disk_label,
-    });
-    cluster
-        .controller
-        .handle_message(cluster.now, "0", ControlMessage::Register(registration));
-    cluster.run_for(seconds(1));
-    assert_eq!(cluster.get_map()[NodeId(0)].generation, 2);
-}
-
-#[test]
 fn a_replacement_host_serves_at_once_but_its_predecessor_waits_for_the_lease() {
     let mut cluster = Cluster::start(6, 3);
     let predecessor = cluster.hosts[0].agent.get_incarnation().unwrap();
@@ -137,26 +112,4 @@ fn nodes_lost_with_their_witnesses_wait_for_the_operator() {
             .unwrap()
     });
     cluster.run_until_healthy(seconds(1));
-}
-
-#[test]
-fn a_disk_of_another_cluster_or_node_is_refused() {
-    let mut cluster = Cluster::start(6, 3);
-    cluster.hosts[0]
-        .config
-        .disk_label
-        .as_mut()
-        .unwrap()
-        .cluster_id = ClusterId(8);
-    cluster.hosts[1].config.disk_label = cluster.hosts[2].config.disk_label.clone();
-    for (index, expected) in [
-        (0, "belongs to cluster 0000000000000008"),
-        (1, "belongs to node 2"),
-    ] {
-        cluster.restart_host(index);
-        cluster.run_for(seconds(1));
-        assert!(
-            matches!(&cluster.hosts[index].exit_reason, Some(ExitReason::Refused(reason)) if reason.contains(expected))
-        );
-    }
 }

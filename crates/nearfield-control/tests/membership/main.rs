@@ -4,4 +4,5 @@ mod cluster;
 mod fencing;
 mod placement;
 mod recovery;
+mod registration;
 mod resizing;
