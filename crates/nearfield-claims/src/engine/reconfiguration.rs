@@ -291,10 +291,12 @@ impl<S: Storage> Engine<S> {
                 Some(true) => {}
             }
         }
+        let may_defer_copy = copyset.may_defer_copy(local);
         let is_complete = match &mut task.work {
             Work::Reassert(_) => task.awaited_peers.is_empty(),
             Work::Copy(_) => has_enough_sources(next, |peer| {
                 peer == local
+                    || may_defer_copy
                     || self
                         .catch_up
                         .get_source(peer)
@@ -308,7 +310,7 @@ impl<S: Storage> Engine<S> {
                     let progress = self.catch_up.get_source(peer).zip(positions.get(&peer));
                     peer == local
                         || progress.is_some_and(|(source, position)| {
-                            source.has_reached(&copyset.shards, *position)
+                            may_defer_copy || source.has_reached(&copyset.shards, *position)
                         })
                 });
                 if is_merged {

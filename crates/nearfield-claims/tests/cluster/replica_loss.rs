@@ -7,6 +7,53 @@ use crate::harness::{Call, Cluster};
 use crate::scenario::Scenario;
 
 #[test]
+fn a_survivor_serves_before_the_new_member_has_copied_its_outcomes() {
+    let mut scenario = Scenario::start();
+    let cluster = &mut scenario.cluster;
+    let replicas = cluster.get_replicas(0);
+    let requests = (0..).filter(|request| cluster.get_replicas(*request) == replicas);
+    let requests = Vec::from_iter(requests.take(20_000));
+    for batch in requests.chunks(500) {
+        for request in batch {
+            cluster.start_call(Call::Claim, scenario.survivor, *request);
+        }
+        cluster.wait_until_idle();
+    }
+    cluster.run_for_millis(2000);
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(14);
+
+    let cluster = &mut scenario.cluster;
+    let shards = cluster
+        .get_map()
+        .get_shard_copyset(compute_key(0).get_shard())
+        .shards
+        .clone();
+    let requests = requests
+        .into_iter()
+        .filter(|request| shards.contains(&compute_key(*request).get_shard()));
+    // The copy proceeds in key order.
+    let last_request = requests
+        .max_by_key(|request| compute_key(*request))
+        .unwrap();
+    let count_copies = |cluster: &mut Cluster| {
+        let replicas = cluster.get_replicas(last_request).into_iter();
+        replicas
+            .filter(|node| {
+                cluster.nodes[*node]
+                    .get_engine()
+                    .is_some_and(|engine| engine.has_local_outcome(compute_key(last_request)))
+            })
+            .count()
+    };
+    assert_eq!(count_copies(cluster), 1);
+    cluster.expect_outcome(Call::Claim, scenario.non_replica, last_request);
+    assert_eq!(cluster.history.count_executions(last_request), 1);
+    assert!(count_copies(cluster) >= 2);
+    cluster.wait_until(5, |cluster| count_copies(cluster) == 3);
+}
+
+#[test]
 fn shards_of_a_dead_node_move_to_the_others() {
     let mut cluster = Cluster::start(4);
     cluster.expect_outcomes(Call::Claim, 1, 0..500);

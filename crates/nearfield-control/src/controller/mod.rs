@@ -9,6 +9,7 @@ mod drain;
 mod endpoint;
 mod incarnations;
 mod leader;
+mod members;
 mod observations;
 mod operation;
 mod reconfiguration;

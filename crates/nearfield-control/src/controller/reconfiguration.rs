@@ -8,6 +8,7 @@ use nearfield_wire::Time;
 
 use super::balancer::Balancer;
 use super::drain::finish_drains;
+use super::members::choose_members;
 use super::recovery::{Context, RecoveryPlan, plan_recovery};
 use crate::map::*;
 use crate::placement::compute_copyset_count;
@@ -58,12 +59,15 @@ impl Reconfigurator {
             let Some(plan) = plan_recovery(context, copyset, draft) else {
                 continue;
             };
-            let members = choose_members(context, copyset, &balancer, draft);
+            let members = choose_members(context, copyset, &plan, &balancer, draft);
             let is_unchanged = members.len() == copyset.current.members.len()
                 && members
                     .iter()
                     .all(|member| member.is_placeholder() || copyset.has_member(*member));
-            if !is_unchanged || plan.missing_disks != copyset.missing_disks {
+            if !is_unchanged
+                || plan.missing_disks != copyset.missing_disks
+                || copyset.has_deferred_copy()
+            {
                 start_reconfiguration(copyset, members, plan, &mut balancer, draft);
             } else if members
                 .iter()
@@ -129,6 +133,9 @@ impl Reconfigurator {
             let copyset = draft.edit_copyset(copyset.id);
             copyset
                 .incomplete_members
+                .retain(|member| copyset.current.members.contains(member));
+            copyset
+                .incomplete_members
                 .extend(incomplete_survivor.copied());
             copyset.next = None;
         } else if next.phase == Phase::Copying {
@@ -146,7 +153,12 @@ impl Reconfigurator {
                 current: next.configuration.clone(),
                 next: None,
                 missing_disks: next.missing_disks.clone(),
-                incomplete_members: Members::new(),
+                incomplete_members: next
+                    .receivers
+                    .iter()
+                    .copied()
+                    .filter(|receiver| copyset.may_defer_copy(*receiver))
+                    .collect(),
             };
         } else if next.recovery == Recovery::Quorum {
             if now < seal_deadline {
@@ -157,77 +169,6 @@ impl Reconfigurator {
             }
         }
     }
-}
-
-/// Returns the members that `copyset` needs after restarts, losses, drains and removals.
-fn choose_members(
-    context: &Context,
-    copyset: &Copyset,
-    balancer: &Balancer,
-    map: &ClusterMap,
-) -> Members {
-    let get_successor = |member: &Incarnation| {
-        context
-            .get_working_incarnation(&map[member.node])
-            .unwrap_or(Incarnation::new_placeholder(member.node))
-    };
-    let mut members: Members = copyset.current.members.iter().map(get_successor).collect();
-    let lacks_quorum = members
-        .iter()
-        .filter(|member| !member.is_placeholder())
-        .count()
-        < QUORUM;
-    // A restarted member catches up quickly, so it does not wait for a full copy to another node.
-    if !lacks_quorum
-        && members
-            .iter()
-            .any(|member| !member.is_placeholder() && !copyset.has_member(*member))
-    {
-        return members;
-    }
-
-    // With a quorum, one member changes at a time and a lost one goes first. The two members that
-    // continue then serve through the seal.
-    let is_draining =
-        |member: &Incarnation| !member.is_placeholder() && !map[member.node].is_active();
-    let is_urgent = lacks_quorum || members.iter().any(is_draining);
-    let is_lost = |member: &Incarnation| {
-        member.is_placeholder() && (is_urgent || context.is_overdue(&map[member.node]))
-    };
-    while let Some(index) = members
-        .iter()
-        .position(is_lost)
-        .or_else(|| members.iter().position(is_draining))
-        && let Some(candidate) = balancer.find_candidate(&members, Some(members[index].node))
-        && (lacks_quorum || balancer.may_receive(candidate))
-    {
-        members[index] = candidate;
-        if !lacks_quorum {
-            return members;
-        }
-    }
-
-    // The cluster may have grown from two nodes, or shrunk to two.
-    let removed_index = members
-        .iter()
-        .position(|member| map[member.node].state != NodeState::Member);
-    if members.len() < REPLICA_COUNT {
-        members.extend(
-            balancer
-                .find_candidate(&members, None)
-                .filter(|candidate| balancer.may_receive(*candidate)),
-        );
-    } else if let Some(index) = removed_index
-        && map
-            .get_nodes()
-            .iter()
-            .filter(|node| node.state == NodeState::Member)
-            .count()
-            < REPLICA_COUNT
-    {
-        members.remove(index);
-    }
-    members
 }
 
 /// Does nothing unless `members` has a quorum of live incarnations.
@@ -251,6 +192,15 @@ fn start_reconfiguration(
         number: draft.get_version(),
         members,
     };
+    if plan.defers_copy() {
+        let new_member = receivers
+            .iter()
+            .find(|receiver| !plan.sources.contains(receiver));
+        draft
+            .edit_copyset(copyset.id)
+            .incomplete_members
+            .extend(new_member.copied());
+    }
     let RecoveryPlan {
         recovery,
         sources,

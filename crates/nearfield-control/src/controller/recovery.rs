@@ -40,6 +40,15 @@ pub(super) struct RecoveryPlan {
     pub missing_disks: Vec<NodeId>,
 }
 
+impl RecoveryPlan {
+    /// Returns whether the shards reopen with one new member, which copies the outcomes afterwards.
+    pub fn defers_copy(&self) -> bool {
+        self.recovery == Recovery::Survivor
+            && self.sources.len() == 1
+            && self.returned_disks.is_empty()
+    }
+}
+
 /// Returns `None` while the copyset has to wait.
 pub(super) fn plan_recovery(
     context: &Context,
@@ -133,7 +142,10 @@ pub(super) fn plan_recovery(
     let has_complete_survivor = survivors
         .iter()
         .any(|survivor| !copyset.incomplete_members.contains(survivor));
-    if missing_nodes.is_empty() || survivors.len() >= required_copy_count {
+    if copyset.has_deferred_copy() && !has_complete_survivor {
+        // The only complete member may have lost its disk, which leaves the missing disks' copies.
+        (missing_nodes.is_empty() && plan.missing_disks.is_empty()).then_some(plan)
+    } else if missing_nodes.is_empty() || survivors.len() >= required_copy_count {
         Some(plan)
     } else if has_complete_survivor {
         plan.recovery = Recovery::Survivor;

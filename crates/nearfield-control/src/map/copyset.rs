@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Members, NodeId};
+use super::{Incarnation, Members, NodeId, QUORUM};
 
 /// The index of a copyset in the map. Indexes are dense and never reused.
 #[derive(
@@ -79,7 +79,8 @@ pub struct Copyset {
     /// Lost nodes that may hold the only copies of saved outcomes. While there are any, identities
     /// that had a dead holder's grant and no outcome in a `Survivor` recovery stay unavailable.
     pub missing_disks: Vec<NodeId>,
-    /// Members of `current` that reported `StepKind::SurvivorIncomplete`.
+    /// Incarnations that the shards cannot continue from alone: members that reported
+    /// `StepKind::SurvivorIncomplete`, and a receiver or member whose copy is deferred.
     pub incomplete_members: Members,
 }
 
@@ -92,6 +93,31 @@ impl Copyset {
 
     pub fn has_member(&self, incarnation: Incarnation) -> bool {
         self.current.members.contains(&incarnation)
+    }
+
+    /// Returns whether `receiver` may complete the pending reconfiguration with the survivor's claim
+    /// records alone. The survivor is in every quorum of the next configuration, so no quorum misses
+    /// an outcome. The following reconfiguration copies them, while the shards serve.
+    pub fn may_defer_copy(&self, receiver: Incarnation) -> bool {
+        self.next.as_ref().is_some_and(|next| {
+            let others = next.receivers.iter().filter(|other| **other != receiver);
+            next.recovery == Recovery::Survivor
+                && next.returned_disks.is_empty()
+                && next.sources.len() == 1
+                && others.eq(&next.sources)
+                && self.incomplete_members.contains(&receiver)
+        })
+    }
+
+    /// Returns whether a member of the current configuration has yet to copy the outcomes.
+    pub fn has_deferred_copy(&self) -> bool {
+        // Only one of three voters can be an incomplete survivor.
+        let voters = self
+            .current
+            .members
+            .iter()
+            .filter(|member| !member.is_placeholder());
+        !self.incomplete_members.is_empty() && voters.count() == QUORUM
     }
 
     /// Returns whether node `id` is a current or next member, or has a disk that is missing.

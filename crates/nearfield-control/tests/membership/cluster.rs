@@ -30,6 +30,8 @@ pub struct Cluster {
     pub is_controller_running: bool,
     /// While this is `Some`, the log has no quorum and collects the controller's requests.
     pub stalled_log: Option<Vec<ControllerAction>>,
+    /// No receiver completes a copy of outcomes.
+    pub is_copying_stalled: bool,
     /// Host `i` runs the node named `i`, which has `NodeId(i)`.
     pub hosts: Vec<Host>,
     pub sent_bytes: usize,
@@ -73,6 +75,7 @@ impl Cluster {
             controller,
             is_controller_running: true,
             stalled_log: None,
+            is_copying_stalled: false,
             hosts: Vec::new(),
             sent_bytes: 0,
             sealed: Vec::new(),
@@ -203,6 +206,13 @@ impl Cluster {
         }
     }
 
+    pub fn resume_copying(&mut self) {
+        self.is_copying_stalled = false;
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.report_steps(false));
+    }
+
     /// Completes the requests that the log has collected, in order.
     pub fn resume_log(&mut self) {
         for action in self.stalled_log.take().into_iter().flatten() {
@@ -254,7 +264,7 @@ impl Cluster {
                 AgentAction::Registered { disk_label, .. } => {
                     host.config.disk_label = Some(disk_label)
                 }
-                AgentAction::MapChanged => host.report_steps(),
+                AgentAction::MapChanged => host.report_steps(self.is_copying_stalled),
                 AgentAction::Drained => host.agent.leave(),
                 AgentAction::Exit(reason) => {
                     (host.exit_reason, host.is_running) = (Some(reason), false)
@@ -265,15 +275,20 @@ impl Cluster {
 }
 
 impl Host {
-    fn report_steps(&mut self) {
+    fn report_steps(&mut self, is_copying_stalled: bool) {
         let incarnation = self.agent.get_incarnation().unwrap();
         for copyset in Arc::clone(self.agent.get_map().unwrap()).get_copysets() {
             let Some(next) = &copyset.next else { continue };
             let is_incomplete = self.is_incomplete_survivor && next.recovery == Recovery::Survivor;
             let is_receiver = next.receivers.contains(&incarnation) && !is_incomplete;
+            let is_stalled = is_copying_stalled
+                && !next
+                    .receivers
+                    .iter()
+                    .any(|receiver| copyset.may_defer_copy(*receiver));
             for (kind, is_complete) in [
                 (StepKind::SurvivorIncomplete, is_incomplete),
-                (StepKind::Copied, is_receiver),
+                (StepKind::Copied, is_receiver && !is_stalled),
                 (StepKind::Merged, is_receiver && copyset.is_sealed()),
                 (
                     StepKind::Reasserted,

@@ -55,13 +55,62 @@ fn a_lost_zone_is_repaired_after_the_delay_and_used_again_when_it_returns() {
 }
 
 #[test]
-fn any_two_of_six_nodes_may_be_lost() {
-    for (first, second) in (0..6).flat_map(|first| (0..first).map(move |second| (first, second))) {
-        let mut cluster = Cluster::start(6, 3);
-        cluster.stop_hosts(&[first, second]);
+fn any_two_nodes_may_be_lost_with_the_leader_however_long_the_copy_takes() {
+    for node_count in [6, 9] {
+        for (first, second) in
+            (0..node_count).flat_map(|first| (0..first).map(move |second| (first, second)))
+        {
+            let mut cluster = Cluster::start(node_count, 3);
+            cluster.is_copying_stalled = true;
+            cluster.stop_hosts(&[first, second]);
+            cluster.is_controller_running = false;
+            cluster.run_for(seconds(2));
+            cluster.is_controller_running = true;
+            cluster.controller.handle_leadership(cluster.now, true);
+            cluster.run_for(seconds(12));
+            assert!(cluster.is_dead(first) && cluster.is_dead(second));
+            assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
+        }
+    }
+}
+
+/// Returns a cluster whose first copyset serves from the last of its three original members.
+fn start_with_deferred_copy() -> (Cluster, [usize; 3]) {
+    let (mut cluster, members) = start_cluster();
+    cluster.is_copying_stalled = true;
+    cluster.stop_hosts(&members[..2]);
+    cluster.run_for(seconds(14));
+    assert!(is_first_copyset_open(&cluster) && get_first_copyset(&cluster).has_deferred_copy());
+    (cluster, members)
+}
+
+#[test]
+fn a_deferred_copy_restores_three_replicas_before_the_repair_delay() {
+    let (mut cluster, _) = start_with_deferred_copy();
+    cluster.resume_copying();
+    cluster.run_until(seconds(1), |cluster| {
+        cluster
+            .get_map()
+            .count_live_members(get_first_copyset(cluster))
+            == REPLICA_COUNT
+    });
+    assert!(get_first_copyset(&cluster).incomplete_members.is_empty());
+}
+
+#[test]
+fn losing_the_survivor_before_the_deferred_copy_waits_for_every_disk() {
+    for last_index in 0..3 {
+        let (mut cluster, mut members) = start_with_deferred_copy();
+        cluster.stop_hosts(&members[2..]);
         cluster.run_for(seconds(14));
-        assert!(cluster.is_dead(first) && cluster.is_dead(second));
-        assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
+        cluster.resume_copying();
+        members.swap(last_index, 2);
+        for member in members {
+            cluster.run_for(seconds(90));
+            assert!(!is_first_copyset_open(&cluster));
+            cluster.restart_host(member);
+        }
+        cluster.run_until(seconds(2), is_first_copyset_open);
     }
 }
 
