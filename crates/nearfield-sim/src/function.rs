@@ -10,6 +10,7 @@ use nearfield_compute::Execution;
 use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
 use nearfield_wire::{Shard, compute_sha256};
 use rand::Rng;
+use rand::rngs::SmallRng;
 use serde_json::json;
 
 use crate::clock::MAX_WALL_CLOCK_STEP;
@@ -19,6 +20,9 @@ use crate::timeline::Timeline;
 pub const FUNCTION_NAMES: [&str; 2] = ["/simulated/short", "/simulated/long"];
 pub const SHORT_FUNCTION_INDEX: u16 = 0;
 pub const FUNCTION_VERSION: &str = "1";
+/// The function that is declared in each of `VERSIONS`.
+pub const VERSIONED_FUNCTION: &str = "/simulated/versioned";
+pub const VERSIONS: [&str; 2] = ["1", "2"];
 const PROGRESS_PERIOD: Duration = Duration::from_millis(400);
 /// A result starts with the parameters' digest, the function's index and the execution ID.
 const RESULT_HEADER_BYTES: usize = 32 + 2 + 8;
@@ -37,9 +41,15 @@ pub fn list_functions() -> Vec<FunctionConfig> {
             FunctionKind::Worker,
         )
     };
+    let declare_version = |version: &str| FunctionConfig {
+        version: version.into(),
+        ..declare_function(VERSIONED_FUNCTION, FunctionClass::Short)
+    };
     vec![
         declare_function(FUNCTION_NAMES[0], FunctionClass::Short),
         declare_function(FUNCTION_NAMES[1], FunctionClass::Long),
+        declare_version(VERSIONS[0]),
+        declare_version(VERSIONS[1]),
     ]
 }
 
@@ -51,7 +61,25 @@ pub fn draw_request(
 ) -> (Request, u16) {
     let is_long = timeline.rng.random_ratio(1, 4);
     let runtime = timeline.draw_duration(if is_long { 0.1..=25.0 } else { 0.001..=0.3 });
-    let rng = &mut timeline.rng;
+    let request = draw_request_with_runtime(
+        &mut timeline.rng,
+        serial_number,
+        is_long,
+        runtime,
+        true,
+        crashes_node,
+    );
+    (request, is_long.into())
+}
+
+pub fn draw_request_with_runtime(
+    rng: &mut SmallRng,
+    serial_number: usize,
+    is_long: bool,
+    runtime: Duration,
+    may_stall: bool,
+    crashes_node: bool,
+) -> Request {
     let blob = rng.random_ratio(1, 8).then(|| {
         // Few distinct blobs, so that different identities share transfers.
         let (byte, length) = choose_value(rng, &[(0, 1), (1, 300), (2, 300), (3, 70_000)]);
@@ -60,7 +88,7 @@ pub fn draw_request(
     let params = json!({
         "serial_number": serial_number,
         "runtime_us": runtime.as_micros() as u64,
-        "stall_us": if rng.random_ratio(1, 25) { 4_000_000 } else { 0 },
+        "stall_us": if may_stall && rng.random_ratio(1, 25) { 4_000_000 } else { 0 },
         "result_bytes": if rng.random_ratio(1, 12) { choose_value(rng, &[9_000, 33_000, 70_000]) } else { 64 },
         "ending": if crashes_node { "crash" } else if rng.random_ratio(1, 12) { "error" } else { "result" },
         "padding": "x".repeat(if rng.random_ratio(1, 8) { 4_200 } else { 0 }),
@@ -68,7 +96,24 @@ pub fn draw_request(
     });
     let request = Request::new(FUNCTION_NAMES[usize::from(is_long)], params.to_string())
         .and_then(|request| blob.into_iter().try_fold(request, Request::with_blob));
-    (request.expect("the request is valid"), is_long.into())
+    request.expect("the request is valid")
+}
+
+pub fn build_versioned_request(serial_number: usize) -> Request {
+    let params = json!({
+        "serial_number": serial_number,
+        "runtime_us": 20_000,
+        "stall_us": 0,
+        "result_bytes": 64,
+        "ending": "result",
+        "image": [],
+    });
+    Request::new(VERSIONED_FUNCTION, params.to_string()).expect("the request is valid")
+}
+
+/// Returns the version of `VERSIONED_FUNCTION` that computed `content`.
+pub fn parse_version(content: &[u8]) -> &'static str {
+    VERSIONS[usize::from(content[32]) - FUNCTION_NAMES.len()]
 }
 
 fn get_field<'a>(params: &'a [u8], name: &str) -> Value<'a> {

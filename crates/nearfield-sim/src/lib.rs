@@ -7,6 +7,7 @@
 //!
 //! This crate may depend on any sans-IO code. Nothing depends on it.
 
+mod activation;
 mod clock;
 mod compute;
 mod consensus;
@@ -18,6 +19,7 @@ mod function;
 mod host;
 mod lifecycle;
 mod network;
+mod planned;
 mod promises;
 mod recorder;
 mod report;
@@ -28,4 +30,4 @@ mod timeline;
 mod trace;
 mod workload;
 
-pub use report::{Coverage, Report, run_seed};
+pub use report::{Coverage, Report, Suite, run_seed, run_suite_seed};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use indicatif::ProgressBar;
 use nearfield_sim::scale::measure_control_traffic;
-use nearfield_sim::{Coverage, run_seed};
+use nearfield_sim::{Coverage, Suite, run_suite_seed};
 use rayon::prelude::*;
 
 #[derive(Parser)]
@@ -18,9 +18,15 @@ enum Command {
         count: u64,
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
+        #[arg(long, default_value = "faults")]
+        suite: Suite,
     },
     /// Run one seed and print every event
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        #[arg(long, default_value = "faults")]
+        suite: Suite,
+    },
     /// Measure control traffic per node, with four routers per compute node
     Scale {
         /// Compute node counts
@@ -31,8 +37,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Sweep { count, first_seed } => sweep_seeds(first_seed, count),
-        Command::Replay { seed } => run_seed(seed, true).failure.is_none(),
+        Command::Sweep {
+            count,
+            first_seed,
+            suite,
+        } => sweep_seeds(suite, first_seed, count),
+        Command::Replay { seed, suite } => run_suite_seed(suite, seed, true).failure.is_none(),
         Command::Scale { sizes } => {
             sizes
                 .into_iter()
@@ -47,14 +57,14 @@ fn main() -> ExitCode {
     }
 }
 
-fn sweep_seeds(first_seed: u64, count: u64) -> bool {
+fn sweep_seeds(suite: Suite, first_seed: u64, count: u64) -> bool {
     // Each failure is printed once, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let (start, progress) = (Instant::now(), ProgressBar::new(count));
     let reports: Vec<_> = (first_seed..first_seed.saturating_add(count))
         .into_par_iter()
         .map(|seed| {
-            let report = run_seed(seed, false);
+            let report = run_suite_seed(suite, seed, false);
             if let Some(failure) = &report.failure {
                 progress.suspend(|| {
                     println!(

@@ -5,6 +5,7 @@ use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
 use nearfield_wire::{ErrorCode, Failure, Role, Time};
 
 use crate::Coverage;
+use crate::activation::FIRST_VERSIONED_CALL_ID;
 use crate::function::{has_stall, parse_error, parse_result};
 use crate::host::{HostId, Process};
 use crate::promises::Exceptions;
@@ -34,6 +35,9 @@ impl Recorder {
     }
 
     pub fn record_send(&mut self, id: u64, time: Time, request: &Request) {
+        if id >= FIRST_VERSIONED_CALL_ID {
+            return;
+        }
         let record = &mut self.history.requests[id as usize];
         let [sent_us, deadline_us] =
             [time, time + request.get_deadline()].map(|time| time.as_nanos() / 1_000);
@@ -52,6 +56,16 @@ impl Simulation {
                 ..
             } = &mut self.recorder;
             match event {
+                Event::Reply {
+                    id: id @ FIRST_VERSIONED_CALL_ID..,
+                    reply: Ok(result),
+                    ..
+                } => self.check_versioned_result(id, &result),
+                Event::Reply { id, .. }
+                | Event::Progress { id, .. }
+                | Event::Resent { id }
+                | Event::ExtraReply { id }
+                    if id >= FIRST_VERSIONED_CALL_ID => {}
                 Event::Progress { id, progress } => history.requests[id as usize]
                     .record_progress((self.timeline.now - progress.age).as_nanos() / 1_000),
                 Event::Overdue { .. } => unreachable!("simulated devices have no deadline_grace"),
@@ -166,7 +180,7 @@ impl Simulation {
             _ => false,
         };
         assert!(
-            has_cause,
+            has_cause && self.scenario.allows_failures,
             "no fault explains the reply to {:?}: {failure}",
             subject.key
         );

@@ -9,6 +9,7 @@ use nearfield_wire::Time;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::planned;
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 
@@ -59,11 +60,39 @@ impl fmt::Display for Coverage {
     }
 }
 
-/// Runs the scenario that `seed` selects. With `is_tracing`, prints every event to standard output.
+/// A family of scenarios, each of which a seed selects.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Suite {
+    /// Overlapping random faults
+    Faults,
+    /// The same, while an operator switches a function's version
+    Versions,
+    /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
+    Planned,
+}
+
+/// Runs `seed` of [`Suite::Faults`].
 pub fn run_seed(seed: u64, is_tracing: bool) -> Report {
+    run_suite_seed(Suite::Faults, seed, is_tracing)
+}
+
+/// Runs the scenario that `seed` selects. With `is_tracing`, prints every event to standard output.
+pub fn run_suite_seed(suite: Suite, seed: u64, is_tracing: bool) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut simulation = Simulation::new(Scenario::generate_random(&mut rng), rng, is_tracing);
-    let failure = catch_unwind(AssertUnwindSafe(|| simulation.run_scenario()))
+    let scenario = match suite {
+        Suite::Faults | Suite::Versions => Scenario::generate_random(&mut rng),
+        Suite::Planned => planned::generate_scenario(&mut rng),
+    };
+    let mut simulation = Simulation::new(scenario, rng, is_tracing);
+    let run_suite = || match suite {
+        Suite::Faults => simulation.run_scenario(),
+        Suite::Versions => {
+            simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
+            simulation.run_scenario();
+        }
+        Suite::Planned => simulation.run_planned_operations(),
+    };
+    let failure = catch_unwind(AssertUnwindSafe(run_suite))
         .err()
         .map(|payload| {
             let literal = payload

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub identity_count: usize,
     pub fault_kinds: Vec<FaultKind>,
     pub fault_count: usize,
+    /// If false, even a busy reply fails the run.
+    pub allows_failures: bool,
 }
 
 pub fn choose_value<T: Copy>(rng: &mut SmallRng, values: &[T]) -> T {
@@ -67,6 +69,7 @@ impl Scenario {
             identity_count: 0,
             fault_kinds: Vec::new(),
             fault_count: 0,
+            allows_failures: true,
         }
     }
 

@@ -9,6 +9,7 @@ use nearfield_wire::{Endpoint, Peer, Role, Time, tlv};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::activation::Activations;
 use crate::consensus::Consensus;
 use crate::controller::handle_consensus_input;
 use crate::faults::FaultState;
@@ -35,6 +36,7 @@ pub struct Simulation {
     pub consensus: Consensus,
     pub workload: Workload,
     pub faults: FaultState,
+    pub activations: Activations,
     pub recorder: Recorder,
     pub is_tracing: bool,
 }
@@ -52,6 +54,7 @@ impl Simulation {
             consensus: Consensus::default(),
             workload: Workload::default(),
             faults: FaultState::default(),
+            activations: Activations::default(),
             recorder: Recorder::default(),
             scenario,
             timeline,

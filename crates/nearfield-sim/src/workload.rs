@@ -64,6 +64,12 @@ impl Simulation {
     pub fn create_subject(&mut self, crashes_node: bool) -> usize {
         let index = self.workload.subjects.len();
         let (request, function) = draw_request(&mut self.timeline, index, crashes_node);
+        self.add_subject(request, function)
+    }
+
+    /// Returns the index of the new subject. `function` is the index of the request's function.
+    pub fn add_subject(&mut self, request: Request, function: u16) -> usize {
+        let index = self.workload.subjects.len();
         let identity = IdentityId {
             params_sha256: request.get_params_sha256(),
             function,

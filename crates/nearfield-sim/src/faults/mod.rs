@@ -166,7 +166,7 @@ impl Simulation {
         }
     }
 
-    fn schedule_fault_step(&mut self, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
+    pub fn schedule_fault_step(&mut self, delay: Duration, step: impl FnOnce(&mut Self) + 'static) {
         self.faults.unfinished_count += 1;
         self.timeline.schedule_callback(delay, |simulation| {
             simulation.faults.unfinished_count -= 1;

@@ -1,0 +1,141 @@
+//! Switches a function between two versions during random faults.
+//!
+//! Once `function activate` has returned, no new call may get the other version's result.
+
+use std::time::Duration;
+
+use nearfield_client::{CallResult, Request};
+use nearfield_control::Operation;
+use nearfield_wire::link::VERSION_LEASE;
+use nearfield_wire::{Role, Time};
+use rand::Rng;
+
+use crate::function::{VERSIONED_FUNCTION, VERSIONS, build_versioned_request, parse_version};
+use crate::host::{Input, Process};
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+/// Calls from this identifier up are outside the history, in which an identity has one version.
+pub const FIRST_VERSIONED_CALL_ID: u64 = 1 << 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Activations continue for this long after the last fault may have begun.
+const EXTRA_DURATION: Duration = Duration::from_secs(40);
+
+#[derive(Default)]
+pub struct Activations {
+    /// The number of activations that have begun.
+    count: usize,
+    /// While the latest is running: when the map or a router last had the other version.
+    last_stale_at: Option<Time>,
+    /// For each call, `count` at its start, or `None` if an activation was running.
+    calls: Vec<Option<usize>>,
+}
+
+impl Activations {
+    fn get_version(&self) -> &'static str {
+        VERSIONS[self.count % VERSIONS.len()]
+    }
+}
+
+impl Simulation {
+    /// Makes one call, advances or begins an activation, and schedules the next step.
+    pub fn run_activation_step(&mut self) {
+        let now = self.timeline.now;
+        if now > Time::ZERO + self.scenario.duration + EXTRA_DURATION {
+            return;
+        }
+        match self.activations.last_stale_at {
+            Some(last_stale_at) => self.advance_activation(last_stale_at),
+            None if self.timeline.rng.random_ratio(1, 60) => {
+                self.activations.count += 1;
+                self.activations.last_stale_at = Some(now);
+            }
+            None => {}
+        }
+        // Few identities, so that most replies come from a content store.
+        let request = build_versioned_request(self.timeline.rng.random_range(0..3));
+        self.start_versioned_call(request);
+        self.schedule_fault_step(POLL_INTERVAL, Self::run_activation_step);
+    }
+
+    pub fn check_versioned_result(&mut self, id: u64, result: &CallResult) {
+        let version = parse_version(&result.content);
+        assert_eq!(
+            version, result.version,
+            "P1: call {id} has a wrong version label"
+        );
+        let activations = &self.activations;
+        if activations.calls[(id - FIRST_VERSIONED_CALL_ID) as usize] == Some(activations.count) {
+            assert_eq!(
+                version,
+                activations.get_version(),
+                "call {id} got the result of an inactive version"
+            );
+            self.recorder
+                .coverage
+                .increment("activation", "checked result");
+        }
+    }
+
+    /// Polls the map and the routers as `function activate` does, from the leading controller's host.
+    fn advance_activation(&mut self, last_stale_at: Time) {
+        let (now, version) = (self.timeline.now, self.activations.get_version());
+        let active_versions = self.consensus.get_map().get_active_versions();
+        let mut is_stale = active_versions
+            .get(VERSIONED_FUNCTION)
+            .is_none_or(|active| active != version);
+        if is_stale {
+            self.submit_operation(Operation::Activate {
+                function: VERSIONED_FUNCTION.into(),
+                version: version.into(),
+            });
+        }
+        let mut has_silent_router = false;
+        for id in self
+            .list_hosts(Role::ZoneRouter)
+            .chain(self.list_hosts(Role::Edge))
+        {
+            let is_reachable = self.hosts[id].is_responsive()
+                && self
+                    .consensus
+                    .leader
+                    .is_some_and(|leader| self.network.are_connected(leader, id));
+            match &self.hosts[id].process {
+                Some(Process::Router(router)) if is_reachable => {
+                    is_stale |= router.list_functions().iter().any(|route| {
+                        route.function.to_string() == VERSIONED_FUNCTION && route.version != version
+                    });
+                }
+                _ => has_silent_router = true,
+            }
+        }
+        if is_stale {
+            self.activations.last_stale_at = Some(now);
+        } else if !has_silent_router || now - last_stale_at >= 2 * VERSION_LEASE {
+            trace!(self, "operation has activated version {version}");
+            self.activations.last_stale_at = None;
+            let name = if has_silent_router {
+                "with a silent router"
+            } else {
+                "on every router"
+            };
+            self.recorder.coverage.increment("activation", name);
+        }
+    }
+
+    fn start_versioned_call(&mut self, request: Request) {
+        let activations = &mut self.activations;
+        let id = FIRST_VERSIONED_CALL_ID + activations.calls.len() as u64;
+        activations.calls.push(
+            activations
+                .last_stale_at
+                .is_none()
+                .then_some(activations.count),
+        );
+        let devices = self.list_hosts(Role::Device);
+        let device = self.timeline.rng.random_range(devices);
+        trace!(self, "call {id} from {}", self.peers[device].name);
+        let request = request.with_deadline(Duration::from_secs(5)).into();
+        self.push_input(device, Input::Call { id, request });
+    }
+}
