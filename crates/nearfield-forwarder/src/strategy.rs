@@ -35,7 +35,7 @@ pub fn select_next_hop(
     let selector = Selector {
         now,
         fib,
-        route: fib.get_route(&entry.target),
+        route: fib.get_route(&entry.target)?,
         entry,
         attempts: entry.get_attempts(),
     };

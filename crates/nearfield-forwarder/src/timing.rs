@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 
-/// A next hop with recent Interests pending is probed after this long without a reply.
+/// A next hop with entries pending is probed after this long without a reply.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(80);
-/// The probe interval of a next hop that is suspected or has only long-running Interests.
-pub const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The probe interval of a next hop that is suspected.
+pub const SUSPECTED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A next hop that sends no reply for this long after a probe is suspected.
-pub const PROBE_TIMEOUT: Duration = Duration::from_millis(130);
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// A timer this late means that the router itself was not running.
 pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
@@ -20,19 +20,23 @@ pub const LATE_TIMER_GRACE: Duration = Duration::from_millis(50);
 /// which names the compute node, normally arrives first.
 pub const EDGE_PROGRESS_MARGIN: Duration = Duration::from_millis(40);
 
+/// For this long after a router starts or its routes change, a request without a route waits for
+/// one, and it waits at most this long. That covers a neighbour's restart and the redial.
+pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
 pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
 
 /// The `retry_after_ms` of a busy reply from a full table.
 pub const RETRY_AFTER_MS: u32 = 100;
 
-// Failover within 300 ms leaves time for the second next hop's round trips.
-const _: () = assert!(PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis() <= 250);
-// A long execution fails over, and reports progress on the new path, well before it times out.
+// A failover may delay a request by 300 ms. Detection leaves 90 ms of that for the backlog of moved
+// entries, and for a claim that meets the same silent node as a replica.
 const _: () = assert!(
-    4 * (SLOW_PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis())
-        < PROGRESS_TIMEOUT.as_millis()
+    PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis() + LATE_TIMER_GRACE.as_millis() <= 210
 );
+// A request that has waited for a route still has time for its first progress report.
+const _: () = assert!(2 * ROUTE_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis());
 // A failure notice is at most 200 ms late.
 const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_millis() < 200);
 

@@ -99,6 +99,9 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let refusal = self.find_refusal(now);
+        // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
+        let max_jobs = self.settings.max_pending_identities;
+        let has_table_space = self.jobs.len() <= max_jobs - max_jobs / 4;
         let job = get_job(&mut self.jobs, key);
         match job.function_index {
             Some(index) if refusal.is_none() && self.catalog.get_start_error(index).is_none() => {
@@ -169,7 +172,7 @@ impl<S: Storage> Executor<S> {
         }
         let may_queue = match job.queue_policy {
             QueuePolicy::Never => false,
-            QueuePolicy::IfSpace => self.scheduler.has_queue_space(index),
+            QueuePolicy::IfSpace => has_table_space && self.scheduler.has_queue_space(index),
             QueuePolicy::Always => true,
         };
         if may_queue && refusal.is_none() {

@@ -83,6 +83,22 @@ fn queue_is_bounded_and_runs_when_a_slot_is_free() {
 }
 
 #[test]
+fn queued_jobs_leave_table_space_for_saved_results() {
+    let mut cluster = Cluster::with_queue_per_slot(100);
+    let saved = create_plain_identity(0);
+    cluster.send_interest(0, &saved);
+    cluster.finish_execution(0, Ok(b"saved"));
+    for number in 1..10 {
+        cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE);
+    }
+    let token = cluster.send_flagged_interest(0, &saved, InterestFlags::MAY_QUEUE);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"saved".into()))
+    );
+}
+
+#[test]
 fn queued_job_takes_a_result_that_another_node_saves() {
     let mut cluster = Cluster::new();
     cluster.send_interest(0, &create_plain_identity(1));

@@ -87,6 +87,10 @@ pub fn create_plain_identity(number: u32) -> Identity {
 impl Cluster {
     /// Each node has one short slot and one queue position.
     pub fn new() -> Self {
+        Self::with_queue_per_slot(1)
+    }
+
+    pub fn with_queue_per_slot(queue_per_slot: u32) -> Self {
         let descriptors =
             Vec::from_iter((0..NODE_COUNT).map(get_name).map(|name| NodeDescriptor {
                 zone: name.clone(),
@@ -97,7 +101,7 @@ impl Cluster {
         let now = Time::from_millis(100_000);
         let hosts = descriptors
             .into_iter()
-            .map(|descriptor| Host::new(now, descriptor, &map))
+            .map(|descriptor| Host::new(now, descriptor, &map, queue_per_slot))
             .collect();
         let mut cluster = Self {
             now,
@@ -239,7 +243,12 @@ impl Cluster {
 }
 
 impl Host {
-    fn new(now: Time, descriptor: NodeDescriptor, map: &Arc<ClusterMap>) -> Self {
+    fn new(
+        now: Time,
+        descriptor: NodeDescriptor,
+        map: &Arc<ClusterMap>,
+        queue_per_slot: u32,
+    ) -> Self {
         let declare =
             |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
         let own_name = descriptor.name.clone();
@@ -250,7 +259,7 @@ impl Host {
             dead_host_locks: Vec::new(),
             settings: ComputeSettings {
                 slots: 1,
-                queue_per_slot: 1,
+                queue_per_slot,
                 max_pending_identities: 4,
                 ..ComputeSettings::default()
             },

@@ -7,8 +7,8 @@ use std::time::Duration;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, Failure, Interest, InterestFlags, Nack, Outbox, Packet, PacketError,
-    Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
+    BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
+    PacketError, Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
 };
 
 use super::Forwarder;
@@ -85,15 +85,16 @@ impl<O: Observer> Forwarder<O> {
         prepared: Option<&PreparedFrame>,
         out: &mut impl Outbox,
     ) -> Result<(), Refusal> {
-        let target = self.authorize_function(face, interest.prefix)?;
+        let target = self.authorize_function(now, face, interest.prefix)?;
         let native_token =
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
-        let create_arrival = |waiter: Waiter| Arrival {
-            waiter: waiter.with_timeout(Duration::from_millis(interest.lifetime_ms)),
-            scope: InterestFlags::empty(),
-            uploads: Vec::new(),
+        let create_arrival = |waiter: Waiter| {
+            Arrival::new(
+                now,
+                waiter.with_timeout(Duration::from_millis(interest.lifetime_ms)),
+            )
         };
         if let Some(prepared) = prepared
             && let Some(params) = prepared.params.clone().transpose()?
@@ -198,9 +199,8 @@ impl<O: Observer> Forwarder<O> {
         self.look_up_request(
             now,
             Arrival {
-                waiter,
                 scope,
-                uploads: Vec::new(),
+                ..Arrival::new(now, waiter)
             },
             request,
             out,
@@ -211,7 +211,8 @@ impl<O: Observer> Forwarder<O> {
     /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
     #[inline]
     pub(super) fn authorize_function(
-        &self,
+        &mut self,
+        now: Time,
         face: &Face,
         function: &[u8],
     ) -> Result<Rc<Target>, Refusal> {
@@ -226,14 +227,26 @@ impl<O: Observer> Forwarder<O> {
         }
         match self.fib.find_route(function) {
             Some(route) => Ok(route.active.clone()),
-            None if self.fib.has_functions() => Err((
-                ErrorCode::UnknownFunction,
-                format!("no function is named {}", format_name(function)),
-            )),
-            None => Err((
-                ErrorCode::Unavailable,
-                "the edge router has no route to any compute node".into(),
-            )),
+            None => self.admit_unlisted_function(now, function),
+        }
+    }
+
+    /// An edge router that knows no function cannot tell whether `function` exists, or its version.
+    #[cold]
+    fn admit_unlisted_function(
+        &mut self,
+        now: Time,
+        function: &[u8],
+    ) -> Result<Rc<Target>, Refusal> {
+        match format_name(function).parse::<FunctionName>() {
+            Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
+                .expects_routes(now)
+                .then(|| Target::without_version(name))
+                .ok_or_else(|| {
+                    let message = "the edge router has no route to any compute node";
+                    (ErrorCode::Unavailable, message.into())
+                }),
+            _ => Err(refuse_unknown_function(function)),
         }
     }
 
@@ -311,6 +324,11 @@ impl<O: Observer> Forwarder<O> {
             .record_refusal(face, function, target, &failure);
         failure
     }
+}
+
+pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
+    let message = format!("no function is named {}", format_name(function));
+    (ErrorCode::UnknownFunction, message)
 }
 
 fn send_refusal(face: &Face, token: &[u8], name: &[u8], failure: &Failure, out: &mut impl Outbox) {

@@ -125,7 +125,8 @@ impl<O: Observer> Forwarder<O> {
             digest: Some(&entry.digest),
         };
         if let Ok(content) = reply {
-            let retention = self.fib.get_route(&entry.target).description.retention;
+            let route = self.fib.get_route(&entry.target);
+            let retention = route.and_then(|route| route.description.retention);
             let expiry =
                 retention.map_or(Time::MAX, |retention| now + retention / RETENTION_DIVISOR);
             self.content_store
@@ -151,14 +152,18 @@ impl<O: Observer> Forwarder<O> {
         }
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
-            // The edge was out of contact when it chose this waiter's version, and an activation
-            // has replaced it.
-            if waiter.arrived_at > entry.target.superseded_at.get() && waiter.face.is_device() {
-                let target = &self.fib.get_route(&entry.target).active.clone();
+            if let Some(target) = &self.fib.find_successor(&entry.target, waiter.arrived_at)
+                && waiter.face.is_device()
+            {
                 let arrival = Arrival {
                     waiter,
                     scope: entry.scope,
                     uploads: uploads.clone(),
+                    last_progress: if entry.awaits_first_route {
+                        entry.last_progress
+                    } else {
+                        now
+                    },
                 };
                 self.look_up_request(now, arrival, Request { target, ..request }, out);
             } else {

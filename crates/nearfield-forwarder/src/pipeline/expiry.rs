@@ -10,7 +10,7 @@ use crate::replier::Request;
 use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
 use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
-use crate::timing::EDGE_PROGRESS_MARGIN;
+use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
 
 /// The most timers that one event handles, so that a mass expiry interleaves with other traffic.
 const MAX_TIMERS_PER_EVENT: usize = 4096;
@@ -52,11 +52,12 @@ impl<O: Observer> Forwarder<O> {
 
     #[inline]
     fn get_progress_deadline(&self, entry: &Entry) -> Time {
-        let mut deadline = entry.last_progress + PROGRESS_TIMEOUT;
-        if self.config.role == Role::Edge {
-            deadline += EDGE_PROGRESS_MARGIN;
-        }
-        deadline.max(self.grace_until)
+        let timeout = match self.config.role {
+            _ if entry.awaits_first_route => ROUTE_TIMEOUT,
+            Role::Edge => PROGRESS_TIMEOUT + EDGE_PROGRESS_MARGIN,
+            _ => PROGRESS_TIMEOUT,
+        };
+        (entry.last_progress + timeout).max(self.grace_until)
     }
 
     fn fail_stalled_entry(
@@ -68,8 +69,7 @@ impl<O: Observer> Forwarder<O> {
     ) {
         // If the work never began, an earlier `unavailable` explains the wait better than a timeout
         // does.
-        let extension = self.pit.get(id).extension.as_ref();
-        let last_refusal = extension.and_then(|extension| extension.last_refusal.as_ref());
+        let last_refusal = self.pit.get(id).get_last_refusal();
         let is_unavailable =
             last_refusal.is_some_and(|failure| failure.code == ErrorCode::Unavailable);
         let Some(hop) = self

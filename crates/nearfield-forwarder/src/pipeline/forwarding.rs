@@ -4,6 +4,7 @@
 use nearfield_wire::{ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Time};
 
 use super::Forwarder;
+use super::admission::refuse_unknown_function;
 use crate::Observer;
 use crate::strategy::{Choice, select_next_hop};
 use crate::table::entry::{Attempt, AttemptState};
@@ -15,10 +16,20 @@ use crate::table::pit::EntryId;
 const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 
 impl<O: Observer> Forwarder<O> {
-    /// Gives an entry without a next hop another one, or else answers its waiters.
+    /// Sends an entry's first Interest. Without a next hop, the entry waits for one while routes are
+    /// changing, and fails otherwise.
     #[inline]
-    pub(super) fn forward_or_fail(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
-        if !self.assign_next_hop(now, id, Health::Suspected, out) {
+    pub(super) fn forward_new_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        if self.assign_next_hop(now, id, Health::Suspected, out) {
+            return;
+        }
+        let expects_routes = self.expects_routes(now);
+        let entry = self.pit.get_mut(id);
+        if expects_routes && !entry.is_speculative() && entry.get_last_refusal().is_none() {
+            entry.awaits_first_route = true;
+            self.pit.set_hop(id, None);
+            self.schedule_expiry(now, id);
+        } else {
             self.fail_unroutable_entry(now, id, out);
         }
     }
@@ -52,10 +63,18 @@ impl<O: Observer> Forwarder<O> {
             ErrorCode::ProgressTimeout | ErrorCode::MissingBlob
         );
         self.end_attempt(id, state);
-        self.pit.get_mut(id).ensure_extension().last_refusal = Some(failure);
-        if !is_path_independent {
-            self.forward_or_fail(now, id, out);
-        } else if !self.resume_attempt(now, id, Health::Draining) {
+        // Without `MAY_QUEUE` a node answers busy before any lookup, although the result may be
+        // saved. Only a router that continues the search may receive that reply.
+        let entry = self.pit.get_mut(id);
+        if state != AttemptState::Busy || entry.is_final_attempt || entry.is_speculative() {
+            entry.ensure_extension().last_refusal = Some(failure);
+        }
+        let has_next_hop = if is_path_independent {
+            self.resume_attempt(now, id, Health::Draining)
+        } else {
+            self.assign_next_hop(now, id, Health::Suspected, out)
+        };
+        if !has_next_hop {
             self.fail_unroutable_entry(now, id, out);
         }
     }
@@ -64,28 +83,41 @@ impl<O: Observer> Forwarder<O> {
     /// its progress timeout, which lets it outlast a restart.
     pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {
         self.fib.remove_hop(hop);
-        self.has_route_change = true;
+        self.record_route_change(now);
         for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
             self.pit.set_hop(id, None);
             self.reroute_entry(now, id, Health::Suspected, out);
         }
     }
 
-    /// Tries to move the entries that have no next hop or a suspected one. Without an alternative
-    /// they stay, so a false suspicion fails no request.
+    /// Tries to move the entries that have no next hop, a suspected one, or a zone router that has
+    /// withdrawn their route. Without an alternative they stay, so a false suspicion fails no
+    /// request.
     pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        for id in self.pit.list_entries(None) {
-            self.reroute_entry(now, id, Health::Suspected, out);
+        for id in self.pit.list_entries(None).into_iter().rev() {
+            if self.pit.get(id).target.has_version() {
+                self.reroute_entry(now, id, Health::Suspected, out);
+            } else if self.fib.has_functions() {
+                // If the function exists, `finish_entry` admits the waiters under its version.
+                let (code, message) =
+                    refuse_unknown_function(self.pit.get(id).target.function.as_bytes());
+                let failure = self.replier.create_failure(code, message);
+                self.finish_entry(now, id, Err(&failure), out);
+            }
         }
-        let suspected_hops: Vec<_> = self
+        let is_edge = self.config.role == Role::Edge;
+        let blocked_hops: Vec<_> = self
             .fib
             .iter_hops()
-            .filter(|(_, hop)| hop.is_suspected)
-            .map(|(index, _)| index)
+            .filter(|&(index, hop)| hop.is_suspected || (is_edge && self.fib.lacks_route(index)))
+            .map(|(index, hop)| (index, hop.is_suspected))
             .collect();
-        for hop in suspected_hops {
+        for (hop, is_suspected) in blocked_hops {
             for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
-                self.reroute_entry(now, id, Health::Draining, out);
+                let route = self.fib.get_route(&self.pit.get(id).target);
+                if is_suspected || route.and_then(|route| route.get_cost(hop)).is_none() {
+                    self.reroute_entry(now, id, Health::Draining, out);
+                }
             }
         }
     }
@@ -254,6 +286,7 @@ impl<O: Observer> Forwarder<O> {
         self.pit.set_hop(id, Some(choice.hop));
         let entry = self.pit.get_mut(id);
         entry.is_final_attempt = choice.is_final;
+        entry.awaits_first_route = false;
         let hop = self.fib.get_hop_mut(choice.hop);
         hop.record_interest(now, entry.target.class, was_idle);
         self.next_liveness_check = self

@@ -71,15 +71,14 @@ impl<O: Observer> Forwarder<O> {
         request: LocalRequest<'_>,
         out: &mut impl Outbox,
     ) -> Result<(), Refusal> {
-        let target = self.authorize_function(face, function.as_bytes())?;
+        let target = self.authorize_function(now, face, function.as_bytes())?;
         let mut flags = InterestFlags::NATIVE;
         flags.set(InterestFlags::PROGRESS, request.wants_progress);
         let waiter =
             Waiter::new(now, face.clone(), flags, request.token).with_timeout(request.timeout);
         let arrival = Arrival {
-            waiter,
-            scope: InterestFlags::empty(),
             uploads: request.blobs,
+            ..Arrival::new(now, waiter)
         };
         match request.params {
             Params::Encoded(input) => {

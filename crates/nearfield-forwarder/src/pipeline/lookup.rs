@@ -24,6 +24,20 @@ pub struct Arrival {
     pub scope: InterestFlags,
     /// Content that the router must serve for the requester.
     pub uploads: Vec<(Sha256Digest, Bytes)>,
+    /// The progress timeout of a new entry counts from here.
+    pub last_progress: Time,
+}
+
+impl Arrival {
+    #[inline]
+    pub fn new(now: Time, waiter: Waiter) -> Self {
+        Self {
+            waiter,
+            scope: InterestFlags::empty(),
+            uploads: Vec::new(),
+            last_progress: now,
+        }
+    }
 }
 
 impl<O: Observer> Forwarder<O> {
@@ -38,6 +52,7 @@ impl<O: Observer> Forwarder<O> {
             waiter,
             scope,
             mut uploads,
+            last_progress,
         } = arrival;
         let identity = request.get_identity();
         let short_hash = self.compute_short_hash(identity);
@@ -75,14 +90,14 @@ impl<O: Observer> Forwarder<O> {
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter, request),
-            None => self.create_entry(now, waiter, request, short_hash, scope),
+            None => self.create_entry(last_progress, waiter, request, short_hash, scope),
         };
         if let Some(owner) = owner {
             self.store_uploads(id, &owner, uploads);
         }
         self.schedule_expiry(now, id);
         if pending.is_none() {
-            self.forward_or_fail(now, id, out);
+            self.forward_new_entry(now, id, out);
         }
     }
 
@@ -108,7 +123,7 @@ impl<O: Observer> Forwarder<O> {
     #[inline]
     fn create_entry(
         &mut self,
-        now: Time,
+        last_progress: Time,
         waiter: Waiter,
         request: Request<'_>,
         short_hash: u32,
@@ -125,8 +140,9 @@ impl<O: Observer> Forwarder<O> {
             scope,
             is_final_attempt: false,
             creator: waiter.face.clone(),
-            last_progress: now,
+            last_progress,
             has_progress: false,
+            awaits_first_route: false,
             first_waiter: Some(waiter),
             extension: None,
         };

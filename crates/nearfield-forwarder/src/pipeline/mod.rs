@@ -47,6 +47,8 @@ pub struct Forwarder<O = ()> {
     announcer: Announcer,
     /// A next hop has announced, closed or recovered in the current batch of events.
     has_route_change: bool,
+    /// When a next hop last announced or closed, or else when the first request arrived.
+    routes_changed_at: Option<Time>,
     /// Reports to send when the current batch of events ends.
     progress_batches: BTreeMap<FaceId, Vec<ProgressReport>>,
     waiter_count: u64,
@@ -75,6 +77,7 @@ impl<O: Observer> Forwarder<O> {
             relays: RelayTable::default(),
             announcer: Announcer::default(),
             has_route_change: false,
+            routes_changed_at: None,
             progress_batches: BTreeMap::new(),
             waiter_count: 0,
             next_liveness_check: Time::MAX,
@@ -190,7 +193,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.fib.set_announcement(hop, announcement);
-                self.has_route_change = true;
+                self.record_route_change(now);
             }
             (LinkMessage::Progress(reports), Some(hop)) => self.handle_progress(now, hop, &reports),
             (LinkMessage::Transfer(message), _) => {

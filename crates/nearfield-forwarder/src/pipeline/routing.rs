@@ -7,7 +7,7 @@ use super::Forwarder;
 use crate::Observer;
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
-use crate::timing::DRAIN_PERIOD;
+use crate::timing::{DRAIN_PERIOD, ROUTE_TIMEOUT};
 
 /// What the router last announced.
 #[derive(Debug, Default, PartialEq)]
@@ -76,6 +76,17 @@ impl<O: Observer> Forwarder<O> {
             }
         }
         self.replier.fail_paced_replies(now, &failure, out);
+    }
+
+    pub(super) fn record_route_change(&mut self, now: Time) {
+        self.has_route_change = true;
+        self.routes_changed_at = Some(now);
+    }
+
+    /// Whether a missing route may be about to arrive, because the router has just started or a
+    /// next hop has just closed or announced.
+    pub(super) fn expects_routes(&mut self, now: Time) -> bool {
+        now < *self.routes_changed_at.get_or_insert(now) + ROUTE_TIMEOUT
     }
 
     pub(super) fn update_announcements(&mut self, out: &mut impl Outbox) {

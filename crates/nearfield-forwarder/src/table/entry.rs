@@ -39,6 +39,8 @@ pub struct Entry {
     /// The entry's creation, until the first report.
     pub last_progress: Time,
     pub has_progress: bool,
+    /// The entry has never had a next hop.
+    pub awaits_first_route: bool,
     pub extension: Option<Box<Extension>>,
 }
 
@@ -132,6 +134,10 @@ impl Entry {
         self.extension
             .as_ref()
             .map_or(&[], |extension| &extension.attempts)
+    }
+
+    pub fn get_last_refusal(&self) -> Option<&Failure> {
+        self.extension.as_ref()?.last_refusal.as_ref()
     }
 
     /// Whether another zone router is only looking for a free slot, and will try elsewhere after a

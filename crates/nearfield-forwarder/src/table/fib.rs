@@ -21,7 +21,8 @@ pub struct Target {
     /// Once another version is active: the time after which its activation may have been reported
     /// as complete.
     pub superseded_at: Cell<Time>,
-    route_index: usize,
+    /// `None` for a target without a version.
+    route_index: Option<usize>,
 }
 
 impl Target {
@@ -32,8 +33,24 @@ impl Target {
             version: version.into(),
             class: route.class,
             superseded_at: Cell::new(Time::MAX),
-            route_index,
+            route_index: Some(route_index),
         })
+    }
+
+    /// Creates the target of a request that waits until the router learns its functions.
+    pub fn without_version(function: FunctionName) -> Rc<Self> {
+        Rc::new(Self {
+            function_text: function.to_string(),
+            function,
+            version: "".into(),
+            class: FunctionClass::default(),
+            superseded_at: Cell::new(Time::MAX),
+            route_index: None,
+        })
+    }
+
+    pub fn has_version(&self) -> bool {
+        self.route_index.is_some()
     }
 
     #[inline]
@@ -137,19 +154,38 @@ impl Fib {
     }
 
     #[inline]
-    pub fn get_route(&self, target: &Target) -> &Route {
-        &self.routes[target.route_index]
+    pub fn get_route(&self, target: &Target) -> Option<&Route> {
+        Some(&self.routes[target.route_index?])
     }
 
-    /// Returns the target for any `version` of a known function.
+    /// Returns the target that replaces `target` for a device's request from `arrived_at`. There is
+    /// one if the edge router then knew no version, or was out of contact during an activation.
+    #[inline]
+    pub fn find_successor(&self, target: &Target, arrived_at: Time) -> Option<Rc<Target>> {
+        let route = match self.get_route(target) {
+            Some(route) => (arrived_at > target.superseded_at.get()).then_some(route),
+            None => self.find_route(target.function.as_bytes()),
+        };
+        Some(route?.active.clone())
+    }
+
+    /// Whether some function is not reachable through `hop`.
+    pub fn lacks_route(&self, hop: HopIndex) -> bool {
+        self.routes
+            .iter()
+            .any(|route| route.get_cost(hop).is_none())
+    }
+
+    /// Returns the target for any `version` of a function that is or was listed.
     #[inline]
     pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
-        let route = self.find_route(function)?;
+        let route_index = *self.route_indexes.get(function)?;
+        let route = &self.routes[route_index];
         if route.active.version.as_bytes() == version {
             return Some(route.active.clone());
         }
         Some(Target::new(
-            route.active.route_index,
+            route_index,
             &route.description,
             str::from_utf8(version).ok()?,
         ))

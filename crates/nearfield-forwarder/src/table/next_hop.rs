@@ -5,7 +5,7 @@ use std::time::Duration;
 use nearfield_wire::link::{Announcement, FunctionClass};
 use nearfield_wire::{FaceId, Peer, Time, compute_sha256};
 
-use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT, SLOW_PROBE_INTERVAL};
+use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT, SUSPECTED_PROBE_INTERVAL};
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,6 @@ pub struct NextHop {
     pub unanswered_probe: Option<Time>,
     /// The last reply, or the Interest that ended an idle period.
     pub silent_since: Time,
-    last_interest: Time,
     loads: [Load; 2],
 }
 
@@ -66,7 +65,6 @@ impl NextHop {
             is_suspected: false,
             unanswered_probe: None,
             silent_since: Time::ZERO,
-            last_interest: Time::ZERO,
             loads: Default::default(),
         }
     }
@@ -122,7 +120,6 @@ impl NextHop {
         if was_idle {
             self.silent_since = now;
         }
-        self.last_interest = now;
         let load = &mut self.loads[class as usize];
         load.free_slots = load.free_slots.saturating_sub(1);
     }
@@ -140,13 +137,11 @@ impl NextHop {
     /// Returns when to send the next probe, or to suspect the hop if one is unanswered.
     #[inline]
     pub fn get_check_time(&self, has_entries: bool) -> Time {
-        let has_recent_interest = self.silent_since < self.last_interest + SLOW_PROBE_INTERVAL;
         match self.unanswered_probe {
-            Some(sent_at) if self.is_suspected => sent_at + SLOW_PROBE_INTERVAL,
+            Some(sent_at) if self.is_suspected => sent_at + SUSPECTED_PROBE_INTERVAL,
             Some(sent_at) => sent_at + PROBE_TIMEOUT,
             None if !has_entries => Time::MAX,
-            None if has_recent_interest => self.silent_since + PROBE_INTERVAL,
-            None => self.silent_since + SLOW_PROBE_INTERVAL,
+            None => self.silent_since + PROBE_INTERVAL,
         }
     }
 }

@@ -18,7 +18,7 @@ fn find_active_router(network: &Network, zone: &Zone) -> NodeId {
 fn fail_over_compute(network: &mut Network, zone: &Zone) -> (Job, Job) {
     let job = network.start_job(zone, &Call::new(1));
     network.set_paused(job.node, true);
-    network.advance_ms(215);
+    network.advance_ms(DETECTION_MS);
     (job, expect_one(network.take_jobs(&zone.computes)))
 }
 
@@ -49,13 +49,13 @@ fn silent_node_gets_no_new_interest_until_it_answers() {
 
 #[test]
 fn silent_zone_router_is_replaced_at_any_age_of_the_entry() {
-    for (age_ms, max_delay_ms) in [(0, 215), (250, 215), (30_000, 635)] {
+    for age_ms in [0, 250, 30_000] {
         let (mut network, zone) = create_zone(2, 1);
         let job = network.start_job(&zone, &Call::new(1));
         network.run_with_progress(&job, age_ms);
         let router = find_active_router(&network, &zone);
         network.set_paused(router, true);
-        network.advance_ms(max_delay_ms);
+        network.advance_ms(DETECTION_MS);
         let retry = expect_one(network.take_jobs(&zone.computes));
         network.run_with_progress(&retry, 10_000);
         network.send_result(&job);
@@ -120,7 +120,7 @@ fn suspected_node_still_supplies_progress_and_the_result() {
 fn failover_does_not_reset_the_progress_timeout() {
     let (mut network, zone) = create_zone(1, 2);
     fail_over_compute(&mut network, &zone);
-    network.advance_ms(3002 - 215);
+    network.advance_ms(3002 - DETECTION_MS);
     network.assert_failure(zone.devices[0], ErrorCode::ProgressTimeout);
 }
 
@@ -129,9 +129,9 @@ fn entry_waits_for_its_only_compute_node_to_restart() {
     let (mut network, zone) = create_zone(1, 1);
     network.start_job(&zone, &Call::new(1));
     network.disconnect_node(zone.computes[0]);
+    network.advance_ms(2000);
     network.send_call(zone.devices[1], &Call::new(2));
     network.assert_failure(zone.devices[1], ErrorCode::Unavailable);
-    network.advance_ms(2000);
     network.connect_nodes(zone.computes[0], zone.routers[0]);
     network.send_announcement(zone.computes[0], create_announcement("1", 2));
     let retry = expect_one(network.take_jobs(&zone.computes));

@@ -6,6 +6,7 @@ mod failover;
 mod identity;
 mod large_results;
 mod lifetime;
+mod missing_routes;
 mod network;
 mod peers;
 mod placement;

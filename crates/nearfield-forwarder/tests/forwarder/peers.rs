@@ -18,6 +18,8 @@ use crate::network::{Network, NodeId};
 
 pub const OCR: &str = "/port/ocr";
 pub const PLAN: &str = "/port/plan";
+/// A router suspects a silent next hop within this time.
+pub const DETECTION_MS: u64 = 165;
 
 pub fn encode_params(id: usize) -> Vec<u8> {
     nearfield_canonical::canonicalize_json(format!(r#"{{"id":{id}}}"#).as_bytes()).unwrap()

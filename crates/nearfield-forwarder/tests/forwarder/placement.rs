@@ -100,7 +100,7 @@ fn zone_without_responsive_compute_nodes_uses_another_zone() {
     let (mut network, [quay, yard], _) = create_two_zones(1);
     network.set_paused(quay.computes[0], true);
     network.send_call(quay.devices[0], &Call::new(1));
-    network.advance_ms(215);
+    network.advance_ms(DETECTION_MS);
     let job = expect_one(network.take_jobs(&yard.computes));
     network.send_failure(&job, ErrorCode::Busy);
     let queued_job = expect_one(network.take_jobs(&yard.computes));
@@ -117,7 +117,7 @@ fn many_nodes_that_fall_silent_together_cost_one_extra_probe_timeout() {
         .iter()
         .for_each(|&node| network.set_paused(node, true));
     network.send_call(quay.devices[0], &Call::new(1));
-    network.advance_ms(345);
+    network.advance_ms(245);
     expect_one(network.take_jobs(&yard.computes));
 }
 
@@ -127,7 +127,7 @@ fn spill_to_a_silent_node_of_another_zone_returns_to_the_local_queue() {
     network.set_paused(yard.computes[0], true);
     let job = network.start_job(&quay, &Call::new(1));
     network.send_failure(&job, ErrorCode::Busy);
-    network.advance_ms(215);
+    network.advance_ms(DETECTION_MS);
     assert!(
         expect_one(network.take_jobs(&quay.computes))
             .flags
@@ -144,7 +144,7 @@ fn spill_does_not_wait_for_a_silent_node_when_its_neighbour_is_busy() {
     network.send_failure(&job, ErrorCode::Busy);
     let spilled_job = expect_one(network.take_jobs(&yard.computes));
     network.set_paused(spilled_job.node, true);
-    network.advance_ms(215);
+    network.advance_ms(DETECTION_MS);
     let retry = expect_one(network.take_jobs(&yard.computes));
     network.send_failure(&retry, ErrorCode::Busy);
     let queued_job = expect_one(network.take_jobs(&quay.computes));
@@ -160,4 +160,30 @@ fn spill_is_not_retried_after_unavailable() {
         network.send_failure(&job, ErrorCode::Unavailable);
     }
     network.assert_failure(quay.devices[0], ErrorCode::Unavailable);
+}
+
+#[test]
+fn busy_without_a_lookup_is_not_final_after_the_last_allowed_failure() {
+    let (mut network, zone) = create_zone(1, 5);
+    let slow_job = network.start_job(&zone, &Call::new(1));
+    assert!(!slow_job.flags.contains(InterestFlags::MAY_QUEUE));
+    network.set_paused(slow_job.node, true);
+    network.advance_ms(DETECTION_MS);
+    for _ in 0..4 {
+        let job = expect_one(network.take_jobs(&zone.computes));
+        network.send_failure(&job, ErrorCode::Unavailable);
+    }
+    network.set_paused(slow_job.node, false);
+    network.send_failure(&slow_job, ErrorCode::Busy);
+    network.assert_failure(zone.devices[0], ErrorCode::Unavailable);
+}
+
+#[test]
+fn busy_without_a_lookup_is_not_final_after_the_next_hops_close() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.send_failure(&job, ErrorCode::Busy);
+    network.disconnect_node(job.node);
+    network.advance_ms(3100);
+    network.assert_failure(zone.devices[0], ErrorCode::Unavailable);
 }

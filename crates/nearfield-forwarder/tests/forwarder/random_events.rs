@@ -1,7 +1,7 @@
 //! Random requests, replies and faults across two zones.
 
 use nearfield_wire::link::decode_token;
-use nearfield_wire::{ErrorCode, IdentityRef, Packet};
+use nearfield_wire::{ErrorCode, IdentityRef, InterestFlags, Packet};
 use proptest::prelude::*;
 
 use crate::blobs::Download;
@@ -26,9 +26,11 @@ fn check_events(events: Vec<(u8, usize)>) {
     }
     let zones = [quay, yard];
     let (mut request_ids, mut jobs) = (Vec::new(), Vec::<Job>::new());
+    // The parameters that a node has refused as busy after a lookup.
+    let mut missed_params = Vec::new();
     for (epoch, (kind, value)) in (2..).zip(events) {
         let (zone, index, argument) = (&zones[value % 2], value / 2 % 2, value / 4);
-        let job = jobs.iter().rev().nth(argument % 4);
+        let job = jobs.iter_mut().rev().nth(argument % 4);
         match (kind, job) {
             (0..4, _) => {
                 let token = (request_ids.len() as u64).to_be_bytes().into();
@@ -43,9 +45,17 @@ fn check_events(events: Vec<(u8, usize)>) {
                 );
             }
             (4, Some(job)) => network.send_result(job),
-            (5 | 6, Some(job)) => network.send_failure(job, ErrorCode::Busy),
-            (7, Some(job)) => {
-                network.send_failure(job, ErrorCode::ALL[value % ErrorCode::ALL.len()])
+            (5..8, Some(job)) => {
+                let code = match kind {
+                    7 => ErrorCode::ALL[value % ErrorCode::ALL.len()],
+                    _ => ErrorCode::Busy,
+                };
+                if code == ErrorCode::Busy && job.flags.contains(InterestFlags::MAY_QUEUE) {
+                    missed_params.push(job.identity.as_ref().params.to_vec());
+                }
+                network.send_failure(job, code);
+                // A second reply with this token would answer the entry's next Interest.
+                job.flags |= InterestFlags::MAY_QUEUE;
             }
             (8, Some(job)) => network.send_progress(job, value as u32),
             (9, Some(job)) => {
@@ -105,16 +115,17 @@ fn check_events(events: Vec<(u8, usize)>) {
     let mut reply_counts = vec![0; request_ids.len()];
     for device in zones.iter().flat_map(|zone| zone.devices) {
         for frame in network.take_frames(device, |_, frame| Some(frame.to_vec())) {
-            let (token, params) = match Packet::parse(&frame).unwrap() {
-                Packet::Data(data) => (data.token, Some(data.content)),
-                Packet::Nack(nack) => (nack.token, None),
+            let (token, reply) = match Packet::parse(&frame).unwrap() {
+                Packet::Data(data) => (data.token, Ok(data.content)),
+                Packet::Nack(nack) => (nack.token, Err(nack.parse_failure().code)),
                 _ => continue,
             };
             let index = decode_token(token).unwrap() as usize;
             let expected = encode_params(request_ids[index]);
-            assert!(
-                params.is_none_or(|content| content == nearfield_wire::Content::Inline(&expected))
-            );
+            match reply {
+                Ok(content) => assert_eq!(content, nearfield_wire::Content::Inline(&expected)),
+                Err(code) => assert!(code != ErrorCode::Busy || missed_params.contains(&expected)),
+            }
             reply_counts[index] += 1;
         }
     }

@@ -92,6 +92,7 @@ fn unknown_and_unreachable_functions_have_different_codes() {
     announcement.functions[0].cost = None;
     network.send_announcement(zone.computes[0], announcement);
     assert!(!network.get_forwarder(zone.edges[0]).has_routes());
+    network.advance_ms(1500);
     for (function, code) in [
         (OCR, ErrorCode::Unavailable),
         (PLAN, ErrorCode::UnknownFunction),
