@@ -185,6 +185,10 @@ impl<S: Storage> Executor<S> {
         }
         self.counters.identity_mismatches += u64::from(reason == FailureReason::IdentityMismatch);
         let reply = match reason {
+            // The suspended claim has not shown that the identity is new.
+            FailureReason::ClaimsSuspended if self.find_refusal(now).is_some() => {
+                return self.advance_job(now, key, Lookup::Needed, out);
+            }
             FailureReason::Exhausted => {
                 Reply::Failure(create_failure(ErrorCode::AttemptsExhausted))
             }
