@@ -4,6 +4,7 @@ use nearfield_claims::{FailureReason, MemoryStorage, Table};
 use nearfield_control::Operation;
 
 use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
 use crate::scenario::Scenario;
 
 #[test]
