@@ -16,6 +16,8 @@ pub struct StoreSettings {
     pub max_bytes: Option<u64>,
     /// The capacity of the cache of tree blocks and values.
     pub cache_bytes: u64,
+    /// The limit of the in-memory index of outcomes, which takes 14 bytes for each.
+    pub index_bytes: u64,
     /// The size of each of the two log files, which also sets the size of a write buffer.
     pub log_segment_bytes: u64,
 }
@@ -26,6 +28,7 @@ impl Default for StoreSettings {
             free_space_floor_bytes: 512 * MEBIBYTE,
             max_bytes: None,
             cache_bytes: 32 * MEBIBYTE,
+            index_bytes: 288 * MEBIBYTE,
             log_segment_bytes: 8 * MEBIBYTE,
         }
     }

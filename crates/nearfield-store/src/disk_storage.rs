@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
-use lsm_tree::Slice;
 use nearfield_claims::{ScanVisitor, Storage, StorageError, SyncId, Table};
 use nearfield_config::StoreSettings;
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
@@ -14,12 +13,12 @@ use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use crate::DiskUsage;
 use crate::error::{PathContext, Result};
 use crate::format::{check_format, write_format};
+use crate::key::encode_key;
 use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
 use crate::maintenance::Maintenance;
 use crate::space::SpaceMonitor;
 use crate::syncer::{SyncRequest, Syncer};
-use crate::tree::Tree;
-use crate::write_buffer::{SealedBuffer, WriteBuffer, apply_buffer, encode_key};
+use crate::tree::{Tree, TreeReader};
 
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.
@@ -27,8 +26,8 @@ const MAX_SEGMENT_GROWTH: u64 = 4;
 
 /// A [`Storage`] in one directory, which only one process may use at a time.
 pub struct DiskStorage {
-    buffer: WriteBuffer,
-    /// Whether flushing `buffer` may release disk space.
+    tree: Arc<TreeReader>,
+    /// Whether flushing the current segment may release disk space.
     has_buffered_deletions: bool,
     log: LogWriter,
     max_segment_length: u64,
@@ -50,7 +49,7 @@ impl DiskStorage {
     ) -> Result<Self> {
         let directory_lock = lock_directory(directory)?;
         let (tree, files) = if check_format(directory)? {
-            let tree = Tree::open(directory, settings.cache_bytes)?;
+            let tree = Tree::open(directory, &settings)?;
             (
                 tree,
                 LogFiles::open(directory, settings.log_segment_bytes, false)?,
@@ -59,29 +58,25 @@ impl DiskStorage {
             create_store(directory, &settings)?
         };
         let files = Arc::new(files);
-        let checkpoint = tree.read_checkpoint()?;
-        let recovered_log = recover_log(&files, checkpoint)?;
+        let (log, sealed_segment) = recover_log(files.clone(), tree.read_checkpoint()?)?;
         let is_in_memory = statfs(directory).with_path(directory)?.filesystem_type() == TMPFS_MAGIC;
         let syncer = Arc::new(Syncer::new(
             files.clone(),
-            recovered_log.position,
+            log.get_position(),
             is_in_memory,
             Box::new(on_synced),
         ));
         let space = SpaceMonitor::new(directory, settings.clone());
         space.measure_usage(&tree)?;
-        let maintenance = Arc::new(Maintenance::new(tree, space, files.clone(), syncer.clone()));
-        if let Some(sealed_buffer) = recovered_log.sealed_buffer {
-            maintenance.start_flush(sealed_buffer);
+        let maintenance = Arc::new(Maintenance::new(space, files, syncer.clone()));
+        if let Some(segment) = sealed_segment {
+            maintenance.start_flush(segment);
         }
-        let has_buffered_deletions = recovered_log
-            .buffer
-            .iter()
-            .any(|(_, value)| value.is_none());
+        let has_buffered_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none());
         let mut storage = Self {
+            tree: tree.reader.clone(),
             has_buffered_deletions,
-            buffer: recovered_log.buffer,
-            log: LogWriter::new(files, checkpoint.salt, recovered_log.position),
+            log,
             max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
@@ -89,12 +84,17 @@ impl DiskStorage {
             _directory_lock: directory_lock,
         };
         storage.spawn_thread("store-sync", move || syncer.run_thread())?;
-        storage.spawn_thread("store-flush", move || maintenance.run_thread())?;
+        storage.spawn_thread("store-flush", move || maintenance.run_thread(tree))?;
         Ok(storage)
     }
 
     pub fn get_usage(&self) -> DiskUsage {
         self.maintenance.space.get_usage()
+    }
+
+    /// Returns whether the current segment is full while the previous one still awaits its flush.
+    pub fn is_write_backlogged(&self) -> bool {
+        self.log.is_segment_full() && self.maintenance.is_flushing()
     }
 
     fn spawn_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
@@ -108,27 +108,21 @@ impl DiskStorage {
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
         self.has_buffered_deletions |= value.is_none() && table != Table::Claims;
-        let key = encode_key(table, key);
-        self.log.append_record(&key, value);
-        self.buffer.insert(key, value.map(Slice::from));
+        self.log.append_record(&encode_key(table, key), value);
     }
 }
 
 impl Storage for DiskStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
         let key = encode_key(table, key);
-        let buffered_write = (self.buffer.get(&key).cloned()).or_else(|| {
-            self.maintenance
-                .get_sealed_buffer()?
-                .entries
-                .get(&key)
-                .cloned()
-        });
-        let value = match buffered_write {
-            Some(value) => value,
-            None => self.maintenance.tree.get(&key)?,
-        };
-        Ok(value.as_deref().map(Bytes::copy_from_slice))
+        let mut record = self.log.buffer.find_record(&key);
+        if record.is_none() && self.maintenance.is_flushing() {
+            record = self.log.previous_buffer.find_record(&key);
+        }
+        match record {
+            Some((_, value)) => Ok(value.map(Bytes::copy_from_slice)),
+            None => self.tree.get(&key),
+        }
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<()> {
@@ -148,18 +142,14 @@ impl Storage for DiskStorage {
         end: &[u8],
         visit: &mut ScanVisitor<'_>,
     ) -> Result<()> {
-        static EMPTY_BUFFER: WriteBuffer = WriteBuffer::new();
         if start >= end {
             return Ok(());
         }
-        let range = encode_key(table, start)..encode_key(table, end);
-        let sealed_buffer = self.maintenance.get_sealed_buffer();
-        let sealed_entries = sealed_buffer
-            .as_ref()
-            .map_or(&EMPTY_BUFFER, |buffer| &buffer.entries);
-        let entries = self.maintenance.tree.scan_range(range.clone());
-        let entries = apply_buffer(sealed_entries, range.clone(), entries);
-        for entry in apply_buffer(&self.buffer, range, entries) {
+        let (start, end) = (encode_key(table, start), encode_key(table, end));
+        // Applying the previous buffer after its flush changes nothing.
+        let entries = self.tree.scan_range(&start..&end);
+        let entries = self.log.previous_buffer.apply_writes(&start..&end, entries);
+        for entry in self.log.buffer.apply_writes(&start..&end, entries) {
             let (key, value) = entry?;
             if visit(&key[1..], &value).is_break() {
                 break;
@@ -176,15 +166,11 @@ impl Storage for DiskStorage {
         if !self.log.is_segment_full() && !must_reclaim {
             return Ok(());
         }
-        let segment_length = self.log.get_position().offset;
-        if self.maintenance.get_sealed_buffer().is_none() {
+        if !self.maintenance.is_flushing() {
             self.has_buffered_deletions = false;
-            self.maintenance.start_flush(SealedBuffer {
-                checkpoint: self.log.finish_segment(synced_position)?,
-                entries: std::mem::take(&mut self.buffer),
-                segment_length,
-            });
-        } else if segment_length >= self.max_segment_length {
+            let segment = self.log.finish_segment(synced_position)?;
+            self.maintenance.start_flush(segment);
+        } else if self.log.get_position().offset >= self.max_segment_length {
             self.maintenance.pause_syncs_until_flushed();
         }
         Ok(())
@@ -222,13 +208,13 @@ fn lock_directory(directory: &Path) -> Result<fs::File> {
 }
 
 fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
-    let tree = Tree::create(directory, settings.cache_bytes)?;
+    let mut tree = Tree::create(directory, settings)?;
     let files = LogFiles::open(directory, settings.log_segment_bytes, true)?;
     let checkpoint = Checkpoint {
         next_segment: 1,
         salt: rand::random(),
     };
-    tree.flush_buffer(&WriteBuffer::new(), checkpoint)?;
+    tree.flush_records(std::iter::empty(), checkpoint)?;
     write_format(directory)?;
     Ok((tree, files))
 }

@@ -10,13 +10,14 @@
 mod disk_storage;
 mod error;
 mod format;
+mod key;
 mod log;
 mod maintenance;
+mod pacer;
 mod space;
 mod syncer;
 mod tree;
 mod write_buffer;
 
 pub use disk_storage::DiskStorage;
-
 pub use space::DiskUsage;

@@ -1,14 +1,14 @@
 //! The background thread that flushes write buffers, compacts the tree and measures disk space.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::error::Result;
-use crate::log::LogFiles;
+use crate::log::{LogFiles, SealedSegment};
 use crate::space::SpaceMonitor;
 use crate::syncer::Syncer;
 use crate::tree::Tree;
-use crate::write_buffer::SealedBuffer;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the thread's nice value, so that a flush does not take a core from an event loop.
@@ -16,47 +16,51 @@ const NICE_INCREMENT: i32 = 10;
 
 #[derive(Default)]
 struct State {
-    sealed_buffer: Option<Arc<SealedBuffer>>,
+    sealed_segment: Option<SealedSegment>,
     is_stopped: bool,
 }
 
 pub(crate) struct Maintenance {
-    pub tree: Tree,
     pub space: SpaceMonitor,
     files: Arc<LogFiles>,
     syncer: Arc<Syncer>,
+    /// Whether `state` has a sealed segment, for lookups, which must not wait for the lock.
+    is_flushing: AtomicBool,
     state: Mutex<State>,
     state_changed: Condvar,
 }
 
 impl Maintenance {
-    pub fn new(tree: Tree, space: SpaceMonitor, files: Arc<LogFiles>, syncer: Arc<Syncer>) -> Self {
+    pub fn new(space: SpaceMonitor, files: Arc<LogFiles>, syncer: Arc<Syncer>) -> Self {
         Self {
-            tree,
             space,
             files,
             syncer,
+            is_flushing: AtomicBool::new(false),
             state: Mutex::default(),
             state_changed: Condvar::new(),
         }
     }
 
-    /// Returns the buffer that awaits a flush. It is removed only once the tree has its entries,
+    /// Returns whether a segment awaits its flush. That ends only once the tree has its entries,
     /// so a reader that calls this before it reads the tree misses nothing.
-    pub fn get_sealed_buffer(&self) -> Option<Arc<SealedBuffer>> {
-        self.lock_state().sealed_buffer.clone()
+    pub fn is_flushing(&self) -> bool {
+        self.is_flushing.load(Ordering::Acquire)
     }
 
-    pub fn start_flush(&self, buffer: SealedBuffer) {
-        let previous_buffer = self.lock_state().sealed_buffer.replace(Arc::new(buffer));
-        assert!(previous_buffer.is_none(), "one flush runs at a time");
+    pub fn start_flush(&self, segment: SealedSegment) {
+        let mut state = self.lock_state();
+        assert!(state.sealed_segment.is_none(), "one flush runs at a time");
+        state.sealed_segment = Some(segment);
+        self.is_flushing.store(true, Ordering::Release);
+        drop(state);
         self.state_changed.notify_one();
     }
 
     /// Delays syncs until the current flush, if any, has finished.
     pub fn pause_syncs_until_flushed(&self) {
         let state = self.lock_state();
-        if state.sealed_buffer.is_some() {
+        if state.sealed_segment.is_some() {
             self.syncer.set_paused(true);
         }
     }
@@ -67,58 +71,64 @@ impl Maintenance {
     }
 
     /// Works until [`stop`](Self::stop), or until a failure, which the sync callback receives.
-    pub fn run_thread(&self) {
+    pub fn run_thread(&self, mut tree: Tree) {
         // SAFETY: `nice` takes no pointer. On Linux it affects only the calling thread.
         unsafe { nix::libc::nice(NICE_INCREMENT) };
-        if let Err(error) = self.run_jobs() {
+        if let Err(error) = self.run_jobs(&mut tree) {
             self.syncer.report_failure(error);
         }
     }
 
-    fn run_jobs(&self) -> Result<()> {
+    fn run_jobs(&self, tree: &mut Tree) -> Result<()> {
         let mut may_need_compaction = true;
         let mut may_need_major_compaction = true;
         loop {
             // A job that does not fit on the disk waits, and reads continue meanwhile.
-            let available_bytes = self.space.measure_usage(&self.tree)?;
+            let available_bytes = self.space.measure_usage(tree)?;
             let can_compact =
-                may_need_compaction && available_bytes > self.tree.estimate_compaction_bytes();
-            let must_compact = can_compact && self.tree.has_compaction_backlog();
+                may_need_compaction && available_bytes > tree.estimate_compaction_bytes();
+            let must_compact = can_compact && tree.has_compaction_backlog();
             // A full store takes no new work, so no ordinary compaction would apply its deletions.
             let can_reclaim = may_need_major_compaction
                 && self.space.get_usage().free_bytes == 0
-                && self.tree.has_garbage()
-                && available_bytes > self.tree.estimate_major_compaction_bytes()?;
+                && tree.has_garbage()
+                && available_bytes > tree.estimate_major_compaction_bytes()?;
             let state = self.lock_state();
             if state.is_stopped {
                 return Ok(());
             }
-            if let Some(buffer) = state.sealed_buffer.clone()
-                && available_bytes > 2 * buffer.segment_length
+            if let Some(segment) = state.sealed_segment.clone()
+                && available_bytes > 2 * segment.buffer.segment.len() as u64
                 && !must_compact
             {
                 drop(state);
-                self.flush_buffer(&buffer)?;
+                self.flush_segment(tree, segment)?;
                 may_need_compaction = true;
                 may_need_major_compaction = true;
+            } else if tree.needs_index_update() && !must_compact {
+                drop(state);
+                tree.update_index()?;
             } else if can_compact {
                 drop(state);
-                may_need_compaction = self.tree.run_compaction()?;
+                may_need_compaction = tree.run_compaction()?;
             } else if can_reclaim {
                 drop(state);
-                may_need_major_compaction = self.tree.run_major_compaction()?;
+                may_need_major_compaction = tree.run_major_compaction()?;
             } else {
                 drop(self.state_changed.wait_timeout(state, SPACE_CHECK_INTERVAL));
             }
         }
     }
 
-    fn flush_buffer(&self, buffer: &SealedBuffer) -> Result<()> {
-        self.tree.flush_buffer(&buffer.entries, buffer.checkpoint)?;
-        self.files
-            .trim_segment(buffer.checkpoint.next_segment - 1)?;
+    fn flush_segment(&self, tree: &mut Tree, segment: SealedSegment) -> Result<()> {
+        let SealedSegment { buffer, checkpoint } = segment;
+        tree.flush_records(buffer.sort_records(), checkpoint)?;
+        // The event loop reuses the buffer as soon as the flush has ended.
+        drop(buffer);
+        self.files.trim_segment(checkpoint.next_segment - 1)?;
         let mut state = self.lock_state();
-        state.sealed_buffer = None;
+        state.sealed_segment = None;
+        self.is_flushing.store(false, Ordering::Release);
         self.syncer.set_paused(false);
         Ok(())
     }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 
 const OUTCOME_BYTES: usize = 600;
 const GRANT_BYTES: usize = 48;
+const CHANGE_LOG_CAPACITY: u64 = 1 << 22;
 /// The shards of one node among 150, with 4,096 shards of three replicas.
 const SHARD_COUNT: u8 = 82;
 
@@ -63,7 +64,7 @@ impl Request {
     }
 
     pub fn write_outcome(&self, storage: &mut impl Storage) -> Result<()> {
-        let change_key = [&self.key[..2], &self.index.to_be_bytes()].concat();
+        let change_key = (self.index % CHANGE_LOG_CAPACITY).to_be_bytes();
         storage.put(Table::Changes, &change_key, &self.key)?;
         storage.put(Table::Outcomes, &self.key, &self.outcome)?;
         Ok(storage.delete(Table::Claims, &self.key)?)

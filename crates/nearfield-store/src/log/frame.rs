@@ -14,6 +14,9 @@ pub(super) const HEADER_LENGTH: usize = 5 * WORD_LENGTH;
 pub(super) const TAG_OFFSET: usize = WORD_LENGTH;
 const DELETION_LENGTH: u32 = u32::MAX;
 
+/// A stored key and its value, which is `None` for a deletion.
+pub(crate) type Record<'a> = (&'a [u8], Option<&'a [u8]>);
+
 pub(super) struct FrameHeader {
     pub position: LogPosition,
     /// Everything before this position was durable when the frame was written.
@@ -70,7 +73,7 @@ pub(super) fn encode_record(key: &[u8], value: Option<&[u8]>, frame: &mut Vec<u8
 }
 
 /// Removes the first record from `payload`, and returns its key and value.
-pub(super) fn decode_record<'a>(payload: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+pub(crate) fn decode_record<'a>(payload: &mut &'a [u8]) -> Option<Record<'a>> {
     let key_length = usize::from(*payload.split_off_first()?);
     let value_length = u32::from_le_bytes(payload.split_off(..4)?.try_into().ok()?);
     let key = payload.split_off(..key_length)?;

@@ -5,17 +5,19 @@
 
 mod frame;
 mod recovery;
+mod writer;
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nix::fcntl::posix_fallocate;
 
 use crate::error::{PathContext, Result, build_corruption_error};
-use frame::{FrameHeader, HEADER_LENGTH};
+use crate::write_buffer::WriteBuffer;
+pub(crate) use frame::{Record, decode_record};
 pub(crate) use recovery::recover_log;
+pub(crate) use writer::LogWriter;
 
 /// The number of log files, and so of segments that may be missing from the tree.
 pub(crate) const FILE_COUNT: u64 = 2;
@@ -33,6 +35,13 @@ pub(crate) struct Checkpoint {
     pub next_segment: u64,
     /// A random value per store, so that a stored value cannot imitate a frame.
     pub salt: u64,
+}
+
+/// The writes of a finished log segment.
+#[derive(Clone)]
+pub(crate) struct SealedSegment {
+    pub buffer: Arc<WriteBuffer>,
+    pub checkpoint: Checkpoint,
 }
 
 pub(crate) struct LogFiles {
@@ -78,86 +87,12 @@ impl LogFiles {
         Ok(())
     }
 
+    /// A write buffer has room for a segment that outgrows its size. Untouched pages cost nothing.
+    fn get_buffer_capacity(&self) -> usize {
+        2 * self.segment_bytes as usize
+    }
+
     fn get_file(&self, segment: u64) -> &(File, PathBuf) {
         &self.files[(segment % FILE_COUNT) as usize]
-    }
-}
-
-/// Collects records into a frame, and writes each frame with one system call.
-pub(crate) struct LogWriter {
-    files: Arc<LogFiles>,
-    salt: u64,
-    position: LogPosition,
-    segment_limit: u64,
-    /// Space for the header, followed by the records that have not been written.
-    frame: Vec<u8>,
-}
-
-impl LogWriter {
-    /// The frame buffer shrinks to this after a large result.
-    const RETAINED_CAPACITY: usize = 256 * 1024;
-
-    pub fn new(files: Arc<LogFiles>, salt: u64, position: LogPosition) -> Self {
-        Self {
-            salt,
-            position,
-            // Replicas fill at equal rates. A random first limit keeps them from flushing together.
-            segment_limit: rand::random_range(files.segment_bytes / 8..=files.segment_bytes),
-            frame: vec![0; HEADER_LENGTH],
-            files,
-        }
-    }
-
-    /// Returns the end of the last frame written.
-    pub fn get_position(&self) -> LogPosition {
-        self.position
-    }
-
-    pub fn is_segment_full(&self) -> bool {
-        self.position.offset >= self.segment_limit
-    }
-
-    pub fn append_record(&mut self, key: &[u8], value: Option<&[u8]>) {
-        frame::encode_record(key, value, &mut self.frame);
-    }
-
-    /// Writes the appended records. `synced_position` is the end of the log's durable prefix.
-    pub fn write_records(&mut self, synced_position: LogPosition) -> Result<()> {
-        if self.frame.len() == HEADER_LENGTH {
-            return Ok(());
-        }
-        self.write_frame(synced_position)
-    }
-
-    /// Ends the segment, and returns the checkpoint to store with its entries. The segment before
-    /// it must be in the tree, since its file is overwritten next.
-    pub fn finish_segment(&mut self, synced_position: LogPosition) -> Result<Checkpoint> {
-        self.write_records(synced_position)?;
-        // An empty frame proves to recovery that no write is missing before the next segment.
-        self.write_frame(synced_position)?;
-        self.position = LogPosition {
-            segment: self.position.segment + 1,
-            offset: 0,
-        };
-        self.segment_limit = self.files.segment_bytes;
-        Ok(Checkpoint {
-            next_segment: self.position.segment,
-            salt: self.salt,
-        })
-    }
-
-    fn write_frame(&mut self, synced_position: LogPosition) -> Result<()> {
-        let header = FrameHeader {
-            position: self.position,
-            synced_position,
-        };
-        header.encode(self.salt, &mut self.frame);
-        let (file, path) = self.files.get_file(self.position.segment);
-        file.write_all_at(&self.frame, self.position.offset)
-            .with_path(path)?;
-        self.position.offset += self.frame.len() as u64;
-        self.frame.truncate(HEADER_LENGTH);
-        self.frame.shrink_to(Self::RETAINED_CAPACITY);
-        Ok(())
     }
 }

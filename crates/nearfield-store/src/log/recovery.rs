@@ -1,93 +1,98 @@
 //! Reads the log after a restart, and distinguishes a torn tail from corruption.
 
-use std::fs;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use lsm_tree::Slice;
 use memchr::memmem;
 
 use super::frame::{FrameHeader, HEADER_LENGTH, TAG_OFFSET, compute_tag, decode_record};
-use super::{Checkpoint, FILE_COUNT, LogFiles, LogPosition};
+use super::{Checkpoint, LogFiles, LogPosition, LogWriter, SealedSegment};
 use crate::error::{PathContext, Result, build_corruption_error};
-use crate::write_buffer::{SealedBuffer, WriteBuffer};
+use crate::write_buffer::WriteBuffer;
 
-/// The state in which the previous process left the log.
-pub(crate) struct RecoveredLog {
-    pub sealed_buffer: Option<SealedBuffer>,
-    pub buffer: WriteBuffer,
-    /// Where writing continues. Everything before it is durable.
-    pub position: LogPosition,
-}
+const OUTDATED_TREE: &str = "the tree is older than the log";
 
-/// Recovers the longest intact prefix of the writes after `checkpoint`. It needs no disk space.
+/// Recovers the longest intact prefix of the writes after `checkpoint`, and makes it durable. Returns
+/// a writer that continues it, and the segment that awaits a flush. It needs no disk space.
 ///
 /// A power loss may damage any unsynced frame and keep later ones, so a gap alone proves nothing.
 /// It is corruption only if a later frame records that the gap had been synced.
-pub(crate) fn recover_log(files: &LogFiles, checkpoint: Checkpoint) -> Result<RecoveredLog> {
+pub(crate) fn recover_log(
+    files: Arc<LogFiles>,
+    checkpoint: Checkpoint,
+) -> Result<(LogWriter, Option<SealedSegment>)> {
     let Checkpoint { next_segment, salt } = checkpoint;
-    let (mut sealed_buffer, mut buffer, mut log_end) = (None, WriteBuffer::new(), None);
-    for segment in next_segment..next_segment + FILE_COUNT {
-        let (_, path) = files.get_file(segment);
-        let contents = fs::read(path).with_path(path)?;
-        let first_frame = FrameHeader::decode(&contents, 0, salt);
-        let mut is_tree_outdated =
-            first_frame.is_some_and(|(header, _)| header.position.segment > segment);
-        if log_end.is_none() {
-            let (offset, is_complete) = replay_segment(&contents, segment, salt, &mut buffer);
-            if is_complete {
-                // A segment ends only after the previous one is in the tree.
-                is_tree_outdated |= sealed_buffer.is_some();
-                sealed_buffer = Some(SealedBuffer {
-                    entries: std::mem::take(&mut buffer),
-                    checkpoint: Checkpoint {
-                        next_segment: segment + 1,
-                        salt,
-                    },
-                    segment_length: offset,
-                });
-            } else {
-                log_end = Some(LogPosition { segment, offset });
-            }
-        }
-        if is_tree_outdated {
-            return Err(build_corruption_error(
-                path,
-                "the tree is older than the log",
-            ));
-        }
-        if let Some(log_end) = log_end {
-            erase_frames(files, &contents, segment, salt, log_end)?;
-        }
+    let mut first_buffer = read_segment(&files, next_segment, salt)?;
+    let mut second_buffer = read_segment(&files, next_segment + 1, salt)?;
+    let log_end = replay_segment(&mut first_buffer, next_segment, salt)
+        .or_else(|| replay_segment(&mut second_buffer, next_segment + 1, salt))
+        // A segment ends only after the previous one is in the tree.
+        .ok_or_else(|| {
+            build_corruption_error(&files.get_file(next_segment + 1).1, OUTDATED_TREE)
+        })?;
+    for (segment, buffer) in (next_segment..).zip([&first_buffer, &second_buffer]) {
+        erase_frames(&files, &buffer.segment, segment, salt, log_end)?;
         files.sync_segment(segment)?;
     }
-    let position = log_end.expect("the last segment is incomplete");
-    Ok(RecoveredLog {
-        sealed_buffer,
-        buffer,
-        position,
-    })
+
+    let is_first_sealed = log_end.segment > next_segment;
+    let (mut buffer, previous_buffer) = if is_first_sealed {
+        (second_buffer, Arc::new(first_buffer))
+    } else {
+        (first_buffer, Arc::new(second_buffer))
+    };
+    buffer.segment.truncate(log_end.offset as usize);
+    let sealed_segment = is_first_sealed.then(|| SealedSegment {
+        buffer: previous_buffer.clone(),
+        checkpoint: Checkpoint {
+            next_segment: log_end.segment,
+            salt,
+        },
+    });
+    let writer = LogWriter::new(files, salt, log_end, buffer, previous_buffer);
+    Ok((writer, sealed_segment))
 }
 
-/// Adds a segment's writes to `buffer`. Returns its intact length and whether it is complete.
-fn replay_segment(
-    contents: &[u8],
-    segment: u64,
-    salt: u64,
-    buffer: &mut WriteBuffer,
-) -> (u64, bool) {
+/// Reads the file of `segment` into a write buffer, which also faults in the buffer's pages.
+fn read_segment(files: &LogFiles, segment: u64, salt: u64) -> Result<WriteBuffer> {
+    let (_, path) = files.get_file(segment);
+    let mut contents = Vec::with_capacity(files.get_buffer_capacity());
+    let mut file = File::open(path).with_path(path)?;
+    file.read_to_end(&mut contents).with_path(path)?;
+    let first_frame = FrameHeader::decode(&contents, 0, salt);
+    if first_frame.is_some_and(|(header, _)| header.position.segment > segment) {
+        return Err(build_corruption_error(path, OUTDATED_TREE));
+    }
+    Ok(WriteBuffer::new(contents))
+}
+
+/// Indexes the intact records in `buffer`. Returns their end, or `None` if the segment is complete.
+fn replay_segment(buffer: &mut WriteBuffer, segment: u64, salt: u64) -> Option<LogPosition> {
     let mut offset = 0;
-    while let Some((header, mut payload)) = FrameHeader::decode(contents, offset, salt)
+    while let Some((header, payload)) = FrameHeader::decode(&buffer.segment, offset, salt)
         && header.position.segment == segment
     {
+        offset += HEADER_LENGTH;
         if payload.is_empty() {
-            return (offset as u64, true);
+            buffer.segment.truncate(offset);
+            return None;
         }
-        offset += HEADER_LENGTH + payload.len();
-        while let Some((key, value)) = decode_record(&mut payload) {
-            buffer.insert(Slice::from(key), value.map(Slice::from));
+        let frame_end = offset + payload.len();
+        while let mut remaining_bytes = &buffer.segment[offset..frame_end]
+            && decode_record(&mut remaining_bytes).is_some()
+        {
+            let record_end = frame_end - remaining_bytes.len();
+            buffer.index_record(offset);
+            offset = record_end;
         }
+        offset = frame_end;
     }
-    (offset as u64, false)
+    Some(LogPosition {
+        segment,
+        offset: offset as u64,
+    })
 }
 
 /// Erases the frames of `segment` after `log_end`, which new frames could reconnect to the log.

@@ -1,0 +1,107 @@
+//! Opens and configures `lsm-tree`, the engine inside fjall.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{
+    AnyTree, BlobTree, Cache, CompressionType, Config, KvSeparationOptions, SequenceNumberCounter,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::error::{PathContext, Result, build_corruption_error};
+use crate::pacer::Pacer;
+
+/// Values of this length or more go to value files, which compaction does not rewrite.
+const SEPARATED_VALUE_LENGTH: u32 = 128;
+/// A compaction rewrites at most this share of the value files that are partly garbage.
+pub(super) const REWRITTEN_FILE_SHARE: f32 = 0.25;
+
+/// Returns two handles for the tree in `path`, with a version lock each. The second one is empty
+/// until it receives a version of the first.
+pub(super) fn open_handles(
+    path: &Path,
+    cache_bytes: u64,
+    sequence: &SequenceNumberCounter,
+) -> Result<(BlobTree, BlobTree)> {
+    let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes));
+    let writer = open_engine(path, &cache, sequence)?;
+
+    // Opening an empty tree is the only way to get a second lock. It holds no data.
+    let empty_path = path.with_file_name("empty-tree");
+    if empty_path.exists() && verify_manifest(&empty_path).is_err() {
+        fs::remove_dir_all(&empty_path).with_path(&empty_path)?;
+    }
+    let mut reader = writer.clone();
+    reader.index = open_engine(&empty_path, &cache, sequence)?.index;
+    Ok((writer, reader))
+}
+
+fn open_engine(
+    path: &Path,
+    cache: &Arc<Cache>,
+    sequence: &SequenceNumberCounter,
+) -> Result<BlobTree> {
+    // Below level 0, filters and indexes are paged through the cache, so memory stays bounded.
+    let only_level_0 = || PinningPolicy::new([true, false]);
+    let below_level_0 = || PinningPolicy::new([false, true]);
+    // No checksum covers a value's decompressed length, so compression could hide corruption.
+    let separation = KvSeparationOptions::default()
+        .compression(CompressionType::None)
+        .age_cutoff(REWRITTEN_FILE_SHARE)
+        .separation_threshold(SEPARATED_VALUE_LENGTH);
+    let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
+        .use_cache(cache.clone())
+        .filter_block_pinning_policy(only_level_0())
+        .index_block_pinning_policy(only_level_0())
+        .filter_block_partitioning_policy(below_level_0())
+        .index_block_partitioning_policy(below_level_0())
+        .with_kv_separation(Some(separation))
+        .with_compaction_filter_factory(Some(Arc::new(PacerFactory)))
+        .open();
+    match tree.with_path(path)? {
+        AnyTree::Blob(tree) => Ok(tree),
+        AnyTree::Standard(_) => unreachable!("key-value separation is enabled"),
+    }
+}
+
+/// The engine records its manifest's checksum but does not check it. With a damaged manifest it
+/// could take live tables for orphans and delete them.
+pub(super) fn verify_manifest(path: &Path) -> Result<()> {
+    let pointer_path = path.join("current");
+    let pointer = fs::read(&pointer_path).with_path(&pointer_path)?;
+    let Some((version_id, checksum)) = pointer.split_first_chunk() else {
+        return Err(build_corruption_error(
+            &pointer_path,
+            "the file is truncated",
+        ));
+    };
+    let manifest_path = path.join(format!("v{}", u64::from_le_bytes(*version_id)));
+    let manifest = fs::read(&manifest_path).with_path(&manifest_path)?;
+    if !checksum.starts_with(&xxh3_128(&manifest).to_le_bytes()) {
+        return Err(build_corruption_error(&manifest_path, "checksum mismatch"));
+    }
+    Ok(())
+}
+
+/// A compaction filter is the only code of ours that the engine calls during a compaction.
+struct PacerFactory;
+
+impl Factory for PacerFactory {
+    fn name(&self) -> &str {
+        "pacer"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(Pacer::new())
+    }
+}
+
+impl CompactionFilter for Pacer {
+    fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
+        self.yield_if_due();
+        Ok(Verdict::Keep)
+    }
+}

@@ -1,0 +1,248 @@
+//! The LSM tree that holds flushed entries.
+
+mod engine;
+mod filter;
+mod outcome_index;
+mod reader;
+mod table_index;
+mod value_file;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use lsm_tree::blob_tree::{FragmentationEntry, FragmentationMap};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::{AbstractTree, BlobTree, InternalValue, SeqNo, SequenceNumberCounter, ValueType};
+use nearfield_claims::Table;
+use nearfield_config::StoreSettings;
+
+use crate::error::{PathContext, Result, build_corruption_error};
+use crate::format::sync_path;
+use crate::key::get_prefix;
+use crate::log::{Checkpoint, Record};
+use crate::pacer::Pacer;
+use engine::{REWRITTEN_FILE_SHARE, open_handles, verify_manifest};
+use outcome_index::IndexBuilder;
+pub(crate) use reader::TreeReader;
+
+const DIRECTORY_NAME: &str = "tree";
+/// Sorts after the keys of every table.
+const CHECKPOINT_KEY: &[u8] = &[u8::MAX];
+const CLAIMS_PREFIX: u8 = get_prefix(Table::Claims);
+/// The number of flushes between compactions of level 0. The outcome index makes lookups
+/// independent of it. Each process draws its own, so that replicas do not compact together.
+const LEVEL_0_RUN_COUNTS: RangeInclusive<u8> = 12..=20;
+/// Scans, and lookups outside the outcome index, read every level-0 run.
+const MAX_LEVEL_0_RUN_COUNT: usize = 32;
+/// The engine divides this into as many tables as level 0 has runs.
+const LEVEL_1_BYTES: u64 = 128 << 20;
+/// All of level 1, or one table and those that it overlaps in the next level, with slack.
+const MAX_COMPACTION_BYTES: u64 = 2 * LEVEL_1_BYTES;
+/// No reader uses an old sequence number, so only the newest value of a key is read or kept.
+const NEWEST: SeqNo = SeqNo::MAX;
+
+/// The maintenance thread's side of the tree.
+pub(crate) struct Tree {
+    path: PathBuf,
+    /// Holds its version lock across several syncs in each flush and compaction.
+    writer: BlobTree,
+    pub reader: Arc<TreeReader>,
+    index_builder: IndexBuilder,
+    sequence: SequenceNumberCounter,
+    /// The claims in the tree. Most others are deleted before their flush, and need no tombstone.
+    claim_keys: BTreeSet<Vec<u8>>,
+    level_0_run_count: u8,
+}
+
+impl Tree {
+    pub fn create(directory: &Path, settings: &StoreSettings) -> Result<Self> {
+        let path = directory.join(DIRECTORY_NAME);
+        if path.exists() {
+            return Err(build_corruption_error(
+                directory,
+                "the format file is missing",
+            ));
+        }
+        Self::open_or_create(path, settings)
+    }
+
+    pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
+        let path = directory.join(DIRECTORY_NAME);
+        verify_manifest(&path)?;
+        // The previous process may have died between switching to this manifest and syncing that.
+        sync_path(&path)?;
+        Self::open_or_create(path, settings)
+    }
+
+    fn open_or_create(path: PathBuf, settings: &StoreSettings) -> Result<Self> {
+        let sequence = SequenceNumberCounter::default();
+        let (writer, reader) = open_handles(&path, settings.cache_bytes, &sequence)?;
+        sequence.set(writer.get_highest_persisted_seqno().unwrap_or(0) + 1);
+        let index_builder = IndexBuilder::new(settings.index_bytes);
+        let empty_index = index_builder.build_index(std::iter::empty());
+        let mut tree = Self {
+            reader: Arc::new(TreeReader::new(path.clone(), reader, empty_index)),
+            path,
+            writer,
+            index_builder,
+            sequence,
+            claim_keys: BTreeSet::new(),
+            level_0_run_count: rand::random_range(LEVEL_0_RUN_COUNTS),
+        };
+        // Indexing the tables takes seconds, so it is left to the maintenance thread.
+        tree.publish_version();
+        let claims = tree
+            .reader
+            .scan_range(&[CLAIMS_PREFIX]..&[CLAIMS_PREFIX + 1]);
+        tree.claim_keys = claims.map_ok(|(key, _)| key.to_vec()).try_collect()?;
+        Ok(tree)
+    }
+
+    pub fn read_checkpoint(&self) -> Result<Checkpoint> {
+        match self
+            .reader
+            .get(CHECKPOINT_KEY)?
+            .as_deref()
+            .map(<[u8]>::as_chunks)
+        {
+            Some(([next_segment, salt], [])) => Ok(Checkpoint {
+                next_segment: u64::from_le_bytes(*next_segment),
+                salt: u64::from_le_bytes(*salt),
+            }),
+            _ => Err(build_corruption_error(&self.path, "no checkpoint")),
+        }
+    }
+
+    /// Adds `records`, which ascend, and `checkpoint` to the tree, durably and atomically.
+    pub fn flush_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = Record<'a>>,
+        checkpoint: Checkpoint,
+    ) -> Result<()> {
+        let sequence = self.sequence.next();
+        let build_entry = |key: &[u8], value: Option<&[u8]>| match value {
+            Some(value) => InternalValue::from_components(key, value, sequence, ValueType::Value),
+            None => InternalValue::new_tombstone(key, sequence),
+        };
+        let mut pacer = Pacer::new();
+        let entries = records.filter_map(|(key, value)| {
+            pacer.yield_if_due();
+            if key[0] == CLAIMS_PREFIX {
+                if value.is_some() {
+                    self.claim_keys.insert(key.to_vec());
+                } else if !self.claim_keys.remove(key) {
+                    return None;
+                }
+            }
+            Some(build_entry(key, value))
+        });
+        let checkpoint = [checkpoint.next_segment, checkpoint.salt].map(u64::to_le_bytes);
+        let checkpoint_entry = build_entry(CHECKPOINT_KEY, Some(checkpoint.as_flattened()));
+        let files = (self.writer).flush_to_tables(entries.chain([checkpoint_entry]).map(Ok));
+        if let Some((tables, blob_files)) = files.with_path(&self.path)? {
+            self.writer
+                .register_tables(&tables, blob_files.as_deref(), None, &[], NEWEST)
+                .with_path(&self.path)?;
+        }
+        self.update_index()
+    }
+
+    /// Indexes new tables, and makes the newest version visible to the reader.
+    pub fn update_index(&mut self) -> Result<()> {
+        let version = self.writer.current_version();
+        self.index_builder.update_tables(version.iter_tables())?;
+        self.publish_version();
+        Ok(())
+    }
+
+    pub fn needs_index_update(&self) -> bool {
+        self.index_builder.has_pending_tables
+    }
+
+    /// Runs one compaction if any is due, and returns whether it did.
+    pub fn run_compaction(&mut self) -> Result<bool> {
+        let version_id = self.writer.current_version().id();
+        let strategy = Leveled::default()
+            .with_l0_threshold(self.level_0_run_count)
+            .with_table_target_size(self.get_target_table_bytes());
+        self.writer
+            .compact(Arc::new(strategy), NEWEST)
+            .with_path(&self.path)?;
+        self.update_index()?;
+        Ok(self.writer.current_version().id() != version_id)
+    }
+
+    /// Merges all tables, and returns whether the garbage in value files changed. One run applies
+    /// the deletions, and the following ones delete or rewrite their value files.
+    pub fn run_major_compaction(&mut self) -> Result<bool> {
+        let garbage_bytes = self.writer.stale_blob_bytes();
+        self.writer
+            .major_compact(self.get_target_table_bytes(), NEWEST)
+            .with_path(&self.path)?;
+        self.update_index()?;
+        Ok(self.writer.stale_blob_bytes() != garbage_bytes)
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        self.writer.tombstone_count() > 0 || self.writer.stale_blob_bytes() > 0
+    }
+
+    /// Returns the temporary disk space that a major compaction may need.
+    pub fn estimate_major_compaction_bytes(&self) -> Result<u64> {
+        let version = self.writer.current_version();
+        let mut live_byte_counts = Vec::new();
+        for file in version.blob_files.iter() {
+            let Some(&entry) = version.gc_stats().get(&file.id()) else {
+                continue;
+            };
+            // The fields of an entry are private, and only a map reveals their sum.
+            let mut garbage = FragmentationMap::default();
+            garbage.insert(file.id(), entry);
+            let garbage_bytes = garbage.stale_bytes();
+            let is_dead =
+                entry == FragmentationEntry::new(file.len() as usize, garbage_bytes, garbage_bytes);
+            if !is_dead {
+                let file_bytes = fs::metadata(file.path()).with_path(file.path())?.len();
+                live_byte_counts.push(file_bytes.saturating_sub(garbage_bytes));
+            }
+        }
+        live_byte_counts.sort_unstable();
+        let file_count = (live_byte_counts.len() as f32 * REWRITTEN_FILE_SHARE) as usize;
+        Ok(self.get_table_bytes() + live_byte_counts.iter().rev().take(file_count).sum::<u64>())
+    }
+
+    pub fn get_table_bytes(&self) -> u64 {
+        self.writer.index.disk_space()
+    }
+
+    /// Returns whether compaction must run before the next flush.
+    pub fn has_compaction_backlog(&self) -> bool {
+        self.writer.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
+    }
+
+    /// Returns the temporary disk space that one compaction may need.
+    pub fn estimate_compaction_bytes(&self) -> u64 {
+        let level_0_bytes = self.writer.current_version().l0().size();
+        self.get_used_bytes()
+            .min(level_0_bytes + MAX_COMPACTION_BYTES)
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.writer.disk_space()
+    }
+
+    fn get_target_table_bytes(&self) -> u64 {
+        LEVEL_1_BYTES / u64::from(self.level_0_run_count)
+    }
+
+    fn publish_version(&self) {
+        let version = self.writer.current_version();
+        let runs = version.iter_levels().flat_map(|level| level.iter());
+        let index = self.index_builder.build_index(runs.map(|run| &run[..]));
+        self.reader.publish_version(&self.writer, index);
+    }
+}
