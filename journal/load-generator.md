@@ -43,9 +43,37 @@ can never see an edge router drop a request.
 1. The first version switched the library's timeout off for 2 s. Random faults then gave false
    `late_reply` violations: an edge paused for 50 to 200 ms across a deadline is never suspected and
    replies late, although a real caller had its answer on time.
-2. Now the library's timeout is recorded as the reply, and the call stays pending for 2 s to audit the
-   edge. A reply within 300 ms, or the loss of the edge, leaves the timeout standing. A later reply from a
-   healthy edge is late, and none is missing.
+2. The second recorded the library's timeout as the reply, but dated it when it was due, because timers
+   were batched to 4 ms. It also turned any reply up to 300 ms after the deadline into such a timeout. So a
+   library whose timer never fired would have passed, which is weaker than the promise.
+3. Now every reply is dated when the library hands it over, and is late 1 µs after the deadline. Timers are
+   exact, since the library's margin is only a fortieth of a short deadline. The call stays pending for
+   300 ms to audit the edge: one that answers probes throughout and does not reply has dropped the request.
+
+## Where its CPU time goes
+
+At 60,000 requests/s the generator takes 3.1 cores. A profile at the same load per process (20,000
+requests/s, 10,000 devices, two processes):
+
+| Share | Work |
+|---|---|
+| 46% | `sendto`, which on loopback also delivers the segment; waking the edge router is about half |
+| 11% | Context switches outside `epoll_wait` |
+| 16% | `epoll_wait`, `recvfrom`, `timerfd_settime` |
+| 6.5% | tokio and the socket driver |
+| 5.4% | The client library, mostly in the first function to touch a device |
+| 4.7% | The generator itself: inputs, timers, records, checking the answer |
+| 2.4% | SHA-256 |
+
+| Attempt, three alternating runs | Cores | Send lag p99 |
+|---|---|---|
+| Unchanged | 0.82, 0.78, 0.78 | 2.2, 3.8, 4.5 ms |
+| One process in place of two | 0.64, 0.67, 0.66 | 46, 324, 163 ms |
+| A 100 µs scheduler slice, so that a woken edge router does not preempt the sender | 0.81, 0.77, 0.77 | 2.8, 5.3, 6.6 ms |
+
+Neither was kept. The one avoidable cost was a timer per request that outlived its reply, and 100 ms later
+touched a cold device to find nothing; a reply now removes it. Hashing ahead of the run or checking answers
+after it would move 3% of the time out of the run for gigabytes of memory, so they were not built.
 
 ## Checker mistakes
 
@@ -55,6 +83,3 @@ can never see an edge router drop a request.
   doubled passed that rule, because both lines had the delivered execution ID. The unit tests missed it; a
   test that mutates a real cluster's log found it.
 - Logs were opened by the node list at the start, so a node that joined later produced `wrong_result`.
-- On a saturated host the generator stalled for 0.1 s, then read 11 replies before running the timers that
-  were due. Replies 3 ms past the deadline counted as late, although the other order allows 300 ms. A
-  timeout that was due is now recorded first.

@@ -4,6 +4,7 @@ mod fleet;
 mod inputs;
 pub mod protocol;
 mod recorder;
+mod timers;
 
 use std::io::{stdin, stdout};
 use std::time::Duration;

@@ -1,7 +1,5 @@
 //! Thousands of devices as one endpoint, sending on schedule whether or not replies arrive.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,22 +11,20 @@ use slotmap::SecondaryMap;
 use super::inputs::{Inputs, load_schedule};
 use super::protocol::Assignment;
 use super::recorder::Recorder;
+use super::timers::DeviceTimers;
 use crate::schedule::ScheduledRequest;
 
 /// Sends within this interval share one wake-up. The delay counts toward latency, as send lag.
 const SEND_GRANULARITY: Duration = Duration::from_micros(50);
-/// Nearly every device timer finds its request answered, so these are batched more coarsely.
-const TIMER_GRANULARITY: Duration = Duration::from_millis(4);
 /// After a stall, the fleet reads its sockets between batches of this many overdue requests.
 const MAX_SEND_BATCH_SIZE: usize = 256;
-/// A reply that is later than this counts as missing.
-const DEADLINE_GRACE: Duration = Duration::from_secs(2);
+/// A device suspects a stalled edge router within this time. One that still answers probes this long
+/// after the device's own timeout, and has not replied, has dropped the request.
+const DEADLINE_GRACE: Duration = Duration::from_millis(300);
 
 pub struct Fleet {
     devices: Vec<Device>,
-    /// Per device, the earliest of its entries in `timers`.
-    armed_timeouts: Vec<Time>,
-    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    timers: DeviceTimers,
     positions_by_face: SecondaryMap<FaceId, usize>,
     share: crate::arguments::Share,
     schedule: Vec<ScheduledRequest>,
@@ -71,9 +67,8 @@ impl Fleet {
             .collect();
         let (schedule, inputs) = load_schedule(assignment)?;
         Ok(Self {
-            armed_timeouts: vec![Time::MAX; devices.len()],
+            timers: DeviceTimers::new(devices.len()),
             devices,
-            timers: BinaryHeap::new(),
             positions_by_face: SecondaryMap::new(),
             share: *share,
             recorder: Recorder::new(schedule.len(), topology.stand_in_cpu_share.is_some()),
@@ -111,21 +106,14 @@ impl Fleet {
         ))
     }
 
-    /// Applies `action` to a device, records its events, and arms its timer if that moved earlier.
+    /// Applies `action` to a device, records its events, and updates its timer.
     fn update_device(&mut self, now: Time, position: usize, action: impl FnOnce(&mut Device)) {
         let device = &mut self.devices[position];
         action(device);
         while let Some(event) = device.poll_event() {
             self.recorder.record_event(now, event);
         }
-        if let Some(timeout) = device
-            .poll_timeout()
-            .map(|time| time.round_up(TIMER_GRANULARITY))
-            && timeout < self.armed_timeouts[position]
-        {
-            self.armed_timeouts[position] = timeout;
-            self.timers.push(Reverse((timeout, position)));
-        }
+        self.timers.set_timeout(position, device.poll_timeout());
     }
 }
 
@@ -152,6 +140,11 @@ impl Endpoint for Fleet {
     }
 
     fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        while let Some((timeout, position)) = self.timers.get_earliest()
+            && timeout <= now
+        {
+            self.update_device(now, position, |device| device.handle_timeout(now, out));
+        }
         for _ in 0..MAX_SEND_BATCH_SIZE {
             let Some((_, scheduled)) = self.get_next_send().filter(|&(time, _)| time <= now) else {
                 break;
@@ -164,22 +157,13 @@ impl Endpoint for Fleet {
             let position = self.share.get_position(scheduled.device);
             self.update_device(now, position, |device| device.submit(now, id, request, out));
         }
-        while let Some(&Reverse((timeout, position))) = self.timers.peek()
-            && timeout <= now
-        {
-            self.timers.pop();
-            if self.armed_timeouts[position] == timeout {
-                self.armed_timeouts[position] = Time::MAX;
-                self.update_device(now, position, |device| device.handle_timeout(now, out));
-            }
-        }
     }
 
     fn poll_timeout(&self) -> Option<Time> {
         let next_send = self
             .get_next_send()
             .map(|(time, _)| time.round_up(SEND_GRANULARITY));
-        let next_timer = self.timers.peek().map(|&Reverse((timeout, _))| timeout);
+        let next_timer = self.timers.get_earliest().map(|(timeout, _)| timeout);
         next_send.into_iter().chain(next_timer).min()
     }
 }

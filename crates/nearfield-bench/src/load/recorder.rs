@@ -7,7 +7,6 @@ use std::thread::JoinHandle;
 use nearfield_checker::{IdentityId, Outcome, RequestRecord};
 use nearfield_client::{CallResult, ErrorCode, Event, Failure, ReplyOrigin};
 use nearfield_wire::Time;
-use nearfield_wire::limits::PROGRESS_TIMEOUT;
 
 use super::protocol::{Counters, StartTime};
 use crate::schedule::ScheduledRequest;
@@ -16,9 +15,9 @@ use crate::stand_ins::{ContainerSet, PreparedInput, inspect_result};
 /// Results above this size are parsed and hashed on another thread.
 const MAX_INLINE_INSPECTION_BYTES: usize = 4096;
 
-/// An edge router can stall this long before its devices suspect it. If its reply follows a device's
-/// timeout within this time, the timeout stands. Any later, the reply counts as late.
-const UNDETECTED_STALL_US: u64 = 300_000;
+/// The 3 s progress timeout plus the longest stall that a device does not detect. A healthy edge
+/// router's notice is late after this much silence, even though the device has timed out.
+const MAX_EDGE_SILENCE_US: u64 = 3_300_000;
 
 pub struct Recorder {
     start: Option<StartTime>,
@@ -156,7 +155,6 @@ impl Recorder {
         origin: ReplyOrigin,
     ) {
         self.counters.replied += 1;
-        self.counters.failed += u64::from(reply.is_err());
         let plan = self.pending_plans.remove(&id);
         if let (Err(failure), ReplyOrigin::EdgeLost | ReplyOrigin::EdgeOverdue) = (&reply, origin) {
             *self.allowed_extra_replies.entry(id).or_default() += 1;
@@ -167,18 +165,16 @@ impl Recorder {
             }
             return;
         }
-        // After a stall, this process may read a socket before it runs a timer that was due earlier.
-        if now_us > self.records[id as usize].deadline_us {
-            self.record_device_timeout(now_us, id, ErrorCode::DeadlineExceeded);
-        }
         let record = &mut self.records[id as usize];
-        if record
-            .reply
-            .is_some_and(|timeout| now_us <= timeout.received_us + UNDETECTED_STALL_US)
-        {
+        // An application has already received the device's timeout, and never sees this reply.
+        if record.reply.is_some() {
+            let silence_us = now_us.saturating_sub(record.last_progress_us);
+            if silence_us > MAX_EDGE_SILENCE_US {
+                record.longest_silence_us = silence_us.try_into().unwrap_or(u32::MAX);
+            }
             return;
         }
-        record.reply = None;
+        self.counters.failed += u64::from(reply.is_err());
         match reply {
             Err(failure) => record.record_reply(now_us, Outcome::Failure(failure.code)),
             Ok(result) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
@@ -198,17 +194,13 @@ impl Recorder {
         }
     }
 
-    /// Records the failure that the library gives its caller when the network has not replied. It is
-    /// dated when it was due, because the fleet batches the timers of its devices.
+    /// Records the failure that the library gives its caller when the network has not replied.
     fn record_device_timeout(&mut self, now_us: u64, id: u64, code: ErrorCode) {
         let record = &mut self.records[id as usize];
         if record.reply.is_none() {
             self.device_timeout_count += 1;
-            let notice_us = record.last_progress_us + PROGRESS_TIMEOUT.as_micros() as u64;
-            record.record_reply(
-                now_us.min(record.deadline_us).min(notice_us),
-                Outcome::Failure(code),
-            );
+            self.counters.failed += 1;
+            record.record_reply(now_us, Outcome::Failure(code));
         }
     }
 
@@ -285,46 +277,38 @@ mod tests {
     }
 
     #[test]
-    fn the_devices_timeout_hides_no_late_missing_or_duplicate_reply() {
-        let network_reply = build_reply(ReplyOrigin::Network);
-        assert_eq!(
-            find_violations([(1002, OVERDUE), (1400, network_reply.clone())]),
-            [LateReply]
-        );
+    fn a_reply_of_any_origin_is_late_one_millisecond_after_the_deadline() {
+        let replies = [ReplyOrigin::Network, ReplyOrigin::EdgeLost].map(build_reply);
+        for event in replies.into_iter().chain([OVERDUE]) {
+            assert_eq!(find_violations([(1000, event.clone())]), []);
+            assert_eq!(find_violations([(1001, event)]), [LateReply]);
+        }
+    }
+
+    #[test]
+    fn the_devices_timeout_hides_no_missing_or_duplicate_reply() {
         assert_eq!(
             find_violations([
-                (1002, OVERDUE),
-                (3002, build_reply(ReplyOrigin::EdgeOverdue))
+                (975, OVERDUE),
+                (1275, build_reply(ReplyOrigin::EdgeOverdue))
             ]),
             [MissingReply]
         );
         assert_eq!(
-            find_violations([(950, network_reply), (951, EXTRA_REPLY)]),
+            find_violations([(950, build_reply(ReplyOrigin::Network)), (951, EXTRA_REPLY)]),
             [DuplicateReply]
         );
     }
 
     #[test]
-    fn the_verdict_is_the_same_if_a_reply_is_read_before_the_due_timer_runs() {
-        for (reply_ms, expected) in [(1003, vec![]), (1400, vec![LateReply])] {
-            let reply = (reply_ms, build_reply(ReplyOrigin::Network));
-            assert_eq!(
-                find_violations([(reply_ms, OVERDUE), reply.clone()]),
-                expected
-            );
-            assert_eq!(find_violations([reply]), expected);
-        }
-    }
-
-    #[test]
     fn a_paused_edge_causes_no_violation() {
         assert_eq!(
-            find_violations([(1002, OVERDUE), (1150, build_reply(ReplyOrigin::Network))]),
+            find_violations([(975, OVERDUE), (1150, build_reply(ReplyOrigin::Network))]),
             []
         );
         assert_eq!(
             find_violations([
-                (1002, OVERDUE),
+                (975, OVERDUE),
                 (1100, build_reply(ReplyOrigin::EdgeLost)),
                 (6000, EXTRA_REPLY)
             ]),
