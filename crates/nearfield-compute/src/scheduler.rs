@@ -179,9 +179,9 @@ impl Scheduler {
     pub fn get_usage(&self, class: FunctionClass) -> SlotUsage {
         let pool = &self.pools[class as usize];
         SlotUsage {
-            used: pool.total - pool.free,
-            total: pool.total,
-            queued: pool.queue.len() as u32,
+            used: (pool.total - pool.free).into(),
+            total: pool.total.into(),
+            queued: pool.queue.len() as u64,
         }
     }
 }

@@ -1,6 +1,7 @@
-//! A snapshot of a node's load and counters.
+//! A snapshot of a node's load and counters. The serialized fields are part of `GET /v1/status`.
 
 use nearfield_wire::{Identity, Time};
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
@@ -14,15 +15,17 @@ pub struct Statistics {
     pub executions: Vec<RunningExecution>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SlotUsage {
-    pub used: u32,
-    pub total: u32,
-    pub queued: u32,
+    pub used: u64,
+    pub total: u64,
+    pub queued: u64,
 }
 
 /// Counts since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     pub requests: u64,
     pub executions_started: u64,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+pub use nearfield_compute::{Counters as ComputeCounters, SlotUsage};
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
@@ -80,30 +81,6 @@ pub struct ComputeStatus {
     pub executions: Vec<RunningExecution>,
     /// The loaded versions of each function, by name.
     pub installed_versions: BTreeMap<String, Vec<String>>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct SlotUsage {
-    pub used: u64,
-    pub total: u64,
-    pub queued: u64,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct ComputeCounters {
-    pub requests: u64,
-    pub executions_started: u64,
-    /// Executions started with an attempt number above 1.
-    pub reruns: u64,
-    /// Requests answered from a saved outcome.
-    pub storage_hits: u64,
-    /// Requests that joined work already pending on this node or on the claim's holder.
-    pub merged: u64,
-    pub busy: u64,
-    pub failures: u64,
-    pub identity_mismatches: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_compute::{ComputeNode, Executor};
-use nearfield_monitor::status::{
-    ComputeCounters, ComputeStatus, NodeStatus, RoleStatus, RunningExecution, SlotUsage,
-};
+use nearfield_monitor::status::{ComputeStatus, NodeStatus, RoleStatus, RunningExecution};
 use nearfield_server::{NodeContext, read_clock};
 use nearfield_store::DiskStorage;
 use nearfield_wire::format_name;
@@ -20,11 +18,6 @@ pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>)
         .map(Executor::get_statistics)
         .unwrap_or_default();
     let disk_usage = node.get_storage().map(DiskStorage::get_usage);
-    let convert_usage = |usage: nearfield_compute::SlotUsage| SlotUsage {
-        used: usage.used.into(),
-        total: usage.total.into(),
-        queued: usage.queued.into(),
-    };
     let executions = statistics
         .executions
         .iter()
@@ -49,24 +42,14 @@ pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>)
             .or_default()
             .push(function.version.clone());
     }
-    let counters = statistics.counters;
     NodeStatus {
         name: name.into(),
         not_ready_reason: node.find_not_ready_reason(now).map(String::from),
         detail: RoleStatus::Compute(ComputeStatus {
-            short_slots: convert_usage(statistics.short_slots),
-            long_slots: convert_usage(statistics.long_slots),
+            short_slots: statistics.short_slots,
+            long_slots: statistics.long_slots,
             pending_identities: statistics.job_count as u64,
-            counters: ComputeCounters {
-                requests: counters.requests,
-                executions_started: counters.executions_started,
-                reruns: counters.reruns,
-                storage_hits: counters.storage_hits,
-                merged: counters.merged,
-                busy: counters.busy,
-                failures: counters.failures,
-                identity_mismatches: counters.identity_mismatches,
-            },
+            counters: statistics.counters,
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             executions: executions.collect(),
