@@ -34,9 +34,25 @@ Release build, 18 nodes on one 32-vCPU host at load average 18:
 | Revoke one name, saved by 12 routers and controllers | 86, 99 and 90 ms |
 | Revoke 30,000 names | 5.5 s (one run) |
 
+## Revoking a node
+
+At first a leaked node key required a new authority and 30,000 new tokens.
+
+| Option | Outcome |
+|---|---|
+| An X.509 revocation list | Rejected. It lists serial numbers, but a renewal overwrites the operator's only record of the old, still valid certificate. Existing authorities also lack `cRLSign`, and a TLS verifier closes no open link. |
+| The token revocation, under the name `node:NAME` | Chosen. It covers every certificate issued up to its time. Release 0.1.0 saves and relays it unchanged, so digests agree during an upgrade. |
+
+Commands and devices have no link over which to learn it, and would hand their token to the stolen node. They all hold
+`authority.pem`, so the revocation is also a line of text in that file, which needs no new option or file to distribute.
+
 ## Defects in the first version
 
 - `create` replaced a private key whose public file was missing, which invalidated every token or certificate.
+- A separate task relayed revocations, after the batch that had received them. A restarted zone router could thus announce
+  routes to a restarted edge first. They are now queued as they are read; a test that sends a revocation and a probe in one
+  write gets the probe's reply first without that.
+- A controller that moved to another host kept a certificate for the old one, which curl and Prometheus refuse.
 - Revoking the name in `admin.token` would close the command's own connections. It is now refused.
 - A TLS connection without a token stayed open for ever, outside every limit. A header timeout would not have ended one that
   keeps sending refused requests, and costs a timer per request. One deadline for the first valid token covers both.

@@ -1,13 +1,17 @@
-//! Creates the authority's and the nodes' certificates.
+//! Creates the authority's and the nodes' certificates, and reads the latter.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use nearfield_config::{NodeConfig, split_address};
+use nearfield_wire::Role;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls::CertificateError;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
 
 use crate::{SecurityError, get_role_name, get_server_name};
 
@@ -16,18 +20,72 @@ const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(20 * 365);
 /// Below the 825 days that Apple's TLS clients accept.
 pub const NODE_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(730);
 
+/// Validity starts this long before the issue time, so that a host whose clock is behind accepts a
+/// new certificate. Revocation derives the issue time from it, so it must never change.
+const BACKDATING: Duration = DAY.saturating_mul(30);
+
+/// A node's certificate, without its key.
+#[derive(Clone, Debug)]
+pub struct NodeCertificate {
+    der: CertificateDer<'static>,
+    pub(crate) name: String,
+    /// A whole second.
+    pub(crate) issued_unix_us: u64,
+    pub expiry: SystemTime,
+}
+
+impl NodeCertificate {
+    pub(crate) fn parse(der: &CertificateDer<'_>) -> Result<Self, SecurityError> {
+        let parse_fields = || {
+            let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
+            let validity = parsed.validity();
+            let issued = SystemTime::from(validity.not_before.to_datetime()) + BACKDATING;
+            let name = parsed.subject().iter_common_name().next()?.as_str().ok()?;
+            Some(Self {
+                der: der.clone().into_owned(),
+                name: name.into(),
+                issued_unix_us: issued.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64,
+                expiry: validity.not_after.to_datetime().into(),
+            })
+        };
+        Ok(parse_fields().ok_or(rustls::Error::from(CertificateError::BadEncoding))?)
+    }
+
+    /// Checks that the certificate belongs to the node `name` of `role`.
+    pub fn verify_node(&self, name: &str, role: Role) -> Result<(), SecurityError> {
+        Ok(self.verify_name(&get_server_name(name, role)?)?)
+    }
+
+    /// Returns whether the certificate has the name, role and hosts of `node`.
+    pub(crate) fn covers_node(&self, node: &NodeConfig) -> bool {
+        let has_host =
+            |host| ServerName::try_from(host).is_ok_and(|name| self.verify_name(&name).is_ok());
+        self.verify_node(&node.name, node.role).is_ok() && list_hosts(node).all(has_host)
+    }
+
+    fn verify_name(&self, name: &ServerName) -> Result<(), rustls::Error> {
+        rustls::client::verify_server_name(&ParsedCertificate::try_from(&self.der)?, name)
+    }
+}
+
+fn list_hosts(node: &NodeConfig) -> impl Iterator<Item = &str> {
+    [&node.ndn_address, &node.http_address]
+        .into_iter()
+        .filter_map(|address| Some(split_address(address)?.0))
+}
+
 fn create_params(
     common_name: &str,
     names: Vec<String>,
+    issued: SystemTime,
     lifetime: Duration,
 ) -> Result<CertificateParams, SecurityError> {
     let mut params = CertificateParams::new(names)?;
     params
         .distinguished_name
         .push(DnType::CommonName, common_name);
-    // Backdated, so that a host whose clock is behind accepts a new certificate.
-    params.not_before = (SystemTime::now() - 30 * DAY).into();
-    params.not_after = (SystemTime::now() + lifetime).into();
+    params.not_before = (issued - BACKDATING).into();
+    params.not_after = (issued + lifetime).into();
     Ok(params)
 }
 
@@ -36,6 +94,7 @@ pub(crate) fn create_authority(key: &KeyPair) -> Result<String, SecurityError> {
     let mut params = create_params(
         "Nearfield cluster authority",
         Vec::new(),
+        SystemTime::now(),
         AUTHORITY_LIFETIME,
     )?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -47,6 +106,7 @@ pub(crate) fn create_authority(key: &KeyPair) -> Result<String, SecurityError> {
 pub(crate) fn create_node_certificate(
     node: &NodeConfig,
     issuer: &Issuer<'_, KeyPair>,
+    issued: SystemTime,
 ) -> Result<String, SecurityError> {
     let mut names = BTreeSet::from([
         get_server_name(&node.name, node.role)?
@@ -56,12 +116,11 @@ pub(crate) fn create_node_certificate(
         get_role_name("node").to_str().into_owned(),
     ]);
     // curl and browsers verify the host that they connect to.
-    for address in [&node.ndn_address, &node.http_address] {
-        names.extend(split_address(address).map(|(host, _)| host.to_owned()));
-    }
+    names.extend(list_hosts(node).map(String::from));
     let mut params = create_params(
         &node.name,
         names.into_iter().collect(),
+        issued,
         NODE_CERTIFICATE_LIFETIME,
     )?;
     params.use_authority_key_identifier_extension = true;

@@ -4,11 +4,18 @@ use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
-use nearfield_config::NodeConfig;
+use nearfield_config::{NodeConfig, is_valid_label};
 use rcgen::KeyPair;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
-use crate::{Access, NodeTls, SecurityError, TokenIssuer, TokenVerifier, certificates};
+use crate::tokens::get_unix_us;
+use crate::{
+    Access, NodeCertificate, NodeTls, RevokedNodes, SecurityError, TokenIssuer, TokenVerifier,
+    certificates,
+};
 
 const AUTHORITY_CERTIFICATE: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
@@ -27,7 +34,8 @@ impl CredentialsDirectory {
     }
 
     /// Creates whichever is missing of the authority, the token key, the administrator's token and
-    /// the certificates of `nodes`. With `renew`, it also replaces existing node certificates.
+    /// the certificates of `nodes`. It replaces a certificate that is revoked or lacks its node's
+    /// host, and with `renew` every node certificate.
     pub fn create(&self, nodes: &[NodeConfig], renew: bool) -> Result<(), SecurityError> {
         // Each public file is written after its key, so an interrupted run can be repeated.
         if !self.0.join(AUTHORITY_CERTIFICATE).exists() {
@@ -50,17 +58,48 @@ impl CredentialsDirectory {
             )?;
         }
         let authority_key = KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?;
-        let issuer = rcgen::Issuer::from_ca_cert_pem(&self.read_authority()?, authority_key)?;
+        let authority = self.read_authority()?;
+        let issuer = rcgen::Issuer::from_ca_cert_pem(&authority, authority_key)?;
+        let revoked_nodes = RevokedNodes::from_authority_pem(&authority)?;
         for node in nodes {
-            let file_name = get_node_file_name(&node.name);
-            if renew || !self.0.join(&file_name).exists() {
+            let is_usable = self.load_certificate(&node.name).is_ok_and(|certificate| {
+                certificate.covers_node(node)
+                    && revoked_nodes.check_certificate(&certificate).is_ok()
+            });
+            if renew || !is_usable {
+                // A certificate's times are truncated to seconds, and it must follow the revocation.
+                let revoked_unix_us = revoked_nodes.get_revocation_time(&node.name).unwrap_or(0);
+                let issued_unix_us = get_unix_us().max(revoked_unix_us.saturating_add(1_000_000));
+                let issued = UNIX_EPOCH + Duration::from_micros(issued_unix_us);
                 self.write(
-                    &file_name,
-                    &certificates::create_node_certificate(node, &issuer)?,
+                    &get_node_file_name(&node.name),
+                    &certificates::create_node_certificate(node, &issuer, issued)?,
                 )?;
             }
         }
         Ok(())
+    }
+
+    /// Revokes every certificate issued to the node `name` so far. Records that in `authority.pem`,
+    /// and returns the signed revocation for the running nodes.
+    pub fn revoke_node(&self, name: &str) -> Result<String, SecurityError> {
+        let unix_us = get_unix_us().max(self.load_certificate(name)?.issued_unix_us);
+        let signed = self
+            .load_token_issuer()?
+            .issue_node_revocation(name, unix_us)?;
+        let line = RevokedNodes::format_line(name, unix_us);
+        let authority = format!("{}\n{line}", self.read_authority()?.trim_end());
+        self.write(AUTHORITY_CERTIFICATE, &authority)?;
+        Ok(signed)
+    }
+
+    pub fn load_certificate(&self, name: &str) -> Result<NodeCertificate, SecurityError> {
+        let file_name = get_node_file_name(name);
+        if !is_valid_label(name) || !self.0.join(&file_name).exists() {
+            return Err(SecurityError::UnknownNode(name.into()));
+        }
+        let pem = self.read(&file_name)?;
+        NodeCertificate::parse(&CertificateDer::from_pem_slice(pem.as_bytes())?)
     }
 
     /// Returns the relative paths of the files that the node `name` needs.

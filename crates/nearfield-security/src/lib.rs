@@ -6,15 +6,15 @@
 mod certificates;
 mod directory;
 mod revocations;
+mod revoked_nodes;
 mod tls;
 mod tokens;
 
-pub use certificates::NODE_CERTIFICATE_LIFETIME;
+pub use certificates::{NODE_CERTIFICATE_LIFETIME, NodeCertificate};
 pub use directory::{CredentialsDirectory, write_private_file};
 pub use revocations::RevocationList;
-pub use tls::{
-    NodeTls, create_client_config, get_role_name, get_server_name, verify_node_certificate,
-};
+pub use revoked_nodes::RevokedNodes;
+pub use tls::{NodeTls, create_client_config, get_role_name, get_server_name};
 pub use tokens::{Access, Grant, TokenIssuer, TokenVerifier};
 
 use std::path::PathBuf;
@@ -36,6 +36,12 @@ pub enum SecurityError {
     Token(#[from] jsonwebtoken::errors::Error),
     #[error("the credential of {0:?} is revoked")]
     Revoked(String),
+    #[error("the certificate of node {0:?} is revoked")]
+    RevokedCertificate(String),
+    #[error("no certificate was issued to a node named {0:?}")]
+    UnknownNode(String),
+    #[error("the authority's line {0:?} must be `Revoked node: NAME UNIX_MICROSECONDS`")]
+    InvalidRevokedNode(String),
     #[error("name {0:?} must be 1 to 64 ASCII letters, digits, '-', '_' or '.'")]
     InvalidName(String),
 }

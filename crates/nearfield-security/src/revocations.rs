@@ -4,18 +4,27 @@ use std::collections::BTreeMap;
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use crate::tokens::Revocation;
-use crate::{Grant, SecurityError, TokenVerifier};
+use crate::tokens::{NODE_NAME_PREFIX, Revocation};
+use crate::{Grant, RevokedNodes, SecurityError, TokenVerifier};
 
-#[derive(Default)]
 pub struct RevocationList {
     /// The time and signed text of the latest revocation of each name.
     latest: BTreeMap<String, (u64, String)>,
     /// The XOR of the SHA-256 of every signed text in `latest`.
     digest: Sha256Digest,
+    nodes: RevokedNodes,
 }
 
 impl RevocationList {
+    /// Creates a list without signed revocations, which already refuses `nodes`.
+    pub fn new(nodes: RevokedNodes) -> Self {
+        Self {
+            latest: BTreeMap::new(),
+            digest: Sha256Digest::default(),
+            nodes,
+        }
+    }
+
     /// Verifies and adds a `signed` revocation. Returns the revoked name if the list changed.
     pub fn insert(
         &mut self,
@@ -43,7 +52,14 @@ impl RevocationList {
                 *byte ^= mask;
             }
         }
+        if let Some(name) = revoked_name.strip_prefix(NODE_NAME_PREFIX) {
+            self.nodes.insert(name, revoked_unix_us);
+        }
         Ok(Some(revoked_name))
+    }
+
+    pub fn get_revoked_nodes(&self) -> &RevokedNodes {
+        &self.nodes
     }
 
     pub fn is_revoked(&self, grant: &Grant) -> bool {

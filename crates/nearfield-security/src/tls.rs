@@ -2,17 +2,16 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use nearfield_wire::Role;
 use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
-use crate::SecurityError;
+use crate::{NodeCertificate, SecurityError};
 
 /// The TLS configurations of one node.
 pub struct NodeTls {
@@ -22,7 +21,7 @@ pub struct NodeTls {
     pub node_server: Arc<ServerConfig>,
     /// Accepts peers without a certificate, which then present a token.
     pub token_server: Arc<ServerConfig>,
-    pub certificate_expiry: SystemTime,
+    pub certificate: NodeCertificate,
 }
 
 impl NodeTls {
@@ -30,13 +29,10 @@ impl NodeTls {
         let roots = load_roots(authority_pem)?;
         let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(node_pem.as_bytes())?;
-        let bad_encoding = || rustls::Error::from(CertificateError::BadEncoding);
-        let (_, parsed) =
-            x509_parser::parse_x509_certificate(&certificate).map_err(|_| bad_encoding())?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider())
                 .build()
-                .map_err(|_| bad_encoding())?;
+                .map_err(|_| rustls::Error::from(CertificateError::BadEncoding))?;
         let create_server = |verifier| {
             let builder = ServerConfig::builder_with_provider(create_provider())
                 .with_safe_default_protocol_versions()?
@@ -52,7 +48,7 @@ impl NodeTls {
             ),
             node_server: create_server(verifier)?,
             token_server: create_server(WebPkiClientVerifier::no_client_auth())?,
-            certificate_expiry: parsed.validity().not_after.to_datetime().into(),
+            certificate: NodeCertificate::parse(&certificate)?,
         })
     }
 }
@@ -94,19 +90,4 @@ pub fn get_server_name(name: &str, role: Role) -> Result<ServerName<'static>, Se
         .ok()
         .filter(|_| nearfield_config::is_valid_label(name))
         .ok_or_else(|| SecurityError::InvalidName(name.into()))
-}
-
-/// Checks that the `chain` which a handshake has validated belongs to the node `name` of `role`.
-pub fn verify_node_certificate(
-    chain: Option<&[CertificateDer<'_>]>,
-    name: &str,
-    role: Role,
-) -> Result<(), SecurityError> {
-    let certificate = chain
-        .and_then(<[_]>::first)
-        .ok_or(rustls::Error::NoCertificatesPresented)?;
-    Ok(rustls::client::verify_server_name(
-        &ParsedCertificate::try_from(certificate)?,
-        &get_server_name(name, role)?,
-    )?)
 }

@@ -45,7 +45,10 @@ impl Grant {
     }
 }
 
-/// Ends every token of `revoked_name` that was issued up to `revoked_unix_us`.
+/// Starts the `revoked_name` of a node. No token's name contains a colon.
+pub(crate) const NODE_NAME_PREFIX: &str = "node:";
+
+/// Ends every token or certificate of `revoked_name` that was issued up to `revoked_unix_us`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Revocation {
     pub revoked_name: String,
@@ -75,6 +78,17 @@ impl TokenIssuer {
         })
     }
 
+    pub(crate) fn issue_node_revocation(
+        &self,
+        name: &str,
+        revoked_unix_us: u64,
+    ) -> Result<String, SecurityError> {
+        self.sign(&Revocation {
+            revoked_name: format!("{NODE_NAME_PREFIX}{name}"),
+            revoked_unix_us,
+        })
+    }
+
     fn sign(&self, claims: &impl Serialize) -> Result<String, SecurityError> {
         Ok(jsonwebtoken::encode(
             &Header::new(Algorithm::EdDSA),
@@ -96,7 +110,7 @@ fn validate_name(name: &str) -> Result<String, SecurityError> {
     }
 }
 
-fn get_unix_us() -> u64 {
+pub(crate) fn get_unix_us() -> u64 {
     SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default()

@@ -1,6 +1,5 @@
 //! The HTTP client of status and administration commands.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,15 +8,12 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::{ClusterConfig, NodeConfig};
-use nearfield_security::{
-    CredentialsDirectory, SecurityError, create_client_config, get_server_name,
-};
+use nearfield_security::{CredentialsDirectory, SecurityError, get_server_name};
 use nearfield_wire::Failure;
-use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio_rustls::TlsConnector;
 
+use crate::client_tls::ClientTls;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
 use crate::{BoxedStream, NodeContext, http, spawn_task};
 
@@ -47,7 +43,7 @@ pub enum AdminError {
 /// Sends JSON requests to the `http_address` of nodes, one connection per request.
 #[derive(Clone)]
 pub struct AdminClient {
-    tls: Option<Arc<ClientConfig>>,
+    tls: Option<ClientTls>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
 }
@@ -61,7 +57,9 @@ impl AdminClient {
             timeout: DEFAULT_TIMEOUT,
         };
         if let Some(credentials) = config.credentials.as_ref().map(CredentialsDirectory::new) {
-            client.tls = Some(create_client_config(&credentials.read_authority()?)?);
+            client.tls = Some(ClientTls::from_authority_pem(
+                &credentials.read_authority()?,
+            )?);
             client.authorization = format!("Bearer {}", credentials.read_admin_token()?)
                 .try_into()
                 .ok();
@@ -75,7 +73,10 @@ impl AdminClient {
             tls: context
                 .authenticator
                 .as_ref()
-                .map(|authenticator| authenticator.tls.node_client.clone()),
+                .map(|authenticator| ClientTls {
+                    config: authenticator.tls.node_client.clone(),
+                    revoked_nodes: authenticator.get_revoked_nodes().clone().into(),
+                }),
             authorization: request.headers().get(header::AUTHORIZATION).cloned(),
             timeout: DEFAULT_TIMEOUT,
         }
@@ -119,16 +120,14 @@ impl AdminClient {
         body: Vec<u8>,
     ) -> Result<(StatusCode, Bytes), AdminError> {
         let exchange = async {
-            let mut stream: BoxedStream =
-                Box::new(connect_stream(&node.http_address, None, DEVICE_SILENCE_TIMEOUT).await?);
-            if let Some(tls) = &self.tls {
-                let server_name = get_server_name(&node.name, node.role)?;
-                stream = Box::new(
-                    TlsConnector::from(tls.clone())
-                        .connect(server_name, stream)
-                        .await?,
-                );
-            }
+            let stream = connect_stream(&node.http_address, None, DEVICE_SILENCE_TIMEOUT).await?;
+            let stream: BoxedStream = match &self.tls {
+                None => Box::new(stream),
+                Some(tls) => {
+                    let server_name = get_server_name(&node.name, node.role)?;
+                    Box::new(tls.connect(server_name, stream).await?)
+                }
+            };
             let mut request = Request::builder()
                 .method(method)
                 .uri(path)

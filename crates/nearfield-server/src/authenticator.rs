@@ -1,6 +1,6 @@
-//! Admits the holders of tokens, and ends their connections on revocation.
+//! Admits the holders of tokens, and tells connections when their peer's credential is revoked.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{OnceCell, Ref, RefCell};
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 use nearfield_config::NodeConfig;
 use nearfield_security::{
-    Access, CredentialsDirectory, Grant, NodeTls, RevocationList, SecurityError, TokenVerifier,
-    write_private_file,
+    Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
+    SecurityError, TokenVerifier, write_private_file,
 };
 use nearfield_wire::{ErrorCode, Failure, Peer};
 use tokio::sync::{Mutex, Notify};
@@ -31,7 +31,9 @@ pub(crate) struct Authenticator {
     /// The lock orders writes, so that an older list never replaces a newer one.
     revocations_path: Mutex<PathBuf>,
     unannounced: RefCell<Vec<String>>,
-    has_unannounced: Notify,
+    has_new_revocations: Notify,
+    /// Signals every revocation to the links to other nodes.
+    link_signal: Notify,
     /// Signals a revocation to the connections of a name, each of which holds a reference.
     connections: RefCell<HashMap<String, Rc<Notify>>>,
     pub handshake_observer: OnceCell<RefusalObserver>,
@@ -62,19 +64,26 @@ impl Authenticator {
             }
             saved => saved.unwrap_or_default(),
         };
-        let mut revocations = RevocationList::default();
+        let mut revocations = RevocationList::new(RevokedNodes::from_authority_pem(
+            &credentials.read_authority()?,
+        )?);
         for signed in String::from_utf8_lossy(&saved).lines() {
             if let Err(error) = revocations.insert(&verifier, signed) {
                 tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");
             }
         }
+        let tls = credentials.load_node_tls(node_name)?;
+        revocations
+            .get_revoked_nodes()
+            .check_certificate(&tls.certificate)?;
         Ok(Self {
-            tls: credentials.load_node_tls(node_name)?,
+            tls,
             verifier,
             revocations: revocations.into(),
             revocations_path: path.into(),
             unannounced: RefCell::default(),
-            has_unannounced: Notify::new(),
+            has_new_revocations: Notify::new(),
+            link_signal: Notify::new(),
             connections: RefCell::default(),
             handshake_observer: OnceCell::new(),
         })
@@ -128,15 +137,34 @@ impl Authenticator {
             if let Some(signal) = self.connections.borrow().get(&name) {
                 signal.notify_waiters();
             }
+            self.link_signal.notify_waiters();
             self.unannounced.borrow_mut().push(signed.into());
-            self.has_unannounced.notify_one();
+            self.has_new_revocations.notify_one();
         }
         Ok(())
     }
 
-    /// Waits for revocations that have not been sent to this node's neighbours.
-    pub async fn take_unannounced(&self) -> Vec<String> {
-        self.has_unannounced.notified().await;
+    pub fn get_revoked_nodes(&self) -> Ref<'_, RevokedNodes> {
+        Ref::map(self.revocations.borrow(), RevocationList::get_revoked_nodes)
+    }
+
+    /// Returns the reason to close the link once `certificate` is revoked.
+    pub async fn wait_until_revoked(&self, certificate: &NodeCertificate) -> SecurityError {
+        loop {
+            if let Err(error) = self.get_revoked_nodes().check_certificate(certificate) {
+                return error;
+            }
+            self.link_signal.notified().await;
+        }
+    }
+
+    /// Returns once a revocation has been added since the previous call.
+    pub async fn wait_for_revocations(&self) {
+        self.has_new_revocations.notified().await;
+    }
+
+    /// Returns the revocations that have not been sent to this node's neighbours.
+    pub fn take_unannounced(&self) -> Vec<String> {
         self.unannounced.take()
     }
 
@@ -182,18 +210,20 @@ impl Caller {
             .map(|credential| &credential.grant.access)
     }
 
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.credential.as_ref().is_some_and(|credential| {
+            let revocations = credential.authenticator.revocations.borrow();
+            revocations.is_revoked(&credential.grant)
+        })
+    }
+
     /// Returns when the caller's credential is revoked, which for an anonymous caller is never.
     pub async fn wait_until_revoked(&self) {
-        let Some(Credential {
-            grant,
-            signal,
-            authenticator,
-        }) = &self.credential
-        else {
+        let Some(credential) = &self.credential else {
             return std::future::pending().await;
         };
-        while !authenticator.revocations.borrow().is_revoked(grant) {
-            signal.notified().await;
+        while !self.is_revoked() {
+            credential.signal.notified().await;
         }
     }
 }

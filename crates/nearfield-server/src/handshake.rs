@@ -2,23 +2,21 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_config::Listener;
-use nearfield_security::{
-    SecurityError, create_client_config, get_role_name, verify_node_certificate,
-};
+use nearfield_security::{NodeCertificate, SecurityError, get_role_name};
 use nearfield_wire::limits::WIRE_VERSION;
 use nearfield_wire::{
     Channel, Failure, Packet, Peer, Role, Sha256Digest, decode_message, encode_message, tlv,
 };
-use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::authenticator::Authenticator;
+use crate::client_tls::ClientTls;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, connect_stream};
 use crate::{BoxedStream, Caller, NodeContext, Socket, Stream};
 
@@ -95,6 +93,8 @@ pub(crate) struct NodeConnection {
     pub stream: BoxedStream,
     pub peer: Peer,
     pub revocations_digest: Sha256Digest,
+    /// `None` in a cluster without credentials.
+    pub certificate: Option<NodeCertificate>,
 }
 
 pub(crate) async fn connect_node(
@@ -113,6 +113,7 @@ pub(crate) async fn connect_node(
             let connector = TlsConnector::from(authenticator.tls.node_client.clone());
             exchange_tls_hellos(
                 context,
+                authenticator,
                 connector
                     .connect(get_role_name("node"), stream)
                     .await?
@@ -138,7 +139,12 @@ pub(crate) async fn accept_node(
         None => exchange_plain_hellos(context, stream).await,
         Some(authenticator) => {
             let acceptor = TlsAcceptor::from(authenticator.tls.node_server.clone());
-            exchange_tls_hellos(context, acceptor.accept(stream).await?.into()).await
+            exchange_tls_hellos(
+                context,
+                authenticator,
+                acceptor.accept(stream).await?.into(),
+            )
+            .await
         }
     }
 }
@@ -152,24 +158,28 @@ async fn exchange_plain_hellos(
         stream: Box::new(stream),
         peer,
         revocations_digest,
+        certificate: None,
     })
 }
 
 async fn exchange_tls_hellos(
     context: &NodeContext,
+    authenticator: &Authenticator,
     mut stream: TlsStream<Socket>,
 ) -> io::Result<NodeConnection> {
+    let certificate = authenticator
+        .get_revoked_nodes()
+        .check_chain(stream.get_ref().1.peer_certificates())
+        .map_err(io::Error::other)?;
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
-    verify_node_certificate(
-        stream.get_ref().1.peer_certificates(),
-        &peer.name,
-        peer.role,
-    )
-    .map_err(io::Error::other)?;
+    certificate
+        .verify_node(&peer.name, peer.role)
+        .map_err(io::Error::other)?;
     Ok(NodeConnection {
         stream: Box::new(stream),
         peer,
         revocations_digest,
+        certificate: Some(certificate),
     })
 }
 
@@ -244,14 +254,14 @@ pub(crate) async fn accept_device(
 /// What a device needs for a cluster that has credentials.
 #[derive(Clone)]
 pub struct DeviceCredentials {
-    pub(crate) tls: Arc<ClientConfig>,
-    pub(crate) token: String,
+    tls: ClientTls,
+    token: String,
 }
 
 impl DeviceCredentials {
     pub fn new(authority_pem: &str, token: &str) -> Result<Self, SecurityError> {
         Ok(Self {
-            tls: create_client_config(authority_pem)?,
+            tls: ClientTls::from_authority_pem(authority_pem)?,
             token: token.trim().into(),
         })
     }
@@ -285,7 +295,8 @@ pub async fn connect_device(
         let Some(credentials) = credentials else {
             return Ok(Box::new(stream) as BoxedStream);
         };
-        let mut stream = TlsConnector::from(credentials.tls.clone())
+        let mut stream = credentials
+            .tls
             .connect(get_role_name(Role::Edge), stream)
             .await?;
         Hello::Device {

@@ -215,7 +215,7 @@ impl Connection {
             .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?;
         let mut authenticated = self.authenticated.borrow_mut();
         let (_, caller) = match &*authenticated {
-            Some(known) if known.0 == token => known,
+            Some(known) if known.0 == token && !known.1.is_revoked() => known,
             _ => {
                 let caller = Rc::new(authenticator.authenticate_token(&token, self.ip)?);
                 &*authenticated.insert((token, caller))

@@ -5,6 +5,7 @@
 
 mod admin_client;
 mod authenticator;
+mod client_tls;
 mod clock;
 mod handshake;
 pub mod http;

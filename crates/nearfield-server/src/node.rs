@@ -102,7 +102,7 @@ impl NodeContext {
     pub fn get_certificate_expiry(&self) -> Option<SystemTime> {
         self.authenticator
             .as_ref()
-            .map(|authenticator| authenticator.tls.certificate_expiry)
+            .map(|authenticator| authenticator.tls.certificate.expiry)
     }
 
     /// Handles SIGTERM and SIGINT from this call on. The future ends at the first of them.

@@ -227,7 +227,7 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
             framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
                 _ if links.get_open_stream(face).is_none() => {}
                 FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                    reactor.handle_hello(frame)
+                    reactor.handle_hello(frame, links)
                 }
                 FramerEvent::Frame(frame) => endpoint.handle_frame(now, face, frame, links),
                 FramerEvent::Refused { .. } if is_node => links.close(face),

@@ -17,7 +17,7 @@ const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create the cluster's authority and any missing node certificate
+    /// Create the cluster's authority, and a certificate for each node that has no usable one
     Create {
         #[command(flatten)]
         cluster: ClusterArguments,
@@ -43,6 +43,14 @@ pub enum Command {
         cluster: ClusterArguments,
         #[command(flatten)]
         names: Names,
+    },
+    /// End every certificate issued to these nodes so far, and close their links
+    RevokeNode {
+        #[command(flatten)]
+        cluster: ClusterArguments,
+        /// Node names
+        #[arg(value_name = "NODE", required = true)]
+        nodes: Vec<String>,
     },
 }
 
@@ -75,7 +83,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (Self::Create { cluster, .. }
         | Self::Issue { cluster, .. }
-        | Self::Revoke { cluster, .. }) = &self;
+        | Self::Revoke { cluster, .. }
+        | Self::RevokeNode { cluster, .. }) = &self;
         let config = cluster.load_config()?;
         let path = config.credentials.as_ref().with_context(|| {
             format!("{} has no `credentials` key: add `credentials = \"credentials\"` above its first table", cluster.get_config_path().display())
@@ -126,9 +135,9 @@ impl Command {
                     ensure!(name != operator.name, "{name:?} is the name in admin.token; first put an --admin token of another name in that file");
                     Ok(issuer.issue_revocation(name)?)
                 })?;
-                raise_file_limit()?;
                 create_runtime()?.block_on(send_revocations(&config, &revocations))?;
             }
+            Self::RevokeNode { nodes, .. } => revoke_nodes(config, &directory, &nodes)?,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -182,8 +191,28 @@ impl Names {
     }
 }
 
+fn revoke_nodes(
+    mut config: ClusterConfig,
+    directory: &CredentialsDirectory,
+    names: &[String],
+) -> anyhow::Result<()> {
+    // A misspelled name must fail before any revocation is recorded.
+    for name in names {
+        directory.load_certificate(name)?;
+    }
+    let revocations = names
+        .iter()
+        .map(|name| directory.revoke_node(name))
+        .collect::<Result<Vec<_>, _>>()?;
+    config.nodes.retain(|node| !names.contains(&node.name));
+    create_runtime()?.block_on(send_revocations(&config, &revocations))?;
+    println!("Devices refuse these nodes once they have the updated authority.pem.");
+    Ok(())
+}
+
 /// One node suffices, because nodes relay revocations. Asking every edge confirms the effect.
 async fn send_revocations(config: &ClusterConfig, revocations: &[String]) -> anyhow::Result<()> {
+    raise_file_limit()?;
     let client = AdminClient::new(config)?.with_timeout(REVOCATION_TIMEOUT);
     let nodes = config
         .nodes

@@ -9,7 +9,8 @@ use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Reactor;
+use super::{Links, Reactor};
+use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
 use crate::{
@@ -121,9 +122,20 @@ impl<E: Endpoint + 'static> Reactor<E> {
                     .for_each(|signed| Hello::Revocation(signed.into()).encode(&mut preamble));
             }
         }
-        self.open_face(connection.stream, &connection.peer, Some(preamble))
-            .read_until_closed()
-            .await;
+        let revocation = async {
+            match self.0.authenticator.as_ref().zip(connection.certificate) {
+                Some((authenticator, certificate)) => {
+                    authenticator.wait_until_revoked(&certificate).await
+                }
+                None => std::future::pending().await,
+            }
+        };
+        let face = self.open_face(connection.stream, &connection.peer, Some(preamble));
+        tokio::select! {
+            biased;
+            error = revocation => tracing::warn!(%error, "closed a link"),
+            () = face.read_until_closed() => {}
+        }
     }
 
     /// Keeps a connection to `name` open at `address`, or closes it when `address` is `None`.
@@ -160,33 +172,38 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }
     }
 
-    pub(super) fn handle_hello(&self, frame: &[u8]) {
+    /// Relays a revocation at once, so that it precedes every route learned from the same neighbour.
+    pub(super) fn handle_hello(&self, frame: &[u8], links: &mut Links) {
         if let (Some(authenticator), Ok(Hello::Revocation(signed))) =
             (&self.0.authenticator, Hello::parse(frame))
-            && let Err(error) = authenticator.add_revocation(&signed)
         {
-            tracing::warn!(%error, "a neighbour sent an invalid revocation");
+            match authenticator.add_revocation(&signed) {
+                Ok(()) => relay_revocations(authenticator, links),
+                Err(error) => tracing::warn!(%error, "a neighbour sent an invalid revocation"),
+            }
         }
     }
 
-    /// Sends each new revocation to every neighbour, and saves it.
+    /// Saves each new revocation, and relays those that came from an operator.
     pub(super) async fn announce_revocations(self) {
         let Some(authenticator) = &self.0.authenticator else {
             return;
         };
         loop {
-            let mut frames = Vec::new();
-            for signed in authenticator.take_unannounced().await {
-                Hello::Revocation(signed).encode(&mut frames);
-            }
-            self.with(|_, _, links| {
-                for face in links.list_node_faces() {
-                    links.send(face, |buffer| buffer.extend_from_slice(&frames));
-                }
-            });
+            authenticator.wait_for_revocations().await;
+            self.with(|_, _, links| relay_revocations(authenticator, links));
             if let Err(error) = authenticator.save_revocations().await {
                 tracing::error!(%error, "cannot save revocations");
             }
+        }
+    }
+}
+
+fn relay_revocations(authenticator: &Authenticator, links: &mut Links) {
+    for signed in authenticator.take_unannounced() {
+        let hello = Hello::Revocation(signed);
+        for face in links.list_node_faces() {
+            links.send(face, |buffer| hello.encode(buffer));
         }
     }
 }

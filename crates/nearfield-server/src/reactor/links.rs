@@ -1,6 +1,6 @@
 //! The output queues of a reactor's faces.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
@@ -24,6 +24,8 @@ const MAX_SPARE_BUFFERS: usize = 64;
 #[derive(Default)]
 pub struct Links {
     links: SlotMap<FaceId, Link>,
+    /// The faces that lead to other nodes.
+    node_faces: BTreeSet<FaceId>,
     /// The faces to write at the end of this batch.
     dirty: Vec<FaceId>,
     /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
@@ -52,7 +54,6 @@ struct Link {
     bulk: VecDeque<Vec<u8>>,
     bulk_bytes: usize,
     state: LinkState,
-    is_node: bool,
     is_dirty: bool,
     is_blocked: bool,
 }
@@ -120,7 +121,7 @@ fn find_open_link(links: &mut SlotMap<FaceId, Link>, face: FaceId) -> Option<&mu
 
 impl Links {
     pub(super) fn insert(&mut self, stream: Box<dyn Stream>, is_node: bool) -> FaceId {
-        self.links.insert(Link {
+        let face = self.links.insert(Link {
             stream,
             task: Waker::noop().clone(),
             writing: Vec::new(),
@@ -129,10 +130,13 @@ impl Links {
             bulk: VecDeque::new(),
             bulk_bytes: 0,
             state: LinkState::Open,
-            is_node,
             is_dirty: false,
             is_blocked: false,
-        })
+        });
+        if is_node {
+            self.node_faces.insert(face);
+        }
+        face
     }
 
     /// Records the task of `face`, which is running, and retries a blocked write.
@@ -149,14 +153,11 @@ impl Links {
     }
 
     pub(super) fn list_node_faces(&self) -> Vec<FaceId> {
-        self.links
-            .iter()
-            .filter(|(_, link)| link.is_node)
-            .map(|(face, _)| face)
-            .collect()
+        self.node_faces.iter().copied().collect()
     }
 
     pub(super) fn remove_after_flush(&mut self, face: FaceId) {
+        self.node_faces.remove(&face);
         let link = &mut self.links[face];
         link.state = LinkState::Closed;
         link.mark_dirty(face, &mut self.dirty);

@@ -86,7 +86,8 @@ fn create_keeps_existing_keys_and_renew_replaces_only_node_certificates() -> Res
     assert_ne!(read_files()[3], original[3]);
     let expiry = CredentialsDirectory::new(path)
         .load_node_tls("router")?
-        .certificate_expiry;
+        .certificate
+        .expiry;
     assert_eq!(
         expiry
             .duration_since(SystemTime::now())?

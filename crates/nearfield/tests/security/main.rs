@@ -3,6 +3,7 @@
 mod commands;
 mod limits;
 mod listeners;
+mod node_revocation;
 mod revocation;
 mod roles;
 mod support;

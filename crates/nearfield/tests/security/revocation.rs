@@ -1,9 +1,12 @@
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_local::harness::wait_until;
-use nearfield_wire::ErrorCode;
+use nearfield_wire::limits::WIRE_VERSION;
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{Channel, ErrorCode, Role, encode_message};
 
 use crate::support::*;
 
@@ -86,6 +89,34 @@ fn revocation_reaches_an_edge_that_was_down_or_emptied_and_survives_a_restart() 
         Ok(cluster.send_request(EDGE, "GET /healthz", "")?.status == 200)
     })?;
     assert_revoked(&cluster, &token)
+}
+
+/// Otherwise a restarted zone router could give an edge router routes before revocations.
+#[test]
+fn a_revocation_is_relayed_before_the_effect_of_any_later_frame() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    cluster.local.apply_fault(Kill, EDGE)?;
+    let router = cluster.local.list_nodes(Role::ZoneRouter)?.remove(0);
+    let tls = cluster.credentials.load_node_tls(EDGE)?.node_client;
+    let mut link = connect_as_node(&router, &tls, EDGE, Role::Edge)?;
+
+    let issuer = cluster.credentials.load_token_issuer()?;
+    let hello = Hello::Revocation(issuer.issue_revocation("crane-17")?);
+    let [mut revocation, mut probe, mut probe_reply] = [const { Vec::new() }; 3];
+    encode_message(&mut revocation, Channel::Hello, &(WIRE_VERSION, hello));
+    LinkMessage::Probe(7).encode(&mut probe);
+    LinkMessage::ProbeReply(7).encode(&mut probe_reply);
+    link.write_all(&[&revocation[..], &probe].concat())?;
+    loop {
+        let frame = read_frame(&mut link)?;
+        assert_ne!(
+            frame, probe_reply,
+            "the probe's reply preceded the revocation"
+        );
+        if frame == revocation {
+            return Ok(());
+        }
+    }
 }
 
 #[test]

@@ -1,35 +1,16 @@
 //! Devices and edge routers cannot act as compute nodes or controllers.
 
 use std::io::Write;
-use std::sync::Arc;
 
 use anyhow::Result;
 use nearfield_local::LocalNode;
 use nearfield_local::harness::wait_until;
 use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, LinkMessage};
 use nearfield_wire::{Channel, Content, Data, FunctionName, IdentityRef, Packet, Role, Signature};
-use tokio_rustls::rustls::ClientConfig;
 
 use crate::support::*;
 
 const ANNOUNCED_FUNCTION: &str = "/announced";
-
-fn connect_as_node(
-    target: &LocalNode,
-    tls: &Arc<ClientConfig>,
-    name: &str,
-    role: Role,
-) -> Result<TlsStream> {
-    let mut stream = connect_tls(&target.ndn_address, tls)?;
-    let hello = Hello::Node {
-        name: name.into(),
-        role,
-        zone: target.zone.clone(),
-        revocations_digest: [0; 32],
-    };
-    exchange_hellos(&mut stream, hello)?;
-    Ok(stream)
-}
 
 /// Returns once the router has processed `frames`.
 fn deliver_frames(stream: &mut TlsStream, mut frames: Vec<u8>) -> Result<()> {

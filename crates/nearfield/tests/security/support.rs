@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use nearfield_local::LocalNode;
 use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
 use nearfield_security::{Access, CredentialsDirectory, create_client_config};
 use nearfield_wire::limits::WIRE_VERSION;
@@ -37,6 +38,7 @@ pub enum Hello {
     DeviceRefused {
         error_body: Vec<u8>,
     },
+    Revocation(String),
 }
 
 pub struct SecureCluster {
@@ -135,6 +137,23 @@ pub fn connect_tls(address: &str, config: &Arc<ClientConfig>) -> Result<TlsStrea
     socket.set_nodelay(true)?;
     let connection = ClientConnection::new(config.clone(), socket.peer_addr()?.ip().into())?;
     Ok(StreamOwned::new(connection, socket))
+}
+
+pub fn connect_as_node(
+    target: &LocalNode,
+    tls: &Arc<ClientConfig>,
+    name: &str,
+    role: Role,
+) -> Result<TlsStream> {
+    let mut stream = connect_tls(&target.ndn_address, tls)?;
+    let hello = Hello::Node {
+        name: name.into(),
+        role,
+        zone: target.zone.clone(),
+        revocations_digest: [0; 32],
+    };
+    exchange_hellos(&mut stream, hello)?;
+    Ok(stream)
 }
 
 pub fn exchange_hellos(stream: &mut TlsStream, hello: Hello) -> Result<Hello> {
