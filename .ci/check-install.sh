@@ -1,45 +1,78 @@
 #!/usr/bin/env bash
-# Installs the binary and the Python package outside the checkout, once from built packages and once
-# from a git URL, and runs the main job with each installation. The git URL installs HEAD.
+# Usage: .ci/check-install.sh install|test DIRECTORY
+# `install` puts the binary and the Python package in DIRECTORY, which must be outside the checkout:
+# once from built packages, and once from a git URL that has HEAD. `test` runs the main job with each.
 set -euo pipefail
 
-repository=$PWD
-output_directory=$(mktemp -d)
-trap 'rm -rf "$output_directory"' EXIT
+usage="usage: $0 install|test DIRECTORY"
+repository=$(realpath "$(dirname "$0")/..")
+mkdir -p "${2:?$usage}"
+cd "$2"
+output_directory=$PWD
+
 # These builds check packaging, not speed. They share only their third-party dependencies.
 export CARGO_TARGET_DIR=$repository/target/install CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_INCREMENTAL=0
 export MATURIN_PEP517_ARGS="--profile dev"
 
 # Takes the name of the installation, pip's requirement, and cargo's source options.
-check_installation() {
+install_products() {
     local prefix=$output_directory/$1 requirement=$2
     shift 2
     cargo clean --quiet --workspace --manifest-path "$repository/Cargo.toml"
     python3 -m venv "$prefix"
     "$prefix/bin/pip" install --quiet "$requirement" pytest
     cargo install --quiet --debug --root "$prefix" "$@"
-    cp -r "$repository/python/tests" "$prefix/tests"
-    (
-        cd "$prefix/tests"
-        NEARFIELD_BINARY=$prefix/bin/nearfield "$prefix/bin/python" -m pytest --quiet \
-            -p local_cluster -k "run_once or own_result or blobs"
-    )
 }
 
-python3 -m venv "$output_directory/build"
-"$output_directory/build/bin/pip" install --quiet --constraint python/requirements-dev.txt maturin
-(cd python && CARGO_TERM_QUIET=true "$output_directory/build/bin/maturin" sdist --out "$output_directory")
-cargo package --quiet --workspace --exclude nearfield-python --exclude nearfield-sim \
-    --no-verify --allow-dirty --target-dir "$output_directory"
+install_from_packages() {
+    python3 -m venv build
+    build/bin/pip install --quiet --constraint "$repository/python/requirements-dev.txt" maturin
+    (
+        cd "$repository/python"
+        CARGO_TERM_QUIET=true "$output_directory/build/bin/maturin" sdist --out "$output_directory"
+        cargo package --quiet --workspace --exclude nearfield-python --exclude nearfield-sim \
+            --no-verify --allow-dirty --target-dir "$output_directory"
+    )
+    # The unpacked crates stand in for a registry that has them.
+    local archive name patches=()
+    for archive in package/nearfield*.crate; do
+        name=$(basename "${archive%-*}")
+        mkdir -p "crates/$name"
+        tar -xf "$archive" --strip-components 1 -C "crates/$name"
+        patches+=(--config "patch.crates-io.$name.path='$output_directory/crates/$name'")
+    done
+    install_products from-package ./nearfield-*.tar.gz --path crates/nearfield "${patches[@]}"
+}
 
-cd "$output_directory"
-# The unpacked crates stand in for a registry that has them.
-patches=()
-for archive in package/nearfield*.crate; do
-    name=$(basename "${archive%-*}")
-    mkdir -p "crates/$name" && tar -xf "$archive" --strip-components 1 -C "crates/$name"
-    patches+=(--config "patch.crates-io.$name.path='$output_directory/crates/$name'")
-done
-check_installation from-package ./nearfield-*.tar.gz --path crates/nearfield "${patches[@]}"
-check_installation from-git "git+file://$repository#subdirectory=python" \
-    --locked --git "file://$repository" nearfield
+install_from_git() {
+    # A new repository, because cargo cannot clone a shallow checkout.
+    git init --quiet --initial-branch main source
+    git -C "$repository" archive HEAD | tar -x -C source
+    git -C source add --all
+    git -C source -c user.name=CI -c user.email=ci@localhost commit --quiet --message "Copy HEAD"
+    local url=file://$output_directory/source
+    install_products from-git "git+$url#subdirectory=python" --locked --git "$url" nearfield
+}
+
+test_installation() (
+    local prefix=$output_directory/$1
+    cp -r "$repository/python/tests" "$prefix"
+    cd "$prefix/tests"
+    NEARFIELD_BINARY=$prefix/bin/nearfield "$prefix/bin/python" -m pytest --quiet \
+        -p local_cluster -k "run_once or own_result or blobs"
+)
+
+case $1 in
+install)
+    install_from_packages
+    install_from_git
+    ;;
+test)
+    test_installation from-package
+    test_installation from-git
+    ;;
+*)
+    echo "$usage" >&2
+    exit 2
+    ;;
+esac

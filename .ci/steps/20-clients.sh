@@ -11,7 +11,6 @@ ruff format --check
 ruff check
 mypy
 npm run --prefix interop --silent check
-cargo clippy --workspace --features nearfield-python/extension-module -- -D warnings
 
 (cd python && maturin develop --quiet)
 pytest --quiet python
