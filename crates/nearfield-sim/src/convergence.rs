@@ -248,13 +248,10 @@ fn list_table_sizes(process: &Process) -> Vec<(&'static str, u64)> {
             );
             vec![
                 ("jobs", node.job_count as u64),
-                (
-                    "used slots",
-                    (node.short_slots.used + node.long_slots.used).into(),
-                ),
+                ("used slots", node.short_slots.used + node.long_slots.used),
                 (
                     "queued jobs",
-                    (node.short_slots.queued + node.long_slots.queued).into(),
+                    node.short_slots.queued + node.long_slots.queued,
                 ),
                 ("transfer bytes", node.transfer_bytes),
                 ("identity mismatches", node.counters.identity_mismatches),
