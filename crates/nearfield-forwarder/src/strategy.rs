@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use nearfield_wire::{InterestFlags, Role, Time, get_shard};
+use nearfield_wire::{InterestFlags, Role, Sha256Digest, Time, get_shard};
 
 use crate::table::entry::{Attempt, AttemptState, Entry};
 use crate::table::fib::{Fib, Route};
@@ -30,6 +30,7 @@ pub fn select_next_hop(
     config: &ForwarderConfig,
     fib: &Fib,
     entry: &Entry,
+    digest: &Sha256Digest,
     worst_health: Health,
 ) -> Option<Choice> {
     let selector = Selector {
@@ -37,6 +38,7 @@ pub fn select_next_hop(
         fib,
         route: fib.get_route(&entry.target)?,
         entry,
+        digest,
         attempts: entry.get_attempts(),
     };
     // The origin zone retries, so retries after a crossing would multiply its attempts.
@@ -76,6 +78,7 @@ struct Selector<'a> {
     fib: &'a Fib,
     route: &'a Route,
     entry: &'a Entry,
+    digest: &'a Sha256Digest,
     attempts: &'a [Attempt],
 }
 
@@ -142,7 +145,7 @@ impl<'a> Selector<'a> {
 
     #[inline]
     fn select_replica(&self, is_eligible: impl Fn(&Candidate<'a>) -> bool) -> Option<HopIndex> {
-        let replicas = self.fib.get_replicas(get_shard(&self.entry.digest));
+        let replicas = self.fib.get_replicas(get_shard(self.digest));
         replicas
             .iter()
             .map(|&index| (index, self.fib.get_hop(index)))
@@ -204,13 +207,8 @@ impl<'a> Selector<'a> {
     #[inline]
     fn compute_rank(&self, hop: &NextHop) -> u64 {
         const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        let identity_hash = u64::from_le_bytes(
-            *self
-                .entry
-                .digest
-                .last_chunk()
-                .expect("a digest has 32 bytes"),
-        );
+        let identity_hash =
+            u64::from_le_bytes(*self.digest.last_chunk().expect("a digest has 32 bytes"));
         let mixed = (identity_hash ^ hop.name_hash).wrapping_mul(MULTIPLIER);
         (mixed ^ mixed >> 32).wrapping_mul(MULTIPLIER)
     }

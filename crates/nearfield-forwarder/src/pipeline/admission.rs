@@ -8,7 +8,7 @@ use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
     BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
-    PacketError, Role, Sha256Digest, Signature, Time, compute_sha256, format_name,
+    PacketError, Role, Signature, Time, compute_sha256, format_name,
 };
 
 use super::Forwarder;
@@ -20,7 +20,7 @@ use crate::params::{
 use crate::replier::Request;
 use crate::table::face::Face;
 use crate::table::fib::Target;
-use crate::table::waiter::Waiter;
+use crate::table::waiter::{NameDigest, Waiter};
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -90,7 +90,14 @@ impl<O: Observer> Forwarder<O> {
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
-        let create_arrival = |waiter: Waiter| {
+        let create_arrival = |received_at, name_digest| {
+            let waiter = Waiter::new(
+                received_at,
+                face.clone(),
+                interest.flags,
+                interest.token,
+                name_digest,
+            );
             Arrival::new(
                 now,
                 waiter.with_timeout(Duration::from_millis(interest.lifetime_ms)),
@@ -100,14 +107,8 @@ impl<O: Observer> Forwarder<O> {
             && let Some(params) = prepared.params.clone().transpose()?
         {
             let name_digest = *interest.digest.expect("the digest has been verified");
-            let waiter = Waiter::with_address(
-                prepared.received_at,
-                face.clone(),
-                interest.flags,
-                interest.token,
-                name_digest,
-            );
-            self.admit_hashed_params(now, create_arrival(waiter), &target, params, out);
+            let arrival = create_arrival(prepared.received_at, NameDigest::Other(name_digest));
+            self.admit_hashed_params(now, arrival, &target, params, out);
             return Ok(());
         }
         let params = match BlobReference::decode(interest.params).filter(|_| native_token.is_some())
@@ -124,28 +125,14 @@ impl<O: Observer> Forwarder<O> {
             Some(digest) => digest,
             None => verify_digest(interest)?,
         };
-        let is_canonical_name = interest.is_unsigned() && std::ptr::eq(&*params, interest.params);
-        let waiter = match native_token
-            .filter(|_| is_canonical_name && params.len() <= MAX_INLINE_PARAMS_BYTES)
-        {
-            Some(token) => Waiter::new(now, face.clone(), interest.flags, token),
-            None => Waiter::with_address(
-                now,
-                face.clone(),
-                interest.flags,
-                interest.token,
-                *name_digest,
-            ),
+        let is_canonical_name = interest.is_unsigned()
+            && std::ptr::eq(&*params, interest.params)
+            && params.len() <= MAX_INLINE_PARAMS_BYTES;
+        let name_digest = match is_canonical_name {
+            true => NameDigest::Canonical(*name_digest),
+            false => NameDigest::Other(*name_digest),
         };
-        let arrival = create_arrival(waiter);
-        self.admit_params(
-            now,
-            arrival,
-            &target,
-            params,
-            is_canonical_name.then_some(name_digest),
-            out,
-        );
+        self.admit_params(now, create_arrival(now, name_digest), &target, params, out);
         Ok(())
     }
 
@@ -160,7 +147,9 @@ impl<O: Observer> Forwarder<O> {
         let identity = interest
             .get_identity()
             .filter(|identity| identity.params.len() <= MAX_INLINE_PARAMS_BYTES);
-        let (Some(identity), Some(token)) = (identity, decode_token(interest.token)) else {
+        let (Some(identity), Some(&digest), Some(_)) =
+            (identity, interest.digest, decode_token(interest.token))
+        else {
             let message = format!(
                 "an Interest from a router needs a version, a digest, an 8-byte token and at most {MAX_INLINE_PARAMS_BYTES} bytes of parameters"
             );
@@ -189,12 +178,12 @@ impl<O: Observer> Forwarder<O> {
             now,
             face.clone(),
             InterestFlags::NATIVE | InterestFlags::PROGRESS,
-            token,
+            interest.token,
+            NameDigest::Canonical(digest),
         );
         let request = Request {
             target: &target,
             params: identity.params,
-            digest: interest.digest,
         };
         self.look_up_request(
             now,
@@ -257,7 +246,6 @@ impl<O: Observer> Forwarder<O> {
         arrival: Arrival,
         target: &Rc<Target>,
         params: Cow<'_, [u8]>,
-        digest: Option<&Sha256Digest>,
         out: &mut impl Outbox,
     ) {
         if params.len() > MAX_INLINE_PARAMS_BYTES {
@@ -275,7 +263,6 @@ impl<O: Observer> Forwarder<O> {
                 Request {
                     target,
                     params: &params,
-                    digest,
                 },
                 out,
             );
@@ -292,7 +279,7 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         if params.len() <= MAX_INLINE_PARAMS_BYTES {
-            return self.admit_params(now, arrival, target, Cow::Borrowed(&params), None, out);
+            return self.admit_params(now, arrival, target, Cow::Borrowed(&params), out);
         }
         let reference = BlobReference {
             sha256,
@@ -305,7 +292,6 @@ impl<O: Observer> Forwarder<O> {
             Request {
                 target,
                 params: &reference.encode(),
-                digest: None,
             },
             out,
         );

@@ -62,8 +62,8 @@ impl<O: Observer> Forwarder<O> {
             return;
         };
         let entry = self.pit.get(id);
-        if !nack.name.starts_with(entry.target.function.as_bytes())
-            || !nack.name.ends_with(&entry.digest)
+        let digest = entry.compute_digest();
+        if !nack.name.starts_with(entry.target.function.as_bytes()) || !nack.name.ends_with(&digest)
         {
             return self.reject_reply(now, id, hop, "the failure of a different request", out);
         }
@@ -76,11 +76,11 @@ impl<O: Observer> Forwarder<O> {
             entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - PROGRESS_INTERVAL;
         match failure.code {
             ErrorCode::MissingBlob if is_current_hop && self.reopen_blob_searches(id) => {
-                self.send_interest(now, id, retry, out);
+                self.send_interest(now, id, &digest, retry, out);
             }
             // Progress has arrived on another path, so only this one has stalled.
             ErrorCode::ProgressTimeout if is_current_hop && has_recent_progress => {
-                self.send_interest(now, id, retry, out);
+                self.send_interest(now, id, &digest, retry, out);
             }
             code if code.is_retryable() || code == ErrorCode::UnknownFunction => {
                 self.handle_refusal(now, id, hop, failure, out)
@@ -122,7 +122,6 @@ impl<O: Observer> Forwarder<O> {
         let request = Request {
             target: &entry.target,
             params: &entry.params,
-            digest: Some(&entry.digest),
         };
         if let Ok(content) = reply {
             let route = self.fib.get_route(&entry.target);

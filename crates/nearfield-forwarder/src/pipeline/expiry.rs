@@ -92,8 +92,7 @@ impl<O: Observer> Forwarder<O> {
     /// The entry outlives its waiters, so that their retries merge into it.
     fn expire_waiters(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
         let entry = self.pit.get_mut(id);
-        let mut expired =
-            Vec::from_iter(entry.first_waiter.take_if(|waiter| waiter.deadline <= now));
+        let mut expired = Vec::from_iter(entry.expire_first_waiter(now));
         if let Some(extension) = &mut entry.extension {
             for waiter in extension
                 .merged_waiters
@@ -126,7 +125,6 @@ impl<O: Observer> Forwarder<O> {
         let request = Request {
             target: &entry.target,
             params: &entry.params,
-            digest: Some(&entry.digest),
         };
         for waiter in expired {
             if !retransmissions.contains(&get_reply_key(&waiter)) {

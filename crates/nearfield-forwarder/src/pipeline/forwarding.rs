@@ -1,7 +1,9 @@
 //! Sends an entry's Interests, and moves the entry when its next hop refuses, closes or falls
 //! silent.
 
-use nearfield_wire::{ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Time};
+use nearfield_wire::{
+    ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Sha256Digest, Time,
+};
 
 use super::Forwarder;
 use super::admission::refuse_unknown_function;
@@ -141,6 +143,7 @@ impl<O: Observer> Forwarder<O> {
         &mut self,
         now: Time,
         id: EntryId,
+        digest: &Sha256Digest,
         choice: Choice,
         out: &mut impl Outbox,
     ) {
@@ -160,7 +163,7 @@ impl<O: Observer> Forwarder<O> {
             token: &id.to_token().to_be_bytes(),
             flags,
             identity: entry.get_identity(),
-            digest: &entry.digest,
+            digest,
             lifetime_ms: None,
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
@@ -225,7 +228,9 @@ impl<O: Observer> Forwarder<O> {
         if self.resume_attempt(now, id, Health::Draining) {
             return true;
         }
-        match select_next_hop(now, &self.config, &self.fib, self.pit.get(id), worst_health) {
+        let entry = self.pit.get(id);
+        let digest = &entry.compute_digest();
+        match select_next_hop(now, &self.config, &self.fib, entry, digest, worst_health) {
             Some(choice)
                 if out.get_queued_bytes(self.fib.get_hop(choice.hop).face)
                     > MAX_LINK_QUEUE_BYTES =>
@@ -240,7 +245,7 @@ impl<O: Observer> Forwarder<O> {
             }
             Some(choice) => {
                 self.end_attempt(id, AttemptState::Outstanding);
-                self.send_interest(now, id, choice, out);
+                self.send_interest(now, id, digest, choice, out);
                 true
             }
             None => self.resume_attempt(now, id, worst_health),

@@ -8,7 +8,7 @@ use super::Forwarder;
 use super::lookup::Arrival;
 use crate::params::{Refusal, canonicalize};
 use crate::table::face::Face;
-use crate::table::waiter::Waiter;
+use crate::table::waiter::{NameDigest, Waiter};
 use crate::{LocalEvent, LocalFace, LocalReply, LocalRequest, Observer, Params};
 
 impl<O: Observer> Forwarder<O> {
@@ -74,15 +74,21 @@ impl<O: Observer> Forwarder<O> {
         let target = self.authorize_function(now, face, function.as_bytes())?;
         let mut flags = InterestFlags::NATIVE;
         flags.set(InterestFlags::PROGRESS, request.wants_progress);
-        let waiter =
-            Waiter::new(now, face.clone(), flags, request.token).with_timeout(request.timeout);
+        let waiter = Waiter::new(
+            now,
+            face.clone(),
+            flags,
+            &request.token.to_be_bytes(),
+            NameDigest::Absent,
+        )
+        .with_timeout(request.timeout);
         let arrival = Arrival {
             uploads: request.blobs,
             ..Arrival::new(now, waiter)
         };
         match request.params {
             Params::Encoded(input) => {
-                self.admit_params(now, arrival, &target, canonicalize(input)?, None, out)
+                self.admit_params(now, arrival, &target, canonicalize(input)?, out)
             }
             Params::Hashed(params, sha256) => {
                 self.admit_hashed_params(now, arrival, &target, (sha256, params), out)

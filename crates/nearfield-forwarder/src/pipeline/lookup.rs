@@ -5,9 +5,7 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use nearfield_wire::{
-    ErrorCode, IdentityRef, InterestFlags, Outbox, Sha256Digest, Time, compute_parameters_digest,
-};
+use nearfield_wire::{ErrorCode, IdentityRef, InterestFlags, Outbox, Sha256Digest, Time};
 
 use super::Forwarder;
 use crate::Observer;
@@ -89,7 +87,7 @@ impl<O: Observer> Forwarder<O> {
         self.waiter_count += 1;
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
-            Some(id) => self.merge_waiter(id, waiter, request),
+            Some(id) => self.merge_waiter(id, waiter),
             None => self.create_entry(last_progress, waiter, request, short_hash, scope),
         };
         if let Some(owner) = owner {
@@ -106,14 +104,7 @@ impl<O: Observer> Forwarder<O> {
         self.hasher.hash_one(identity) as u32 & self.config.short_hash_mask
     }
 
-    fn merge_waiter(&mut self, id: EntryId, mut waiter: Waiter, request: Request<'_>) -> EntryId {
-        // A wrong digest from one requester must not appear in the reply to another.
-        if let Some(digest) = request
-            .digest
-            .filter(|&digest| *digest != self.pit.get(id).digest)
-        {
-            waiter.ensure_name_digest(*digest);
-        }
+    fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {
         self.replier.statistics.merged += 1;
         self.faces.add_usage(&waiter.face, WAITER_USAGE);
         self.pit.get_mut(id).merge_waiter(waiter);
@@ -132,10 +123,6 @@ impl<O: Observer> Forwarder<O> {
         let entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
-            digest: request
-                .digest
-                .copied()
-                .unwrap_or_else(|| compute_parameters_digest(request.params)),
             short_hash,
             scope,
             is_final_attempt: false,

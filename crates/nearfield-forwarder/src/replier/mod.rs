@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_transfer::Offers;
 use nearfield_wire::{
-    BlobReference, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack, Outbox,
-    Sha256Digest, Signature, Time, encode_name, format_name,
+    BlobReference, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack, Outbox, Signature,
+    Time, encode_name, format_name,
 };
 
 use self::paced::PacedReplies;
@@ -26,9 +26,6 @@ use crate::{ForwarderConfig, LocalEvent, LocalResult, Observer, ReplyRecord, Sta
 pub struct Request<'a> {
     pub target: &'a Rc<Target>,
     pub params: &'a [u8],
-    /// The parameters digest of the canonical name. It may be omitted for a waiter that has its own
-    /// name or none.
-    pub digest: Option<&'a Sha256Digest>,
 }
 
 impl<'a> Request<'a> {
@@ -216,7 +213,6 @@ impl<O: Observer> Replier<O> {
         let identity = request.get_identity();
         let digest = waiter
             .get_name_digest()
-            .or(request.digest)
             .expect("a connection's waiter has a name");
         // A device's name has no version component.
         let version = if waiter.face.is_device() {

@@ -37,7 +37,6 @@ impl LargeResult {
         Request {
             target: &self.target,
             params: &self.params,
-            digest: None,
         }
     }
 }

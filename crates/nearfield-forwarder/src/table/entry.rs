@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use nearfield_wire::{FaceId, Failure, IdentityRef, InterestFlags, Sha256Digest, Time};
+use nearfield_wire::{
+    FaceId, Failure, IdentityRef, InterestFlags, Sha256Digest, Time, compute_parameters_digest,
+};
 
 use super::face::{Face, Usage};
 use super::fib::Target;
 use super::next_hop::Locality;
-use super::waiter::Waiter;
+use super::waiter::{NameDigest, Waiter};
 
 /// What each merged waiter is charged.
 pub const WAITER_USAGE: Usage = Usage {
@@ -21,9 +23,6 @@ pub const WAITER_USAGE: Usage = Usage {
 pub struct Entry {
     pub target: Rc<Target>,
     pub params: Box<[u8]>,
-    /// The parameters digest of the canonical name, as a native device stated it. It only selects
-    /// next hops.
-    pub digest: Sha256Digest,
     pub short_hash: u32,
     /// Empty, or the `CROSSED_ZONE` and `MAY_QUEUE` flags of an Interest from another zone router.
     ///
@@ -44,9 +43,8 @@ pub struct Entry {
     pub extension: Option<Box<Extension>>,
 }
 
-// With its list links, index slot, reply address and allocator headers, an entry must fit in 256
-// bytes.
-const _: () = assert!(size_of::<Entry>() <= 144);
+// With its list links, index slot and allocator rounding, an entry must fit in 256 bytes.
+const _: () = assert!(size_of::<Entry>() <= 136);
 
 /// State that an entry with one waiter and one attempt does not need.
 #[derive(Debug, Default)]
@@ -63,6 +61,8 @@ pub struct Extension {
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     pub is_fetching_result: bool,
+    /// The digest in the entry's Interests, if the first waiter stated a wrong one and has left.
+    stated_digest: Option<Sha256Digest>,
 }
 
 /// An earlier Interest of an entry.
@@ -115,6 +115,36 @@ impl Entry {
     #[inline]
     pub fn get_identity(&self) -> IdentityRef<'_> {
         self.target.to_identity(&self.params)
+    }
+
+    /// Returns the last name component of the entry's Interests. It only selects next hops.
+    ///
+    /// It is recomputed unless the first waiter has it, because only a refusal or a failover needs
+    /// it a second time, and storing it would enlarge every entry.
+    #[inline]
+    pub fn compute_digest(&self) -> Sha256Digest {
+        match &self.first_waiter {
+            Some(Waiter {
+                name_digest: NameDigest::Canonical(digest),
+                ..
+            }) => *digest,
+            _ => self
+                .extension
+                .as_ref()
+                .and_then(|extension| extension.stated_digest)
+                .unwrap_or_else(|| compute_parameters_digest(&self.params)),
+        }
+    }
+
+    /// Removes the first waiter if its deadline has passed.
+    pub fn expire_first_waiter(&mut self, now: Time) -> Option<Waiter> {
+        let waiter = self.first_waiter.take_if(|waiter| waiter.deadline <= now)?;
+        if let NameDigest::Canonical(digest) = waiter.name_digest
+            && digest != self.compute_digest()
+        {
+            self.ensure_extension().stated_digest = Some(digest);
+        }
+        Some(waiter)
     }
 
     #[inline]

@@ -12,21 +12,15 @@ use crate::timing::get_deadline_margin;
 /// The most waiters of one identity. It bounds the time of a scan for passed deadlines.
 pub const MAX_WAITERS: usize = 1 << 17;
 
-/// The parts of an unmodified NDN client's Interest that its reply must repeat.
-#[derive(Debug)]
-struct ReplyAddress {
-    name_digest: Sha256Digest,
-    /// A token that is too long to be stored inline.
-    long_token: Option<Box<[u8; MAX_TOKEN_BYTES]>>,
-}
-
-impl ReplyAddress {
-    fn new(name_digest: Sha256Digest) -> Box<Self> {
-        Box::new(Self {
-            name_digest,
-            long_token: None,
-        })
-    }
+/// The last component of an Interest's name, which its reply must repeat.
+#[derive(Clone, Copy, Debug)]
+pub enum NameDigest {
+    /// The requester states that it is the digest of the canonical parameters.
+    Canonical(Sha256Digest),
+    /// It covers another encoding of the parameters, or a signature.
+    Other(Sha256Digest),
+    /// The request is from a local face.
+    Absent,
 }
 
 /// Not `Clone`: sending the reply consumes it.
@@ -38,45 +32,37 @@ pub struct Waiter {
     pub arrived_at: Time,
     /// When to send `deadline-exceeded`. [`Time::MAX`] for a router.
     pub deadline: Time,
+    pub name_digest: NameDigest,
     token: [u8; 8],
     token_length: u8,
-    address: Option<Box<ReplyAddress>>,
+    /// A token that is too long to be stored inline.
+    long_token: Option<Box<[u8; MAX_TOKEN_BYTES]>>,
 }
 
 impl Waiter {
-    /// Creates a waiter whose reply has the canonical name.
-    #[inline]
-    pub fn new(now: Time, face: Rc<Face>, flags: InterestFlags, token: u64) -> Self {
+    #[inline(always)]
+    pub fn new(
+        now: Time,
+        face: Rc<Face>,
+        flags: InterestFlags,
+        token: &[u8],
+        name_digest: NameDigest,
+    ) -> Self {
+        let (short_token, long_token) = match token.try_into() {
+            Ok(token) => (token, None),
+            Err(_) if token.len() < 8 => (pad_token(token), None),
+            Err(_) => ([0; 8], Some(Box::new(pad_token(token)))),
+        };
         Self {
             face,
             flags,
             arrived_at: now,
             deadline: Time::MAX,
-            token: token.to_be_bytes(),
-            token_length: 8,
-            address: None,
+            name_digest,
+            token: short_token,
+            token_length: token.len() as u8,
+            long_token,
         }
-    }
-
-    /// Creates a waiter with any token, whose name ends in `name_digest`.
-    #[inline]
-    pub fn with_address(
-        now: Time,
-        face: Rc<Face>,
-        flags: InterestFlags,
-        token: &[u8],
-        name_digest: Sha256Digest,
-    ) -> Self {
-        let mut waiter = Self::new(now, face, flags, 0);
-        let mut address = ReplyAddress::new(name_digest);
-        let storage = match token.len() {
-            0..=8 => &mut waiter.token[..],
-            _ => &mut address.long_token.get_or_insert_default()[..],
-        };
-        storage[..token.len()].copy_from_slice(token);
-        waiter.token_length = token.len() as u8;
-        waiter.address = Some(address);
-        waiter
     }
 
     #[inline]
@@ -89,17 +75,8 @@ impl Waiter {
 
     #[inline]
     pub fn get_token(&self) -> &[u8] {
-        let long_token = self
-            .address
-            .as_ref()
-            .and_then(|address| address.long_token.as_deref());
+        let long_token = self.long_token.as_deref();
         &long_token.map_or(&self.token[..], |token| token)[..usize::from(self.token_length)]
-    }
-
-    /// Makes the reply's name end in `name_digest`, unless the waiter already has its own name.
-    pub fn ensure_name_digest(&mut self, name_digest: Sha256Digest) {
-        self.address
-            .get_or_insert_with(|| ReplyAddress::new(name_digest));
     }
 
     pub fn get_numeric_token(&self) -> u64 {
@@ -108,7 +85,10 @@ impl Waiter {
 
     #[inline]
     pub fn get_name_digest(&self) -> Option<&Sha256Digest> {
-        self.address.as_ref().map(|address| &address.name_digest)
+        match &self.name_digest {
+            NameDigest::Canonical(digest) | NameDigest::Other(digest) => Some(digest),
+            NameDigest::Absent => None,
+        }
     }
 
     /// Whether the requester is an unmodified NDN client, which understands only Data.
@@ -125,4 +105,10 @@ impl Waiter {
             .filter(|_| self.face.is_open.get() && !self.is_stock_client())?;
         Some((face, self.get_numeric_token()))
     }
+}
+
+fn pad_token<const LENGTH: usize>(token: &[u8]) -> [u8; LENGTH] {
+    let mut padded = [0; LENGTH];
+    padded[..token.len()].copy_from_slice(token);
+    padded
 }
