@@ -32,3 +32,6 @@ pub use message::describe_message;
 pub use outcome::{Outcome, OutcomeKind};
 pub use settings::Settings;
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
+
+/// A hash table whose entries are contiguous, and whose order does not depend on the hasher's seed.
+type KeyMap<V> = indexmap::IndexMap<nearfield_wire::Key, V, hashbrown::DefaultHashBuilder>;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use nearfield_claims::{Engine, OpenError, Storage, read_disk_label};
 use nearfield_config::{ComputeSettings, FunctionConfig};
 use nearfield_control::{Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor};
@@ -52,6 +53,8 @@ pub struct ComputeNode<S> {
     startup: Option<Startup<S>>,
     executor: Option<Executor<S>>,
     peers: BTreeMap<FaceId, Peer>,
+    /// The part of `peers` that every frame needs, in a table that spans few cache lines.
+    peer_roles: HashMap<FaceId, Role>,
     /// The face on which each peer last opened or sent a control message. An older one may be a
     /// connection to a host that has since restarted.
     control_faces: BTreeMap<String, FaceId>,
@@ -81,6 +84,7 @@ impl<S: Storage> ComputeNode<S> {
 
             executor: None,
             peers: BTreeMap::new(),
+            peer_roles: HashMap::default(),
             control_faces: BTreeMap::new(),
             kill_timer: None,
             has_moved_shards: false,
@@ -252,6 +256,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return out.close(face);
         }
         self.peers.insert(face, peer.clone());
+        self.peer_roles.insert(face, peer.role);
         self.control_faces.insert(peer.name.clone(), face);
         self.agent.handle_peer_up(now, &peer.name);
         if let Some(executor) = self.get_executor_mut() {
@@ -260,13 +265,13 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     }
 
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        let Some(peer) = self.peers.get(&face).filter(|_| !self.has_exited) else {
+        let Some(&role) = self.peer_roles.get(&face).filter(|_| !self.has_exited) else {
             return;
         };
         let Ok(packet) = Packet::parse(frame) else {
             return out.close(face);
         };
-        match (peer.role, packet, &mut self.executor) {
+        match (role, packet, &mut self.executor) {
             (Role::ZoneRouter, _, Some(executor)) => {
                 executor.handle_router_packet(now, face, &packet, out)
             }
@@ -275,6 +280,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             }
             (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
                 if let Ok(message) = decode_message(payload) {
+                    let peer = &self.peers[&face];
                     self.control_faces.insert(peer.name.clone(), face);
                     self.agent.handle_message(now, &peer.name, message);
                     self.process_agent_actions(now, out);
@@ -289,6 +295,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.peer_roles.remove(&face);
         let Some(closed) = self.peers.remove(&face) else {
             return;
         };

@@ -77,7 +77,7 @@ impl<S: Storage> Engine<S> {
                 is_cancelled = operation.cancel(context)
             })?;
             if is_cancelled {
-                engine.operations.remove(&key);
+                engine.operations.swap_remove(&key);
                 engine.cancel_delivery(key);
                 engine.events.retain(|event| event.get_key() != Some(key));
             }

@@ -260,7 +260,7 @@ impl<S: Storage> Engine<S> {
                         record.header.kind,
                         std::mem::take(&mut download.content).into(),
                     );
-                    self.operations.remove(&key);
+                    self.operations.swap_remove(&key);
                     self.events.push_back(Event::Saved { key, outcome });
                 }
                 Consumer::Operation => self.drive_operation(key, Operation::back_off)?,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use hashbrown::HashMap;
 use nearfield_control::{ClusterMap, NodeId, NodeState};
 use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
@@ -14,35 +15,43 @@ use crate::topology::Topology;
 struct Link {
     /// Both nodes may have dialed. Messages are sent on the last face.
     faces: SmallVec<[FaceId; 2]>,
-    dialed_address: Option<String>,
     /// When the node missed a probe or closed its last face, if nothing has arrived since.
     suspected_since: Option<Time>,
     /// Maintenance intervals since the oldest request that no message has followed.
     silent_intervals: Option<u8>,
 }
 
-impl Link {
-    fn dial_node(&mut self, map: &ClusterMap, node: NodeId, out: &mut impl Outbox) {
-        if self.dialed_address.is_none()
-            && let Some(node) = map.get_node(node)
-            && !node.records.is_empty()
-        {
-            out.connect(&node.name, &node.address);
-            self.dialed_address = Some(node.address.clone());
+/// Returns the link to `node`, which may be newer than the map.
+fn get_or_insert_link(links: &mut Vec<Link>, node: NodeId) -> &mut Link {
+    if links.len() <= node.to_index() {
+        links.resize_with(node.to_index() + 1, Link::default);
+    }
+    &mut links[node.to_index()]
+}
+
+/// The address of each node that this one has dialed.
+#[derive(Default)]
+struct Dials(BTreeMap<NodeId, String>);
+
+impl Dials {
+    fn dial_node(&mut self, map: &ClusterMap, id: NodeId, out: &mut impl Outbox) {
+        if let Some(node) = map.get_node(id).filter(|node| !node.records.is_empty()) {
+            self.0.entry(id).or_insert_with(|| {
+                out.connect(&node.name, &node.address);
+                node.address.clone()
+            });
         }
     }
 }
 
-struct Face {
-    name: String,
-    /// `None` until the map has a node called `name`.
-    node: Option<NodeId>,
-}
-
 pub(super) struct Links {
     local: NodeId,
-    links: BTreeMap<NodeId, Link>,
-    faces: BTreeMap<FaceId, Face>,
+    /// Indexed by node.
+    links: Vec<Link>,
+    face_nodes: HashMap<FaceId, NodeId>,
+    /// The faces whose peer names are not in the map yet.
+    unresolved_faces: BTreeMap<FaceId, String>,
+    dials: Dials,
     outgoing: Vec<(NodeId, Message)>,
     /// Messages from this node to itself.
     loopback: VecDeque<Message>,
@@ -58,8 +67,10 @@ impl Links {
     pub fn new(local: NodeId) -> Self {
         Self {
             local,
-            links: BTreeMap::new(),
-            faces: BTreeMap::new(),
+            links: Vec::new(),
+            face_nodes: HashMap::new(),
+            unresolved_faces: BTreeMap::new(),
+            dials: Dials::default(),
             outgoing: Vec::new(),
             loopback: VecDeque::new(),
             bulk_loopback: Vec::new(),
@@ -95,7 +106,7 @@ impl Links {
     /// Returns whether `node` is connected and not suspected.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.links
-            .get(&node)
+            .get(node.to_index())
             .is_some_and(|link| !link.faces.is_empty())
             && !self.is_suspected(node)
     }
@@ -105,53 +116,44 @@ impl Links {
     }
 
     pub fn get_suspicion_start(&self, node: NodeId) -> Option<Time> {
-        self.links.get(&node)?.suspected_since
+        self.links.get(node.to_index())?.suspected_since
     }
 
     pub fn suspect_node(&mut self, now: Time, node: NodeId) {
         if node != self.local {
-            self.links
-                .entry(node)
-                .or_default()
+            get_or_insert_link(&mut self.links, node)
                 .suspected_since
                 .get_or_insert(now);
         }
     }
 
     pub fn add_face(&mut self, face: FaceId, name: &str) {
-        self.faces.entry(face).or_insert_with(|| Face {
-            name: name.into(),
-            node: None,
-        });
+        self.unresolved_faces.insert(face, name.into());
     }
 
     /// Assigns new faces to the nodes of `map`, and returns those nodes.
     pub fn resolve_faces(&mut self, map: &ClusterMap) -> Vec<NodeId> {
         let mut connected_nodes = Vec::new();
-        for (id, face) in self
-            .faces
-            .iter_mut()
-            .filter(|(_, face)| face.node.is_none())
-        {
-            if let Some(node) = map
-                .find_node(&face.name)
-                .filter(|node| node.id != self.local)
-            {
-                face.node = Some(node.id);
-                let link = self.links.entry(node.id).or_default();
-                link.faces.push(*id);
-                link.suspected_since = None;
-                link.silent_intervals = None;
-                connected_nodes.push(node.id);
-            }
-        }
+        self.unresolved_faces.retain(|face, name| {
+            let Some(node) = map.find_node(name).filter(|node| node.id != self.local) else {
+                return true;
+            };
+            self.face_nodes.insert(*face, node.id);
+            let link = get_or_insert_link(&mut self.links, node.id);
+            link.faces.push(*face);
+            link.suspected_since = None;
+            link.silent_intervals = None;
+            connected_nodes.push(node.id);
+            false
+        });
         connected_nodes
     }
 
     /// Removes `face`, and returns its node if another face can carry retransmissions to it.
     pub fn remove_face(&mut self, now: Time, face: FaceId) -> Option<NodeId> {
-        let node = self.faces.remove(&face)?.node?;
-        let link = self.links.get_mut(&node)?;
+        self.unresolved_faces.remove(&face);
+        let node = self.face_nodes.remove(&face)?;
+        let link = self.links.get_mut(node.to_index())?;
         link.faces.retain(|open| *open != face);
         if link.faces.is_empty() {
             link.suspected_since.get_or_insert(now);
@@ -162,8 +164,8 @@ impl Links {
 
     /// Notes that a message has arrived on `face`, and returns its node.
     pub fn record_arrival(&mut self, face: FaceId) -> Option<NodeId> {
-        let node = self.faces.get(&face)?.node?;
-        let link = self.links.get_mut(&node)?;
+        let node = *self.face_nodes.get(&face)?;
+        let link = self.links.get_mut(node.to_index())?;
         link.suspected_since = None;
         link.silent_intervals = None;
         // Both directions use the lower node's choice, so that replies carry the TCP ACKs.
@@ -176,24 +178,19 @@ impl Links {
 
     pub fn update_dials(&mut self, map: &ClusterMap) {
         self.has_new_map = true;
-        for (id, link) in &mut self.links {
-            if let Some(node) = map.get_node(*id)
-                && link
-                    .dialed_address
-                    .take_if(|address| {
-                        *address != node.address
-                            || (node.state != NodeState::Member && node.records.is_empty())
-                    })
-                    .is_some()
-            {
-                self.obsolete_dials.push(node.name.clone());
-            }
-        }
+        self.dials.0.retain(|id, address| {
+            let node = &map[*id];
+            let is_obsolete = *address != node.address
+                || (node.state != NodeState::Member && node.records.is_empty());
+            self.obsolete_dials
+                .extend(is_obsolete.then(|| node.name.clone()));
+            !is_obsolete
+        });
     }
 
     /// Reconnects silent links, which TCP's own back-off would revive long after a partition.
     pub fn close_silent_faces(&mut self) {
-        for link in self.links.values_mut() {
+        for link in &mut self.links {
             link.silent_intervals = link.silent_intervals.map(|count| count + 1);
             if link
                 .silent_intervals
@@ -219,17 +216,14 @@ impl Links {
                 .iter()
                 .filter(|node| node.id < self.local)
             {
-                self.links
-                    .entry(node.id)
-                    .or_default()
-                    .dial_node(&topology.map, node.id, out);
+                self.dials.dial_node(&topology.map, node.id, out);
             }
         }
         let mut sent_count = 0;
         for (node, message) in self.outgoing.drain(..) {
-            let link = self.links.entry(node).or_default();
+            let link = get_or_insert_link(&mut self.links, node);
             let Some(&face) = link.faces.last() else {
-                link.dial_node(&topology.map, node, out);
+                self.dials.dial_node(&topology.map, node, out);
                 continue;
             };
             if message.expects_reply() {

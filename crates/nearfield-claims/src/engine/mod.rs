@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_control::{ClusterMap, CopysetId, Incarnation, NodeId};
-use nearfield_wire::{FaceId, Key, Outbox, Peer, Role, Time, decode_message};
+use nearfield_wire::{FaceId, Outbox, Peer, Role, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -32,7 +32,7 @@ use crate::message::Message;
 use crate::operation::Action;
 use crate::replica::Replica;
 use crate::topology::Topology;
-use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
+use crate::{Event, KeyMap, OpenError, Settings, Storage, StorageError, SyncId};
 
 /// The pause between two windows of segments that a node transfers to or from its own disk.
 const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
@@ -47,7 +47,7 @@ pub struct Engine<S> {
     replica: Replica<S>,
     links: links::Links,
     clock: BallotClock,
-    operations: BTreeMap<Key, Box<operations::Entry>>,
+    operations: KeyMap<operations::Entry>,
     /// The number of operations that hold a claim or may still send one.
     claiming_count: usize,
     claim_deadline: Time,
@@ -93,7 +93,7 @@ impl<S: Storage> Engine<S> {
             replica: Replica::load(database)?,
             links: links::Links::new(incarnation.node),
             clock: BallotClock::new(incarnation),
-            operations: BTreeMap::new(),
+            operations: KeyMap::default(),
             claiming_count: 0,
             claim_deadline: Time::ZERO,
             actions: Vec::new(),

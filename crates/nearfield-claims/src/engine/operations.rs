@@ -12,7 +12,7 @@ use rand::Rng;
 use super::Engine;
 use super::downloads::Consumer;
 use super::hedging::Hedge;
-use crate::database::{StorageResult, get_first_key};
+use crate::database::StorageResult;
 use crate::limits::{
     HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, OUTAGE_PROBE_TIMEOUT,
     PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
@@ -95,10 +95,11 @@ impl<S: Storage> Engine<S> {
         shards: Range<Shard>,
         drive: impl Fn(&mut Operation, &mut Context),
     ) -> StorageResult {
-        let entries = self
+        let keys = self
             .operations
-            .range(get_first_key(shards.start)..get_first_key(shards.end));
-        let keys: Vec<Key> = entries.map(|(key, _)| *key).collect();
+            .keys()
+            .filter(|key| shards.contains(&key.get_shard()));
+        let keys: Vec<Key> = keys.copied().collect();
         keys.into_iter()
             .try_for_each(|key| self.drive_operation(key, &drive))
     }
@@ -225,7 +226,7 @@ impl<S: Storage> Engine<S> {
         if self.storage_error.is_some() {
             return true;
         }
-        let std::collections::btree_map::Entry::Vacant(slot) = self.operations.entry(key) else {
+        let indexmap::map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };
         let is_short_claim = matches!(
@@ -237,7 +238,7 @@ impl<S: Storage> Engine<S> {
         );
         let operation = Operation::new(key, identity, goal);
         self.claiming_count += usize::from(operation.is_claiming());
-        slot.insert(Box::new(Entry {
+        slot.insert(Entry {
             operation,
             content: None,
             deadline: Time::MAX,
@@ -246,7 +247,7 @@ impl<S: Storage> Engine<S> {
             is_attached: false,
             hedge: Hedge::Off,
             next_transfer_report: now,
-        }));
+        });
         self.process_input(now, |engine| {
             let spare = is_short_claim
                 .then(|| engine.select_spare_replica(key, None))
@@ -286,7 +287,7 @@ impl<S: Storage> Engine<S> {
                 }
             }
         };
-        self.operations.remove(&key);
+        self.operations.swap_remove(&key);
         self.events.push_back(event);
         Ok(())
     }

@@ -13,7 +13,7 @@ use nearfield_wire::{Key, Time};
 
 use super::Engine;
 use super::gaps::SurvivorCheck;
-use crate::database::{LogPosition, StorageResult, get_first_key};
+use crate::database::{LogPosition, StorageResult};
 use crate::message::{HeldClaim, Message, StepMessage};
 use crate::topology::has_enough_sources;
 use crate::{Event, Storage, SyncId};
@@ -252,7 +252,8 @@ impl<S: Storage> Engine<S> {
             StepKind::Reasserted if next.recovery != Recovery::Quorum => {
                 let operations = self
                     .operations
-                    .range(get_first_key(copyset.shards.start)..get_first_key(copyset.shards.end));
+                    .iter()
+                    .filter(|(key, _)| copyset.shards.contains(&key.get_shard()));
                 let claims: Vec<_> = operations
                     .filter_map(|(key, entry)| Some((*key, entry.operation.get_held_claim()?)))
                     .collect();

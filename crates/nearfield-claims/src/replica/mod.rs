@@ -5,21 +5,21 @@ mod record;
 mod voting;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry as MapEntry;
 use std::ops::Range;
 use std::sync::Arc;
 
+use indexmap::map::Entry as MapEntry;
 use nearfield_control::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
 use recent_writes::RecentWrites;
 pub(crate) use record::ClaimRecord;
 
-use crate::database::{Database, LogPosition, StorageResult, get_first_key};
+use crate::database::{Database, LogPosition, StorageResult};
 use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
-use crate::{Ballot, Storage, Table};
+use crate::{Ballot, KeyMap, Storage, Table};
 
 /// An identity with unfinished claims. All of them are in memory.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,7 @@ impl Entry {
 pub(crate) struct Replica<S> {
     pub database: Database<S>,
     pub recent_writes: RecentWrites,
-    entries: BTreeMap<Key, Entry>,
+    entries: KeyMap<Entry>,
     /// The entries in which this incarnation has granted a synced claim, each with the end of the
     /// change log at its latest change.
     synced_claims: BTreeMap<Key, LogPosition>,
@@ -71,7 +71,7 @@ impl<S: Storage> Replica<S> {
             // The predecessor may have left outcomes in the log that it never synced.
             recent_writes: RecentWrites::new(database.schedule_sync()),
             database,
-            entries: BTreeMap::new(),
+            entries: KeyMap::default(),
             synced_claims: BTreeMap::new(),
             expired_counter: 0,
             expiry_start: 0,
@@ -99,7 +99,8 @@ impl<S: Storage> Replica<S> {
 
     pub fn iter_records(&self, shards: &Range<Shard>) -> impl Iterator<Item = (Key, &ClaimRecord)> {
         self.entries
-            .range(get_first_key(shards.start)..get_first_key(shards.end))
+            .iter()
+            .filter(|(key, _)| shards.contains(&key.get_shard()))
             .map(|(key, entry)| (*key, &entry.record))
     }
 
@@ -246,7 +247,7 @@ impl<S: Storage> Replica<S> {
             self.database.delete(Table::Claims, &key.0)?;
         }
         if entry.record.is_empty() {
-            slot.remove();
+            slot.swap_remove();
         } else if let Some(position) = self.synced_claims.get_mut(&key)
             && entry.record != previous.record
         {
