@@ -12,6 +12,7 @@ mod database;
 mod engine;
 mod event;
 mod limits;
+mod map_index;
 mod message;
 #[cfg(test)]
 mod model;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Configuration, ConfigurationNumber, Incarnation, Phase, QUORUM, REPLICA_COUNT,
-    Reconfiguration, Recovery,
+    ClusterMap, Configuration, ConfigurationNumber, Copyset, Incarnation, Phase, QUORUM,
+    REPLICA_COUNT, Reconfiguration, Recovery,
 };
 use nearfield_wire::Shard;
 use serde::{Deserialize, Serialize};
 
+use crate::map_index::MapIndex;
 use crate::rule::Rule;
 
 /// A set of indexes into the members of a configuration.
@@ -45,6 +46,7 @@ impl VoterSet {
 pub(crate) struct Topology {
     pub local: Incarnation,
     pub map: Arc<ClusterMap>,
+    pub index: MapIndex,
     newer_configurations: BTreeMap<Shard, Configuration>,
 }
 
@@ -52,6 +54,7 @@ impl Topology {
     pub fn new(local: Incarnation, map: Arc<ClusterMap>) -> Self {
         Self {
             local,
+            index: MapIndex::new(&map),
             map,
             newer_configurations: BTreeMap::new(),
         }
@@ -61,6 +64,7 @@ impl Topology {
     pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> Arc<ClusterMap> {
         self.newer_configurations
             .retain(|shard, newer| newer.number > map.get_shard_copyset(*shard).current.number);
+        self.index = MapIndex::new(&map);
         std::mem::replace(&mut self.map, map)
     }
 
@@ -68,11 +72,18 @@ impl Topology {
     pub fn get_configuration(&self, shard: Shard) -> &Configuration {
         self.newer_configurations
             .get(&shard)
+            .or_else(|| self.index.get_stable_configuration(shard))
             .unwrap_or_else(|| &self.map.get_shard_copyset(shard).current)
     }
 
+    /// Returns the shard's copyset, unless the index has all that there is to know about it.
+    fn get_unstable_copyset(&self, shard: Shard) -> Option<&Copyset> {
+        let is_unstable = self.index.get_stable_configuration(shard).is_none();
+        is_unstable.then(|| self.map.get_shard_copyset(shard))
+    }
+
     pub fn get_reconfiguration(&self, shard: Shard) -> Option<&Reconfiguration> {
-        self.map.get_shard_copyset(shard).next.as_ref()
+        self.get_unstable_copyset(shard)?.next.as_ref()
     }
 
     /// Records that `configuration` has opened.
@@ -105,7 +116,7 @@ impl Topology {
                 && Rule::SealRestrictsQuorum.is_enforced()
         });
         VoterSet::select(&configuration.members, |member| {
-            !self.map.is_dead(member)
+            !self.is_dead(member)
                 && seal.is_none_or(|next| {
                     next.recovery == Recovery::Quorum
                         && next.configuration.members.contains(&member)
@@ -119,12 +130,16 @@ impl Topology {
     /// the map, the map must show that this node was among them.
     pub fn is_replica(&self, shard: Shard) -> bool {
         let is_member = match self.newer_configurations.get(&shard) {
-            None => self.map.get_shard_copyset(shard).has_member(self.local),
+            None => self.get_configuration(shard).members.contains(&self.local),
             Some(newer) => self.get_reconfiguration(shard).is_some_and(|next| {
                 next.configuration.number == newer.number && next.receivers.contains(&self.local)
             }),
         };
-        is_member && self.map.is_live(self.local)
+        is_member && (self.index.is_current(self.local) || self.map.is_live(self.local))
+    }
+
+    pub fn is_dead(&self, incarnation: Incarnation) -> bool {
+        !self.index.is_current(incarnation) && self.map.is_dead(incarnation)
     }
 
     /// Returns whether `member` is evicting or dead. One that is newer than the map is neither.
@@ -147,7 +162,9 @@ impl Topology {
     }
 
     pub fn has_missing_disks(&self, shard: Shard) -> bool {
-        let copyset = self.map.get_shard_copyset(shard);
+        let Some(copyset) = self.get_unstable_copyset(shard) else {
+            return false;
+        };
         !copyset.missing_disks.is_empty()
             || copyset
                 .next

@@ -162,7 +162,7 @@ impl<S: Storage> Engine<S> {
             return;
         };
         let sender = Incarnation::new(node, generation);
-        if !self.topology.map.is_dead(sender) {
+        if !self.topology.is_dead(sender) {
             self.process_input(now, |engine| engine.dispatch_message(sender, message));
         }
     }

@@ -124,7 +124,7 @@ impl<S: Storage> Engine<S> {
             return Ok(());
         };
         self.claiming_count -= usize::from(entry.operation.is_claiming());
-        let copyset = self.topology.map.get_shard_copyset(key.get_shard()).id;
+        let copyset = self.topology.index.get_copyset_id(key.get_shard());
         let mut context = Context {
             topology: &mut self.topology,
             clock: &mut self.clock,
@@ -207,8 +207,8 @@ impl<S: Storage> Engine<S> {
         let is_overdue =
             |start: Option<Time>| start.is_some_and(|start| start + QUORUM_TIMEOUT <= self.now);
         let members = &self.topology.get_configuration(shard).members;
-        let copyset = self.topology.map.get_shard_copyset(shard);
-        is_overdue(self.outage_starts.get(&copyset.id).copied())
+        let copyset = self.topology.index.get_copyset_id(shard);
+        is_overdue(self.outage_starts.get(&copyset).copied())
             || !VoterSet::select(members, |member| {
                 !is_overdue(self.links.get_suspicion_start(member.node))
             })

@@ -26,7 +26,7 @@ impl Operation {
         let decision = round.evaluate_votes(
             topology.get_voters(self.key.get_shard()),
             topology.local.node,
-            |member| !topology.map.is_dead(member) && !(context.is_suspected)(member.node),
+            |member| !topology.is_dead(member) && !(context.is_suspected)(member.node),
         );
         let decided_ballot = match &decision {
             Some(Decision::Saved(outcome)) if Rule::AwaitThirdReplica.is_enforced() => {

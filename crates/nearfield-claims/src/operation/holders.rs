@@ -68,7 +68,7 @@ impl Operation {
         // A replica whose map lags may still name a dead holder.
         if holders
             .iter()
-            .any(|holder| context.topology.map.is_dead(holder.owner))
+            .any(|holder| context.topology.is_dead(holder.owner))
         {
             return self.back_off(context);
         }

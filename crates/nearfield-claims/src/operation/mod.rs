@@ -239,7 +239,7 @@ impl Operation {
     }
 
     pub fn handle_map_change(&mut self, context: &mut Context) {
-        let is_dead = |holder: &Ballot| context.topology.map.is_dead(holder.owner);
+        let is_dead = |holder: &Ballot| context.topology.is_dead(holder.owner);
         match &self.phase {
             Phase::Waiting => self.start_round(context),
             Phase::Querying(holders) if holders.iter().any(is_dead) => self.start_round(context),

@@ -97,8 +97,13 @@ impl Entry {
     fn cast_vote(&mut self, request: &Request, conditions: &Conditions) -> Option<Vote> {
         let ballot = request.get_ballot();
         let promise = self.record.get_promise().max(self.get_outcome_ballot());
-        let dead_attempt = self.record.get_dead_attempt(conditions.map);
         let is_below_promise = ballot < promise && Rule::RefuseBelowPromise.is_enforced();
+        // No vote on a store that is not refused names an attempt, which spares it the map.
+        let dead_attempt = if request.is_store() && !is_below_promise {
+            0
+        } else {
+            self.record.get_dead_attempt(conditions.map)
+        };
         let refusal = Vote::Refused {
             promise,
             dead_attempt,
