@@ -68,7 +68,7 @@ pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;
 /// The number of change log entries or outcomes that one listing covers.
 pub const LISTING_SIZE: usize = 512;
 /// The size of each of the two tables of recent writes: the capacity of 131,072 buckets.
-pub const MAX_RECENT_WRITES: usize = 114_688;
+pub const MAX_RECENT_WRITES: usize = if cfg!(test) { 1 << 12 } else { 114_688 };
 /// A reply with copied outcomes ends at the first record that reaches this size.
 pub const FETCH_BYTES: usize = 128 << 10;
 /// A full disk still copies this much from its reserve, so that it can rejoin and serve reads.
@@ -85,4 +85,5 @@ const _: () = assert!(
 const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() <= HOLDER_TIMEOUT.as_millis());
 const _: () = assert!(2 * RETRANSMIT_INTERVAL.as_millis() < GAP_REPORT_VALIDITY.as_millis());
 const _: () = assert!(CHANGE_LOG_CAPACITY.is_multiple_of(CHANGE_LOG_CHECKPOINT_INTERVAL));
+const _: () = assert!(2 * MAX_RECENT_WRITES as u64 <= CHANGE_LOG_CAPACITY);
 const _: () = assert!(FETCH_BYTES + 2 * MAX_INLINE_BYTES < MAX_FRAME_BYTES);

@@ -1,15 +1,12 @@
 //! The order in which outcomes were written, which lets a peer copy only what it has missed.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, MetadataTag, StorageResult};
-use crate::limits::{
-    CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_RECENT_WRITES,
-};
+use crate::limits::{CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE};
 use crate::message::Listing;
 use crate::{Ballot, Storage, Table};
 
@@ -38,44 +35,6 @@ struct Change {
     ballot: Ballot,
 }
 
-/// The changes of the last second or two, which every peer polls for.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LogTail {
-    changes: VecDeque<Change>,
-    /// How many of them precede the last rotation.
-    old_count: usize,
-}
-
-impl LogTail {
-    /// Forgets the changes from before the previous rotation.
-    pub fn rotate(&mut self) {
-        self.changes.drain(..self.old_count);
-        self.old_count = self.changes.len();
-    }
-
-    fn push(&mut self, change: Change) {
-        if self.changes.len() - self.old_count
-            == MAX_RECENT_WRITES.min(CHANGE_LOG_CAPACITY as usize / 2)
-        {
-            self.rotate();
-        }
-        self.changes.push_back(change);
-    }
-
-    /// Returns `None` if the change `start` is older than the tail.
-    fn read_changes(&self, start: u64, count: u64) -> Option<Vec<Change>> {
-        let offset = start.checked_sub(self.changes.front()?.sequence)?;
-        Some(
-            self.changes
-                .iter()
-                .skip(offset as usize)
-                .take(count as usize)
-                .copied()
-                .collect(),
-        )
-    }
-}
-
 impl<S: Storage> Database<S> {
     pub fn get_log_end(&self) -> LogPosition {
         let start = self
@@ -98,21 +57,25 @@ impl<S: Storage> Database<S> {
         let Some(start) = self.resolve_position(position) else {
             return Ok(None);
         };
-        let changes =
-            self.read_changes(start, (self.next_sequence - start).min(LISTING_SIZE as u64))?;
-        if changes.is_empty() && start < self.next_sequence {
-            return Ok(None);
-        }
-        let sequence = start + changes.len() as u64;
-        let entries = changes
-            .into_iter()
-            .filter(|change| {
-                shards
-                    .iter()
-                    .any(|range| range.contains(&change.key.get_shard()))
-            })
-            .map(|change| (change.key, change.ballot))
-            .collect();
+        let count = (self.next_sequence - start).min(LISTING_SIZE as u64);
+        let is_listed =
+            |(key, _): &(Key, Ballot)| shards.iter().any(|range| range.contains(&key.get_shard()));
+        let (sequence, entries) = if let Some(writes) = self.recent_writes.iter_from(start) {
+            (
+                start + count,
+                writes.take(count as usize).filter(is_listed).collect(),
+            )
+        } else {
+            let changes = self.read_changes(start, count)?;
+            if changes.is_empty() {
+                return Ok(None);
+            }
+            let writes = changes.iter().map(|change| (change.key, change.ballot));
+            (
+                start + changes.len() as u64,
+                writes.filter(is_listed).collect(),
+            )
+        };
         Ok(Some(Listing {
             entries,
             position: LogPosition {
@@ -136,7 +99,7 @@ impl<S: Storage> Database<S> {
             key,
             ballot,
         };
-        self.log_tail.push(change);
+        self.recent_writes.push(key, ballot, self.get_next_sync());
         self.write(Table::Changes, &slot.to_be_bytes(), &change)
     }
 
@@ -162,9 +125,6 @@ impl<S: Storage> Database<S> {
 
     /// Reads up to `count` consecutive entries. It stops at the ring's end or an overwritten entry.
     fn read_changes(&self, start: u64, count: u64) -> StorageResult<Vec<Change>> {
-        if let Some(changes) = self.log_tail.read_changes(start, count) {
-            return Ok(changes);
-        }
         let slot = start % CHANGE_LOG_CAPACITY;
         let entries = self.read_range::<8, Change>(
             Table::Changes,

@@ -3,7 +3,7 @@
 use nearfield_control::{ClusterId, ClusterMap, DiskLabel, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, LogPosition, MetadataTag, read_value};
+use super::{Database, LogPosition, MetadataTag, RecentWrites, read_value};
 use crate::{Storage, StorageError, SyncId, Table};
 
 const FORMAT_VERSION: u32 = 1;
@@ -87,15 +87,19 @@ impl<S: Storage> Database<S> {
             storage,
             header,
             next_sequence: 0,
-            log_tail: Default::default(),
+            recent_writes: RecentWrites::default(),
             buffer: Vec::new(),
             has_unlogged_writes: false,
+            needs_log_write: false,
             has_uncovered_writes: false,
             needs_sync: false,
             requested_sync: SyncId(0),
             completed_sync: SyncId(0),
         };
         database.next_sequence = database.find_log_end()?;
+        // The predecessor may have left outcomes in the log that it never synced.
+        database.recent_writes =
+            RecentWrites::new(database.next_sequence, database.schedule_sync());
         let lineage = &mut database.header.lineage;
         lineage.push(LogPosition {
             generation: incarnation.generation,

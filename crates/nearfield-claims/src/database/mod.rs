@@ -3,6 +3,7 @@
 mod change_log;
 mod identity;
 mod outcomes;
+mod recent_writes;
 mod segments;
 
 use std::ops::ControlFlow;
@@ -11,10 +12,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use change_log::LogPosition;
-use change_log::LogTail;
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::get_first_key;
+use recent_writes::RecentWrites;
 
 use crate::{Storage, StorageError, SyncId, Table};
 
@@ -38,13 +39,15 @@ pub(crate) struct Database<S> {
     header: DiskHeader,
     /// The sequence number of the next change log entry.
     next_sequence: u64,
-    pub log_tail: LogTail,
+    pub recent_writes: RecentWrites,
     /// Reused for encoding values, and empty between calls.
     buffer: Vec<u8>,
     has_unlogged_writes: bool,
-    /// Whether the log has writes that no requested sync covers.
+    /// Whether the next flush must write the log even if it requests no sync.
+    pub needs_log_write: bool,
+    /// Whether there are writes that no requested sync covers.
     pub has_uncovered_writes: bool,
-    pub needs_sync: bool,
+    needs_sync: bool,
     requested_sync: SyncId,
     completed_sync: SyncId,
 }
@@ -82,15 +85,21 @@ impl<S: Storage> Database<S> {
     pub fn write(&mut self, table: Table, key: &[u8], value: &impl Serialize) -> StorageResult {
         postcard::to_io(value, &mut self.buffer)
             .expect("stored types have sequences of known length");
-        self.has_unlogged_writes = true;
+        self.record_write();
         let result = self.storage.put(table, key, &self.buffer);
         self.buffer.clear();
         result
     }
 
     pub fn delete(&mut self, table: Table, key: &[u8]) -> StorageResult {
-        self.has_unlogged_writes = true;
+        self.record_write();
         self.storage.delete(table, key)
+    }
+
+    fn record_write(&mut self) {
+        self.has_unlogged_writes = true;
+        self.needs_log_write = true;
+        self.has_uncovered_writes = true;
     }
 
     pub fn is_full(&self) -> bool {
@@ -100,6 +109,10 @@ impl<S: Storage> Database<S> {
     /// Makes the next flush sync all writes so far, and returns that sync.
     pub fn schedule_sync(&mut self) -> SyncId {
         self.needs_sync = true;
+        self.get_next_sync()
+    }
+
+    fn get_next_sync(&self) -> SyncId {
         SyncId(self.requested_sync.0 + 1)
     }
 
@@ -118,11 +131,9 @@ impl<S: Storage> Database<S> {
 
     /// Writes the log, and requests the sync that was scheduled since the last flush.
     pub fn flush(&mut self) -> StorageResult {
-        if std::mem::take(&mut self.has_unlogged_writes) {
-            self.storage.write_log()?;
-            self.has_uncovered_writes = true;
-        } else if self.is_full() {
-            // A full store flushes its buffered deletions here, which releases their space.
+        // A full store flushes its buffered deletions in `write_log`, which releases their space.
+        if self.needs_log_write || (self.has_unlogged_writes && self.needs_sync) || self.is_full() {
+            (self.has_unlogged_writes, self.needs_log_write) = (false, false);
             self.storage.write_log()?;
         }
         if std::mem::take(&mut self.needs_sync) {

@@ -48,7 +48,7 @@ impl<S: Storage> Database<S> {
         index: u32,
         content: &[u8],
     ) -> StorageResult {
-        self.has_unlogged_writes = true;
+        self.record_write();
         self.storage.put(
             Table::Segments,
             &encode_segment_key(key, body, index),

@@ -1,6 +1,5 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
-mod recent_writes;
 mod record;
 mod voting;
 
@@ -12,7 +11,6 @@ use indexmap::map::Entry as MapEntry;
 use nearfield_control::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
-use recent_writes::RecentWrites;
 pub(crate) use record::ClaimRecord;
 
 use crate::database::{Database, LogPosition, StorageResult};
@@ -52,7 +50,6 @@ impl Entry {
 #[derive(Clone, Debug)]
 pub(crate) struct Replica<S> {
     pub database: Database<S>,
-    pub recent_writes: RecentWrites,
     entries: KeyMap<Entry>,
     /// The entries in which this incarnation has granted a synced claim, each with the end of the
     /// change log at its latest change.
@@ -65,11 +62,9 @@ pub(crate) struct Replica<S> {
 }
 
 impl<S: Storage> Replica<S> {
-    pub fn load(mut database: Database<S>) -> StorageResult<Self> {
+    pub fn load(database: Database<S>) -> StorageResult<Self> {
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
-            // The predecessor may have left outcomes in the log that it never synced.
-            recent_writes: RecentWrites::new(database.schedule_sync()),
             database,
             entries: KeyMap::default(),
             synced_claims: BTreeMap::new(),
@@ -233,8 +228,6 @@ impl<S: Storage> Replica<S> {
         {
             self.database
                 .write_outcome(key, outcome, previous.outcome.as_deref())?;
-            self.recent_writes
-                .insert(key, outcome.header.ballot, self.database.schedule_sync());
             self.expiry_start = self
                 .expiry_start
                 .min(outcome.header.expires_at.unwrap_or(u64::MAX));

@@ -21,16 +21,16 @@ struct Conditions<'a> {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Handles a store that nobody waits for. A later sync covers it.
+    /// Handles a store that nobody waits for. It reaches the log with the next write or sync.
     pub fn store_third_copy(
         &mut self,
         topology: &mut Topology,
         key: Key,
         request: &Request,
     ) -> StorageResult {
-        let needs_sync = self.database.needs_sync;
+        let needs_log_write = self.database.needs_log_write;
         self.handle_request(topology, key, request)?;
-        self.database.needs_sync = needs_sync;
+        self.database.needs_log_write = needs_log_write;
         Ok(())
     }
 
@@ -71,7 +71,7 @@ impl<S: Storage> Replica<S> {
                 self.database.schedule_sync()
             }
             (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
-                self.recent_writes.get_sync(key)
+                self.database.recent_writes.get_sync(key)
             }
             _ => SyncId::default(),
         };

@@ -115,7 +115,7 @@ impl<S: Storage> Engine<S> {
                 self.replica.merge_records(&records)?;
                 pull.is_peer_map_current = map_version >= self.gaps.last_join.1;
                 for (key, ballot) in &listing.entries {
-                    if !self.replica.recent_writes.contains(*key, *ballot)
+                    if !self.replica.database.recent_writes.contains(*key, *ballot)
                         && self
                             .replica
                             .database

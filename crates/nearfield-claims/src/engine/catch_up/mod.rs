@@ -232,7 +232,7 @@ impl<S: Storage> Engine<S> {
                 if pull.message_id.is_some() {
                     self.links.suspect_node(self.now, *node);
                 } else {
-                    let recent_writes = &self.replica.recent_writes;
+                    let recent_writes = &self.replica.database.recent_writes;
                     pull.missing_entries
                         .retain(|(key, ballot)| !recent_writes.contains(*key, *ballot));
                     if pull

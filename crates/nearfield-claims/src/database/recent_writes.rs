@@ -1,0 +1,109 @@
+//! The tail of the change log: the outcomes written in the last second or two.
+//!
+//! Every peer polls for these, and lists mostly the same ones. Keeping them in memory saves a storage
+//! read for each, and lets reads of older outcomes skip the sync in progress.
+
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+use nearfield_wire::Key;
+
+use crate::limits::MAX_RECENT_WRITES;
+use crate::{Ballot, SyncId};
+
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    key: Key,
+    ballot: Ballot,
+    sync: SyncId,
+}
+
+/// The writes between two rotations.
+#[derive(Clone, Debug, Default)]
+struct Interval {
+    writes: Vec<Write>,
+    /// The index in `writes` of each key's latest write.
+    indexes: HashTable<u32>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecentWrites {
+    current: Interval,
+    previous: Interval,
+    hasher: DefaultHashBuilder,
+    /// The change log sequence number of the first write in `previous`.
+    first_sequence: u64,
+    /// The sync that covers every older write.
+    forgotten_sync: SyncId,
+}
+
+impl RecentWrites {
+    pub fn new(first_sequence: u64, forgotten_sync: SyncId) -> Self {
+        Self {
+            first_sequence,
+            forgotten_sync,
+            ..Self::default()
+        }
+    }
+
+    pub fn push(&mut self, key: Key, ballot: Ballot, sync: SyncId) {
+        if self.current.writes.len() == MAX_RECENT_WRITES {
+            self.rotate();
+        }
+        let Interval { writes, indexes } = &mut self.current;
+        let get_key = |index: &u32| writes[*index as usize].key;
+        indexes
+            .entry(
+                self.hasher.hash_one(key),
+                |index| get_key(index) == key,
+                |index| self.hasher.hash_one(get_key(index)),
+            )
+            .insert(writes.len() as u32);
+        writes.push(Write { key, ballot, sync });
+    }
+
+    /// Returns whether `key` was recently written under `ballot` or a higher one.
+    pub fn contains(&self, key: Key, ballot: Ballot) -> bool {
+        self.find_write(key)
+            .is_some_and(|write| write.ballot >= ballot)
+    }
+
+    /// Returns a sync after which the outcome of `key` is durable.
+    pub fn get_sync(&self, key: Key) -> SyncId {
+        self.find_write(key)
+            .map_or(self.forgotten_sync, |write| write.sync)
+    }
+
+    /// Iterates over the writes from `sequence` on, unless that one is forgotten.
+    pub fn iter_from(&self, sequence: u64) -> Option<impl Iterator<Item = (Key, Ballot)>> {
+        let offset = sequence.checked_sub(self.first_sequence)?;
+        let writes = self.previous.writes.iter().chain(&self.current.writes);
+        Some(
+            writes
+                .skip(offset as usize)
+                .map(|write| (write.key, write.ballot)),
+        )
+    }
+
+    /// Forgets the writes from before the previous rotation.
+    pub fn rotate(&mut self) {
+        std::mem::swap(&mut self.current, &mut self.previous);
+        let Interval { writes, indexes } = &mut self.current;
+        self.first_sequence += writes.len() as u64;
+        self.forgotten_sync = writes
+            .last()
+            .map_or(self.forgotten_sync, |write| write.sync);
+        writes.clear();
+        indexes.clear();
+    }
+
+    fn find_write(&self, key: Key) -> Option<&Write> {
+        let hash = self.hasher.hash_one(key);
+        [&self.current, &self.previous]
+            .into_iter()
+            .find_map(|Interval { writes, indexes }| {
+                let index = indexes.find(hash, |index| writes[*index as usize].key == key)?;
+                Some(&writes[*index as usize])
+            })
+    }
+}
