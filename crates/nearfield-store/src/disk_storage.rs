@@ -88,6 +88,12 @@ impl DiskStorage {
         Ok(storage)
     }
 
+    /// Returns whether the in-memory index covers all outcomes. It is built after the store opens,
+    /// and limited to `index_bytes`.
+    pub fn is_fully_indexed(&self) -> bool {
+        self.tree.is_fully_indexed()
+    }
+
     pub fn get_usage(&self) -> DiskUsage {
         self.maintenance.space.get_usage()
     }

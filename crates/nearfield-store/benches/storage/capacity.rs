@@ -1,20 +1,26 @@
 //! Fills one store, restarts it, and looks up uniformly random results.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nearfield_claims::{Storage, SyncId, Table};
 use nearfield_store::DiskStorage;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::resource::{UsageWho, getrusage};
+use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
 use crate::measurement::{ResourceSample, format_latencies};
 use crate::workload::{Request, open_store};
 
 const RESULTS_PER_SYNC: u64 = 1000;
+/// A store that exceeds `index_bytes` is never fully indexed.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
+/// An outcome with its key and header, as a value file holds it.
+const RECORD_BYTES: usize = 670;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,24 +37,34 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(&self, directory: &Path) -> Result<()> {
         self.load_results(directory)?;
-        for is_page_cache_empty in [false, true] {
-            if is_page_cache_empty {
-                evict_page_cache(directory)?;
-            }
+        for page_cache in ["kept", "emptied"] {
+            let prepare_page_cache = || match page_cache {
+                "kept" => Ok(()),
+                _ => evict_page_cache(directory),
+            };
+            prepare_page_cache()?;
             let start_time = Instant::now();
             let (storage, _) = open_store(directory)?;
-            let page_cache = if is_page_cache_empty {
-                "emptied"
-            } else {
-                "kept"
-            };
             println!(
-                "restart with the page cache {page_cache}: {:.2?}",
+                "page cache {page_cache}: open after {:.2?}",
                 start_time.elapsed()
             );
+            self.measure_lookups(&storage, |_| {
+                storage.is_fully_indexed() || start_time.elapsed() > INDEX_TIMEOUT
+            })?;
+            println!(
+                "fully indexed after {:.2?}: {}",
+                start_time.elapsed(),
+                storage.is_fully_indexed()
+            );
             for _ in 0..self.rounds {
-                self.measure_lookups(&storage)?;
+                prepare_page_cache()?;
+                self.measure_lookups(&storage, |count| count == self.lookups)?;
             }
+        }
+        for _ in 0..self.rounds {
+            evict_page_cache(directory)?;
+            self.measure_bare_reads(directory)?;
         }
         let peak_kibibytes = getrusage(UsageWho::RUSAGE_SELF)?.max_rss();
         println!(
@@ -83,9 +99,13 @@ impl Arguments {
         Ok(())
     }
 
-    fn measure_lookups(&self, storage: &DiskStorage) -> Result<()> {
+    fn measure_lookups(
+        &self,
+        storage: &DiskStorage,
+        is_finished: impl Fn(usize) -> bool,
+    ) -> Result<()> {
         let (mut stored_latencies, mut absent_latencies) = (Vec::new(), Vec::new());
-        for _ in 0..self.lookups {
+        while !is_finished(stored_latencies.len()) {
             let index = rand::random_range(1..=self.results);
             let (stored_request, absent_request) =
                 (Request::new(index), Request::new(self.results + index));
@@ -98,6 +118,26 @@ impl Arguments {
         }
         println!("  stored key: {}", format_latencies(stored_latencies));
         println!("  absent key: {}", format_latencies(absent_latencies));
+        Ok(())
+    }
+
+    /// The limit under any lookup: one read at a random offset of an open value file.
+    fn measure_bare_reads(&self, directory: &Path) -> Result<()> {
+        let mut files = Vec::new();
+        for entry in std::fs::read_dir(directory.join("tree/blobs"))? {
+            let file = File::open(entry?.path())?;
+            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+            files.push((file.metadata()?.len(), file));
+        }
+        let mut latencies = Vec::new();
+        while latencies.len() < self.lookups
+            && let Some((length, file)) = files.choose(&mut rand::rng())
+        {
+            let start_time = Instant::now();
+            file.read_at(&mut [0; RECORD_BYTES], rand::random_range(0..*length))?;
+            latencies.push(start_time.elapsed());
+        }
+        println!("  bare read: {}", format_latencies(latencies));
         Ok(())
     }
 }

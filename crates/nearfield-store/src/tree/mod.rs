@@ -82,7 +82,7 @@ impl Tree {
         let sequence = SequenceNumberCounter::default();
         let (writer, reader) = open_handles(&path, settings.cache_bytes, &sequence)?;
         sequence.set(writer.get_highest_persisted_seqno().unwrap_or(0) + 1);
-        let index_builder = IndexBuilder::new(settings.index_bytes);
+        let index_builder = IndexBuilder::new(&path, settings.index_bytes);
         let empty_index = index_builder.build_index(std::iter::empty());
         let mut tree = Self {
             reader: Arc::new(TreeReader::new(path.clone(), reader, empty_index)),
@@ -154,6 +154,8 @@ impl Tree {
     /// Indexes new tables, and makes the newest version visible to the reader.
     pub fn update_index(&mut self) -> Result<()> {
         let version = self.writer.current_version();
+        let file_ids = version.blob_files.iter().map(|file| file.id());
+        self.index_builder.value_files.open_newest_files(file_ids)?;
         self.index_builder.update_tables(version.iter_tables())?;
         self.publish_version();
         Ok(())

@@ -12,6 +12,7 @@ use lsm_tree::{SeqNo, Table as TableFile, TableId};
 
 use super::filter::KeyFilter;
 use super::table_index::{ENTRY_BYTES, Lookup, TableIndex, hash_key};
+use super::value_file::ValueFiles;
 use crate::error::{PathContext, Result};
 use crate::pacer::Pacer;
 
@@ -25,33 +26,33 @@ struct IndexedTable {
     index: Option<Arc<TableIndex>>,
 }
 
-/// Tables with disjoint key ranges, in key order.
+/// One or more tables with disjoint key ranges, in key order.
 type Run = Vec<IndexedTable>;
 
 pub(super) struct OutcomeIndex {
     hash_seed: u64,
     /// Contains the keys of every table that has an index.
     filter: Arc<KeyFilter>,
-    is_complete: bool,
+    /// Whether every table has an index.
+    pub is_complete: bool,
+    value_files: ValueFiles,
     /// From newest to oldest.
     runs: Vec<Run>,
 }
 
 impl OutcomeIndex {
-    pub fn find_value(&self, value_directory: &Path, key: &[u8]) -> Result<Lookup> {
+    pub fn find_value(&self, key: &[u8]) -> Result<Lookup> {
         let hash = hash_key(key, self.hash_seed);
         let may_be_indexed = self.filter.may_contain(hash);
         if !may_be_indexed && self.is_complete {
             return Ok(Lookup::Absent);
         }
         for run in &self.runs {
-            let position =
-                run.partition_point(|table| **table.file.metadata.key_range.max() < *key);
-            let Some(IndexedTable { file, index }) = run.get(position) else {
-                continue;
-            };
+            let precedes_key = |table: &IndexedTable| **table.file.metadata.key_range.max() < *key;
+            let IndexedTable { file, index } =
+                &run[run[..run.len() - 1].partition_point(precedes_key)];
             let lookup = match index {
-                Some(index) if may_be_indexed => index.find_value(value_directory, key, hash)?,
+                Some(index) if may_be_indexed => index.find_value(&self.value_files, key, hash)?,
                 Some(_) => Lookup::Absent,
                 None => (file.get(key, SeqNo::MAX, EngineFilter::get_hash(key)))
                     .with_path(&file.path)?
@@ -69,6 +70,7 @@ impl OutcomeIndex {
 pub(super) struct IndexBuilder {
     hash_seed: u64,
     max_key_count: usize,
+    pub value_files: ValueFiles,
     tables: HashMap<TableId, Arc<TableIndex>>,
     filter: Arc<KeyFilter>,
     /// Includes keys that have left the index, since the filter cannot remove them.
@@ -78,10 +80,11 @@ pub(super) struct IndexBuilder {
 }
 
 impl IndexBuilder {
-    pub fn new(index_bytes: u64) -> Self {
+    pub fn new(tree_path: &Path, index_bytes: u64) -> Self {
         Self {
             hash_seed: rand::random(),
             max_key_count: (index_bytes / BYTES_PER_KEY) as usize,
+            value_files: ValueFiles::new(tree_path.join(lsm_tree::file::BLOBS_FOLDER)),
             tables: HashMap::new(),
             filter: Arc::new(KeyFilter::with_capacity(0)),
             filter_key_count: 0,
@@ -144,6 +147,7 @@ impl IndexBuilder {
             hash_seed: self.hash_seed,
             filter: self.filter.clone(),
             is_complete: runs.iter().flatten().all(|table| table.index.is_some()),
+            value_files: self.value_files.clone(),
             runs,
         }
     }

@@ -18,7 +18,6 @@ const NO_PANIC: &str = "no thread panics while it holds the lock";
 
 pub(crate) struct TreeReader {
     path: PathBuf,
-    value_directory: PathBuf,
     /// Reads the writer's files through a copy of its newest version.
     engine: BlobTree,
     index: RwLock<OutcomeIndex>,
@@ -27,7 +26,6 @@ pub(crate) struct TreeReader {
 impl TreeReader {
     pub(super) fn new(path: PathBuf, engine: BlobTree, index: OutcomeIndex) -> Self {
         Self {
-            value_directory: path.join(lsm_tree::file::BLOBS_FOLDER),
             path,
             engine,
             index: RwLock::new(index),
@@ -37,7 +35,7 @@ impl TreeReader {
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         if key[0] == get_prefix(Table::Outcomes) {
             let index = self.index.read().expect(NO_PANIC);
-            match index.find_value(&self.value_directory, key)? {
+            match index.find_value(key)? {
                 Lookup::Absent => return Ok(None),
                 Lookup::Found(value) => return Ok(Some(value)),
                 Lookup::Unknown => {}
@@ -45,6 +43,10 @@ impl TreeReader {
         }
         let value = self.engine.get(key, NEWEST).with_path(&self.path)?;
         Ok(value.map(Bytes::from_owner))
+    }
+
+    pub fn is_fully_indexed(&self) -> bool {
+        self.index.read().expect(NO_PANIC).is_complete
     }
 
     pub fn scan_range(&self, range: Range<&[u8]>) -> impl Iterator<Item = Result<(Slice, Slice)>> {

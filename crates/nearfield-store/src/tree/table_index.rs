@@ -1,14 +1,12 @@
 //! The addresses of the outcomes in one immutable table file, by the hash of their key.
 
-use std::path::Path;
-
 use bytes::Bytes;
 use hashbrown::HashMap;
 use lsm_tree::{InternalValue, Table as TableFile, ValueType};
 use nearfield_claims::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::value_file::{decode_address, read_value};
+use super::value_file::{ValueAddress, ValueFiles};
 use crate::error::{PathContext, Result};
 use crate::key::get_prefix;
 use crate::pacer::Pacer;
@@ -23,7 +21,7 @@ pub(super) fn hash_key(key: &[u8], seed: u64) -> u32 {
 /// A `value_length` of 0 means that only the table knows the value: it is inline, deleted or too
 /// large for these fields.
 #[derive(Clone, Copy, Default)]
-struct Address {
+struct CompactAddress {
     offset: u32,
     file_index: u16,
     value_length: u16,
@@ -32,7 +30,7 @@ struct Address {
 #[derive(Clone, Copy)]
 struct Entry {
     hash: u32,
-    address: Address,
+    address: CompactAddress,
 }
 
 pub(super) enum Lookup {
@@ -79,8 +77,8 @@ impl TableIndex {
         self.entries.iter().map(|entry| entry.hash)
     }
 
-    pub fn find_value(&self, value_directory: &Path, key: &[u8], hash: u32) -> Result<Lookup> {
-        let first_index = self.entries.partition_point(|entry| entry.hash < hash);
+    pub fn find_value(&self, files: &ValueFiles, key: &[u8], hash: u32) -> Result<Lookup> {
+        let first_index = self.count_lower_hashes(hash);
         let mut matches = self.entries[first_index..]
             .iter()
             .take_while(|entry| entry.hash == hash);
@@ -90,31 +88,52 @@ impl TableIndex {
         if address.value_length == 0 || matches.next().is_some() {
             return Ok(Lookup::Unknown);
         }
-        let file_id = self.value_file_ids[usize::from(address.file_index)];
-        let path = value_directory.join(file_id.to_string());
-        let value = read_value(
-            &path,
-            address.offset.into(),
-            key,
-            address.value_length.into(),
-        )?;
-        Ok(value.map_or(Lookup::Unknown, Lookup::Found))
+        let address = ValueAddress {
+            offset: address.offset.into(),
+            file_id: self.value_file_ids[usize::from(address.file_index)],
+            value_length: address.value_length.into(),
+        };
+        Ok((files.read_value(address, key)?).map_or(Lookup::Unknown, Lookup::Found))
+    }
+
+    /// Hashes are uniform, so each interpolation reduces the error to about its square root.
+    fn count_lower_hashes(&self, hash: u32) -> usize {
+        const INTERPOLATION_COUNT: usize = 3;
+        let entries = &self.entries;
+        let estimate_distance = |difference: i64| (difference * entries.len() as i64) >> u32::BITS;
+        let mut index = estimate_distance(hash.into()) as usize;
+        for _ in 0..INTERPOLATION_COUNT.min(entries.len()) {
+            let distance = estimate_distance(i64::from(hash) - i64::from(entries[index].hash));
+            index = (index.saturating_add_signed(distance as isize)).min(entries.len() - 1);
+        }
+        let (left, right) = entries.split_at(index);
+        let is_lower = |entry: &&Entry| entry.hash < hash;
+        index + right.iter().take_while(is_lower).count()
+            - left
+                .iter()
+                .rev()
+                .take_while(|entry| !is_lower(entry))
+                .count()
     }
 
     fn compress_address(
         &mut self,
         item: &InternalValue,
         file_indexes: &mut HashMap<u64, usize>,
-    ) -> Option<Address> {
+    ) -> Option<CompactAddress> {
         if item.key.value_type != ValueType::Indirection {
             return None;
         }
-        let (file_id, offset, value_length) = decode_address(&item.value)?;
+        let ValueAddress {
+            offset,
+            file_id,
+            value_length,
+        } = postcard::from_bytes(&item.value).ok()?;
         let file_index = *file_indexes.entry(file_id).or_insert_with(|| {
             self.value_file_ids.push(file_id);
             self.value_file_ids.len() - 1
         });
-        Some(Address {
+        Some(CompactAddress {
             offset: offset.try_into().ok()?,
             file_index: file_index.try_into().ok()?,
             value_length: value_length.try_into().ok()?,
