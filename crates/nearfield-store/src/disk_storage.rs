@@ -23,6 +23,8 @@ use crate::tree::{Tree, TreeReader};
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.
 const MAX_SEGMENT_GROWTH: u64 = 4;
+/// A flush is urgent if it is still pending when the next segment reaches this fraction of its size.
+const URGENT_SEGMENT_DIVISOR: u64 = 4;
 
 /// A [`Storage`] in one directory, which only one process may use at a time.
 pub struct DiskStorage {
@@ -30,7 +32,7 @@ pub struct DiskStorage {
     /// Whether flushing the current segment may release disk space.
     has_buffered_deletions: bool,
     log: LogWriter,
-    max_segment_length: u64,
+    segment_bytes: u64,
     syncer: Arc<Syncer>,
     maintenance: Arc<Maintenance>,
     threads: Vec<JoinHandle<()>>,
@@ -68,7 +70,7 @@ impl DiskStorage {
         ));
         let space = SpaceMonitor::new(directory, settings.clone());
         space.measure_usage(&tree)?;
-        let maintenance = Arc::new(Maintenance::new(space, files, syncer.clone()));
+        let maintenance = Arc::new(Maintenance::new(&tree, space, files, syncer.clone()));
         if let Some(segment) = sealed_segment {
             maintenance.start_flush(segment);
         }
@@ -77,7 +79,7 @@ impl DiskStorage {
             tree: tree.reader.clone(),
             has_buffered_deletions,
             log,
-            max_segment_length: MAX_SEGMENT_GROWTH * settings.log_segment_bytes,
+            segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
             threads: Vec::new(),
@@ -166,7 +168,14 @@ impl Storage for DiskStorage {
 
     fn write_log(&mut self) -> Result<()> {
         let synced_position = self.syncer.get_synced_position();
+        let previous_length = self.log.get_position().offset;
         self.log.write_records(synced_position)?;
+        let segment_length = self.log.get_position().offset;
+        if (previous_length..segment_length)
+            .contains(&(self.segment_bytes / URGENT_SEGMENT_DIVISOR))
+        {
+            self.maintenance.update_urgency();
+        }
         // A full store takes no new work, so its segment would never fill.
         let must_reclaim = self.has_buffered_deletions && self.get_free_bytes() == 0;
         if !self.log.is_segment_full() && !must_reclaim {
@@ -176,7 +185,7 @@ impl Storage for DiskStorage {
             self.has_buffered_deletions = false;
             let segment = self.log.finish_segment(synced_position)?;
             self.maintenance.start_flush(segment);
-        } else if self.log.get_position().offset >= self.max_segment_length {
+        } else if segment_length >= MAX_SEGMENT_GROWTH * self.segment_bytes {
             self.maintenance.pause_syncs_until_flushed();
         }
         Ok(())

@@ -26,17 +26,25 @@ pub(crate) struct Maintenance {
     syncer: Arc<Syncer>,
     /// Whether `state` has a sealed segment, for lookups, which must not wait for the lock.
     is_flushing: AtomicBool,
+    /// Shared with [`Tree::is_urgent`].
+    is_urgent: Arc<AtomicBool>,
     state: Mutex<State>,
     state_changed: Condvar,
 }
 
 impl Maintenance {
-    pub fn new(space: SpaceMonitor, files: Arc<LogFiles>, syncer: Arc<Syncer>) -> Self {
+    pub fn new(
+        tree: &Tree,
+        space: SpaceMonitor,
+        files: Arc<LogFiles>,
+        syncer: Arc<Syncer>,
+    ) -> Self {
         Self {
             space,
             files,
             syncer,
             is_flushing: AtomicBool::new(false),
+            is_urgent: tree.is_urgent.clone(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
         }
@@ -55,6 +63,11 @@ impl Maintenance {
         self.is_flushing.store(true, Ordering::Release);
         drop(state);
         self.state_changed.notify_one();
+    }
+
+    /// Lets background work use the whole disk if a flush is pending, and throttles it otherwise.
+    pub fn update_urgency(&self) {
+        self.is_urgent.store(self.is_flushing(), Ordering::Relaxed);
     }
 
     /// Delays syncs until the current flush, if any, has finished.

@@ -1,8 +1,9 @@
 //! Opens and configures `lsm-tree`, the engine inside fjall.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 use lsm_tree::config::PinningPolicy;
@@ -11,11 +12,14 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::writeback::Writeback;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::pacer::Pacer;
 
 /// Values of this length or more go to value files, which compaction does not rewrite.
 const SEPARATED_VALUE_LENGTH: u32 = 128;
+/// About what an outcome's key and address, or a change log entry, take in a table.
+const TABLE_ENTRY_BYTES: usize = 56;
 /// A compaction rewrites at most this share of the value files that are partly garbage.
 pub(super) const REWRITTEN_FILE_SHARE: f32 = 0.25;
 
@@ -25,9 +29,14 @@ pub(super) fn open_handles(
     path: &Path,
     cache_bytes: u64,
     sequence: &SequenceNumberCounter,
+    is_urgent: Arc<AtomicBool>,
 ) -> Result<(BlobTree, BlobTree)> {
     let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes));
-    let writer = open_engine(path, &cache, sequence)?;
+    let throttle = ThrottleFactory {
+        table_directory: path.join(lsm_tree::file::TABLES_FOLDER),
+        is_urgent,
+    };
+    let writer = open_engine(path, &cache, sequence, Some(Arc::new(throttle)))?;
 
     // Opening an empty tree is the only way to get a second lock. It holds no data.
     let empty_path = path.with_file_name("empty-tree");
@@ -35,7 +44,7 @@ pub(super) fn open_handles(
         fs::remove_dir_all(&empty_path).with_path(&empty_path)?;
     }
     let mut reader = writer.clone();
-    reader.index = open_engine(&empty_path, &cache, sequence)?.index;
+    reader.index = open_engine(&empty_path, &cache, sequence, None)?.index;
     Ok((writer, reader))
 }
 
@@ -43,6 +52,7 @@ fn open_engine(
     path: &Path,
     cache: &Arc<Cache>,
     sequence: &SequenceNumberCounter,
+    filter_factory: Option<Arc<dyn Factory>>,
 ) -> Result<BlobTree> {
     // Below level 0, filters and indexes are paged through the cache, so memory stays bounded.
     let only_level_0 = || PinningPolicy::new([true, false]);
@@ -59,7 +69,7 @@ fn open_engine(
         .filter_block_partitioning_policy(below_level_0())
         .index_block_partitioning_policy(below_level_0())
         .with_kv_separation(Some(separation))
-        .with_compaction_filter_factory(Some(Arc::new(PacerFactory)))
+        .with_compaction_filter_factory(filter_factory)
         .open();
     match tree.with_path(path)? {
         AnyTree::Blob(tree) => Ok(tree),
@@ -87,21 +97,33 @@ pub(super) fn verify_manifest(path: &Path) -> Result<()> {
 }
 
 /// A compaction filter is the only code of ours that the engine calls during a compaction.
-struct PacerFactory;
+struct ThrottleFactory {
+    table_directory: PathBuf,
+    is_urgent: Arc<AtomicBool>,
+}
 
-impl Factory for PacerFactory {
+impl Factory for ThrottleFactory {
     fn name(&self) -> &str {
-        "pacer"
+        "throttle"
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(Pacer::new())
+        Box::new(Throttle {
+            pacer: Pacer::new(),
+            writeback: Writeback::new(self.table_directory.clone(), self.is_urgent.clone()),
+        })
     }
 }
 
-impl CompactionFilter for Pacer {
+struct Throttle {
+    pacer: Pacer,
+    writeback: Writeback,
+}
+
+impl CompactionFilter for Throttle {
     fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        self.yield_if_due();
+        self.pacer.yield_if_due();
+        self.writeback.record_write(TABLE_ENTRY_BYTES);
         Ok(Verdict::Keep)
     }
 }

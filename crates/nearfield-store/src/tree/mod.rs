@@ -6,12 +6,14 @@ mod outcome_index;
 mod reader;
 mod table_index;
 mod value_file;
+mod writeback;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
 use lsm_tree::blob_tree::{FragmentationEntry, FragmentationMap};
@@ -28,6 +30,7 @@ use crate::pacer::Pacer;
 use engine::{REWRITTEN_FILE_SHARE, open_handles, verify_manifest};
 use outcome_index::IndexBuilder;
 pub(crate) use reader::TreeReader;
+use writeback::Writeback;
 
 const DIRECTORY_NAME: &str = "tree";
 /// Sorts after the keys of every table.
@@ -51,6 +54,8 @@ pub(crate) struct Tree {
     /// Holds its version lock across several syncs in each flush and compaction.
     writer: BlobTree,
     pub reader: Arc<TreeReader>,
+    /// While this is set, flushes and compactions write as fast as they can.
+    pub is_urgent: Arc<AtomicBool>,
     index_builder: IndexBuilder,
     sequence: SequenceNumberCounter,
     /// The claims in the tree. Most others are deleted before their flush, and need no tombstone.
@@ -80,7 +85,9 @@ impl Tree {
 
     fn open_or_create(path: PathBuf, settings: &StoreSettings) -> Result<Self> {
         let sequence = SequenceNumberCounter::default();
-        let (writer, reader) = open_handles(&path, settings.cache_bytes, &sequence)?;
+        let is_urgent = Arc::new(AtomicBool::new(false));
+        let (writer, reader) =
+            open_handles(&path, settings.cache_bytes, &sequence, is_urgent.clone())?;
         sequence.set(writer.get_highest_persisted_seqno().unwrap_or(0) + 1);
         let index_builder = IndexBuilder::new(&path, settings.index_bytes);
         let empty_index = index_builder.build_index(std::iter::empty());
@@ -88,6 +95,7 @@ impl Tree {
             reader: Arc::new(TreeReader::new(path.clone(), reader, empty_index)),
             path,
             writer,
+            is_urgent,
             index_builder,
             sequence,
             claim_keys: BTreeSet::new(),
@@ -129,8 +137,11 @@ impl Tree {
             None => InternalValue::new_tombstone(key, sequence),
         };
         let mut pacer = Pacer::new();
+        let value_directory = self.path.join(lsm_tree::file::BLOBS_FOLDER);
+        let mut writeback = Writeback::new(value_directory, self.is_urgent.clone());
         let entries = records.filter_map(|(key, value)| {
             pacer.yield_if_due();
+            writeback.record_write(value.map_or(0, <[u8]>::len));
             if key[0] == CLAIMS_PREFIX {
                 if value.is_some() {
                     self.claim_keys.insert(key.to_vec());
