@@ -121,7 +121,7 @@ impl<L: Copy> Fetch<L> {
     /// Hashing each segment as it arrives keeps the event loop from blocking on the whole content.
     pub fn append_segment(&mut self, now: Time, segment: &Segment<'_>) {
         if self.buffer.is_empty() {
-            self.buffer = allocate_buffer(segment.total_length as usize);
+            self.buffer = Vec::with_capacity(segment.total_length as usize);
         }
         self.buffer.extend_from_slice(segment.bytes);
         self.hasher.update(segment.bytes);
@@ -138,21 +138,4 @@ impl<L: Copy> Fetch<L> {
             self.hasher.finalize_reset().into(),
         )
     }
-}
-
-/// Asks for huge pages, because filling and freeing 64 MiB in small pages delays the event loop.
-fn allocate_buffer(capacity: usize) -> Vec<u8> {
-    let buffer = Vec::<u8>::with_capacity(capacity);
-    #[cfg(target_os = "linux")]
-    {
-        const HUGE_PAGE_BYTES: usize = 2 << 20;
-        let offset = buffer.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        let length = capacity.saturating_sub(offset) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-        if length > 0 {
-            let start = buffer.as_ptr().wrapping_add(offset).cast_mut();
-            // SAFETY: the range lies within the allocation, and this advice changes no content.
-            unsafe { libc::madvise(start.cast(), length, libc::MADV_HUGEPAGE) };
-        }
-    }
-    buffer
 }

@@ -222,14 +222,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         reason: CloseReason,
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
-        if let Some(transfer) = self.take_transfer(id) {
-            send(
-                transfer.link,
-                TransferMessage::Close {
-                    transfer: transfer.id,
-                    reason,
-                },
-            );
+        if let Some(transfer) = self.close_transfer(id, reason, send) {
             self.get_fetch(id)
                 .sources
                 .push_back((transfer.link, transfer.token));
@@ -265,6 +258,18 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         send(link, TransferMessage::Request(request));
     }
 
+    fn close_transfer(
+        &mut self,
+        id: &(K, Sha256Digest),
+        reason: CloseReason,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) -> Option<Transfer<L>> {
+        let closed = self.take_transfer(id)?;
+        let transfer = closed.id;
+        send(closed.link, TransferMessage::Close { transfer, reason });
+        Some(closed)
+    }
+
     fn take_transfer(&mut self, id: &(K, Sha256Digest)) -> Option<Transfer<L>> {
         let transfer = self.get_fetch(id).transfer.take()?;
         self.transfers.remove(&(transfer.link, transfer.id));
@@ -290,15 +295,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         id: &(K, Sha256Digest),
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
-        if let Some(transfer) = self.take_transfer(id) {
-            send(
-                transfer.link,
-                TransferMessage::Close {
-                    transfer: transfer.id,
-                    reason: CloseReason::Finished,
-                },
-            );
-        }
+        self.close_transfer(id, CloseReason::Finished, send);
         self.reserved_bytes -= self
             .fetches
             .remove(id)

@@ -1,13 +1,11 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
+mod allocator;
 mod credentials;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -41,10 +39,10 @@ fn main() -> ExitCode {
         Command::Local(command) => command.run(),
         Command::Monitor(command) => command.run(),
         Command::Bench(command) => command.run(),
-        Command::Node(command) => command.run(),
+        Command::Node(command) => allocator::start_purge_thread().and_then(|()| command.run()),
         Command::Function(command) => command.run(),
         Command::Controller(command) => command.run(),
-        Command::Router(command) => command.run(),
+        Command::Router(command) => allocator::start_purge_thread().and_then(|()| command.run()),
         Command::Deploy(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
