@@ -4,11 +4,16 @@ use bytes::Bytes;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_wire::{Failure, Identity, Key, Sha256Digest, Time};
 
+use crate::Task;
+
 /// The driver carries out every action after `handle_batch_end` and before that batch's frames
 /// reach a socket.
 #[derive(Clone, Debug)]
 pub enum Action {
     StartExecution(Execution),
+    /// Call [`Task::run`] on another thread, and pass the output to
+    /// [`Executor::handle_task_output`](crate::Executor::handle_task_output).
+    RunTask(Task),
     /// Kill this process and its workers at the given time, or with `None` do not.
     SetKillTimer(Option<Time>),
     /// A reset that [`Executor::start_reset`](crate::Executor::start_reset) began has ended.

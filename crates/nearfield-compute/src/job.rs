@@ -36,6 +36,8 @@ pub(crate) enum Phase {
     },
     /// Waits until two replicas have synced the outcome.
     Saving,
+    /// Waits for the SHA-256 of a large saved result, under which routers will pull it.
+    Hashing,
     /// Clears a saved failure for an operator.
     Resetting,
 }

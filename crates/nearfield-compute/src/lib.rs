@@ -24,11 +24,13 @@ mod node;
 mod rerun_gate;
 mod scheduler;
 mod statistics;
+mod task;
 
 pub use action::{Action, Execution, ExitReason};
 pub use executor::Executor;
 pub use node::{ComputeConfig, ComputeNode};
 pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
+pub use task::{Task, TaskOutput};
 
 /// A hash map whose iteration order is the same in every process.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -23,7 +23,8 @@ pub struct ComputeSettings {
     /// Memory for large parameters and blobs. It applies once to transfers in progress and once to
     /// the complete inputs of pending requests.
     pub input_memory_bytes: u64,
-    /// Memory for large results that routers have not yet pulled.
+    /// Memory for large results. It applies once to those being hashed and once to those that
+    /// routers have not yet pulled.
     pub result_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,

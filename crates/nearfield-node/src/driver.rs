@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use nearfield_claims::{ResetResult, StorageError};
-use nearfield_compute::{Action, ComputeNode, ExitReason};
+use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
 use nearfield_function::{Execution, Runner};
+use nearfield_server::spawn_task;
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 
 use crate::kill_timer::KillTimer;
 use crate::store::quarantine_store;
@@ -17,6 +20,7 @@ use crate::supervisor::FATAL_EXIT_CODE;
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
     pub runner: Runner,
+    pub on_task_output: Rc<dyn Fn(TaskOutput)>,
     pub kill_timer: KillTimer,
     pub node_directory: PathBuf,
     pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
@@ -35,6 +39,11 @@ impl Driver {
                     params: execution.params,
                     blobs: execution.blobs,
                 });
+            }
+            Action::RunTask(task) => {
+                let (output, on_output) =
+                    (spawn_blocking(|| task.run()), self.on_task_output.clone());
+                spawn_task(async move { on_output(output.await.expect("a task does not panic")) });
             }
             Action::SetKillTimer(Some(expiry)) => self.kill_timer.arm(expiry),
             Action::SetKillTimer(None) => self.kill_timer.disarm(),

@@ -46,19 +46,28 @@ pub(crate) async fn run_process(
         scratch_directory: context.directory.join("scratch"),
         reaper_executable: "/proc/self/exe".into(),
     };
-    let reactor_cell = Rc::new(OnceCell::new());
-    let event_target = reactor_cell.clone();
-    let runner = Runner::new(runner_options, move |event| {
-        handle_runner_event(
-            event_target
-                .get()
-                .expect("no task runs before the reactor exists"),
-            event,
-        );
+    let reactor_cell = Rc::new(OnceCell::<Reactor<Driver>>::new());
+    let get_reactor = {
+        let cell = reactor_cell.clone();
+        move || {
+            cell.get()
+                .expect("no task runs before the reactor exists")
+                .clone()
+        }
+    };
+    let runner = Runner::new(runner_options, {
+        let get_reactor = get_reactor.clone();
+        move |event| handle_runner_event(&get_reactor(), event)
     })?;
+    let on_task_output = Rc::new(move |output| {
+        update_executor(&get_reactor(), |executor, now, links| {
+            executor.handle_task_output(now, output, links)
+        })
+    });
     let driver = Driver {
         node,
         runner,
+        on_task_output,
         kill_timer: KillTimer::new()?,
         node_directory: context.directory.clone(),
         pending_resets: HashMap::new(),

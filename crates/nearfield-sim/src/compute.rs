@@ -15,6 +15,9 @@ use crate::host::{HostId, Input, Process};
 use crate::simulation::Simulation;
 use crate::trace::trace;
 
+/// How long the hash of a large result takes.
+const TASK_DURATION: Duration = Duration::from_millis(50);
+
 pub struct ComputeProcess {
     pub node: ComputeNode<Disk>,
     /// Keyed by [`Execution::id`].
@@ -91,6 +94,11 @@ impl Simulation {
         while let Some(action) = self.get_compute_process_mut(host).node.poll_action() {
             match action {
                 Action::StartExecution(execution) => self.start_execution(host, &execution),
+                Action::RunTask(task) => {
+                    self.schedule_for_process(host, TASK_DURATION, move |simulation| {
+                        simulation.push_input(host, Input::TaskFinished(task.run()))
+                    });
+                }
                 Action::SetKillTimer(time) => self.set_kill_timer(host, time),
                 Action::Exit(ExitReason::Drained | ExitReason::Refused(_))
                     if self.is_removed(host) =>

@@ -55,6 +55,7 @@ pub enum Input {
     Reset(Identity),
     SyncCompleted(SyncId),
     AdvanceExecution(u64),
+    TaskFinished(nearfield_compute::TaskOutput),
     Consensus(ConsensusInput),
 }
 

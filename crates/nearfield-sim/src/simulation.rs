@@ -245,6 +245,11 @@ impl Simulation {
             (Some(Input::AdvanceExecution(id)), Process::Compute(process)) => {
                 process.advance_execution(now, id, out)
             }
+            (Some(Input::TaskFinished(output)), Process::Compute(process)) => {
+                if let Some(executor) = process.node.get_executor_mut() {
+                    executor.handle_task_output(now, output, out);
+                }
+            }
             (Some(Input::Consensus(input)), Process::Controller(process)) => {
                 handle_consensus_input(process, now, input)
             }

@@ -105,13 +105,13 @@ impl<S: Storage> Executor<S> {
                 if !matches!(self.jobs[&key].phase, Phase::Attached | Phase::Saving) {
                     self.counters.storage_hits += 1;
                 }
-                let reply = match outcome {
-                    Outcome::Result(bytes) => Reply::Result(bytes),
+                match outcome {
+                    Outcome::Result(content) => self.deliver_result(now, key, content, out),
                     Outcome::Error(message) => {
-                        Reply::Failure(Failure::new(ErrorCode::FunctionError, message))
+                        let failure = Failure::new(ErrorCode::FunctionError, message);
+                        self.finish_job(now, key, Reply::Failure(failure), out);
                     }
-                };
-                self.finish_job(now, key, reply, out);
+                }
             }
             Event::Failed { key, reason } => self.handle_operation_failure(now, key, reason, out),
             Event::Reset { key, result } => {

@@ -9,8 +9,9 @@ use nearfield_wire::{ErrorCode, Failure, Key, Outbox, Sha256Digest, Time};
 use super::admission::Lookup;
 use super::replies::{Refusal, Reply};
 use super::{Executor, get_job};
-use crate::inputs::{Inputs, list_blob_digests};
+use crate::inputs::Inputs;
 use crate::job::{Phase, QueuePolicy};
+use crate::task::{Task, TaskKind};
 
 /// The blobs of one job that are fetched at once. Each has a window in the routers' queues.
 const MAX_PARALLEL_FETCHES: usize = 8;
@@ -20,32 +21,24 @@ impl<S: Storage> Executor<S> {
         let job = get_job(&mut self.jobs, key);
         job.set_phase(now, Phase::Fetching);
         let identity = job.identity.as_ref();
-        let result = match identity.get_params_reference() {
-            None => {
-                let params = Bytes::copy_from_slice(identity.params);
-                self.accept_params(key, params)
-            }
-            // Smaller parameters travel inline, and a second spelling would be a second identity.
-            Some(reference)
-                if !(MAX_INLINE_PARAMS_BYTES + 1..=MAX_PARAMS_BYTES)
-                    .contains(&(reference.length as usize)) =>
-            {
-                Err(create_reference_error(reference.length))
-            }
-            Some(reference) => {
-                let sources = job.waiters.iter().map(|waiter| (waiter.face, waiter.token));
-                self.fetcher.start(
-                    now,
-                    key,
-                    reference.sha256,
-                    reference.length.into(),
-                    sources,
-                    &mut send_to(out),
-                );
-                Ok(())
-            }
+        let Some(reference) = identity.get_params_reference() else {
+            let params = Bytes::copy_from_slice(identity.params);
+            return self.accept_params(now, key, params, out);
         };
-        self.continue_fetching(now, key, result, out);
+        // Smaller parameters travel inline, and a second spelling would be a second identity.
+        if !(MAX_INLINE_PARAMS_BYTES + 1..=MAX_PARAMS_BYTES).contains(&(reference.length as usize))
+        {
+            return self.finish_job(now, key, create_reference_error(reference.length), out);
+        }
+        let sources = job.waiters.iter().map(|waiter| (waiter.face, waiter.token));
+        self.fetcher.start(
+            now,
+            key,
+            reference.sha256,
+            reference.length.into(),
+            sources,
+            &mut send_to(out),
+        );
     }
 
     pub(super) fn handle_fetch_event(
@@ -60,13 +53,23 @@ impl<S: Storage> Executor<S> {
                 key,
                 digest,
                 result,
-            } => {
-                let result = result
-                    .map_err(|error| convert_fetch_error(&digest, error))
-                    .and_then(|content| self.accept_content(now, key, digest, content));
-                self.continue_fetching(now, key, result, out);
-            }
+            } => match result {
+                Ok(content) => self.accept_content(now, key, digest, content, out),
+                Err(error) => self.finish_job(now, key, convert_fetch_error(&digest, error), out),
+            },
         }
+    }
+
+    /// Continues a job whose parameters are canonical and name the blobs `digests`.
+    pub(super) fn fetch_blobs(
+        &mut self,
+        now: Time,
+        key: Key,
+        digests: Vec<Sha256Digest>,
+        out: &mut impl Outbox,
+    ) {
+        self.get_inputs(key).pending_digests = digests;
+        self.continue_fetching(now, key, Ok(()), out);
     }
 
     fn continue_fetching(
@@ -116,33 +119,35 @@ impl<S: Storage> Executor<S> {
         key: Key,
         digest: Sha256Digest,
         content: Bytes,
-    ) -> Result<(), Reply> {
+        out: &mut impl Outbox,
+    ) {
         get_job(&mut self.jobs, key).record_advance(now, None);
         let inputs = self.get_inputs(key);
         if inputs.params.is_some() {
             inputs.fetch_count -= 1;
             self.blob_cache.insert(digest, content.clone());
-            return self.accept_blob(key, digest, content);
+            let result = self.accept_blob(key, digest, content);
+            return self.continue_fetching(now, key, result, out);
         }
         match self.jobs[&key].identity.as_ref().get_params_reference() {
             Some(reference) if reference.length as usize != content.len() => {
-                Err(create_reference_error(reference.length))
+                self.finish_job(now, key, create_reference_error(reference.length), out)
             }
-            _ => self.accept_params(key, content),
+            _ => self.accept_params(now, key, content, out),
         }
     }
 
-    fn accept_params(&mut self, key: Key, params: Bytes) -> Result<(), Reply> {
+    fn accept_params(&mut self, now: Time, key: Key, content: Bytes, out: &mut impl Outbox) {
+        if let Err(reply) = self.reserve_input_memory(&content) {
+            return self.finish_job(now, key, reply, out);
+        }
+        self.get_inputs(key).params = Some(content.clone());
         let index = self.jobs[&key]
             .function_index
             .expect("only an installed function fetches inputs");
-        let digests = list_blob_digests(&params, &self.catalog.get_installed(index).blobs)
-            .map_err(Reply::Failure)?;
-        self.reserve_input_memory(&params)?;
-        let inputs = self.get_inputs(key);
-        inputs.pending_digests = digests;
-        inputs.params = Some(params);
-        Ok(())
+        let blob_fields = self.catalog.get_installed(index).blobs.clone();
+        let kind = TaskKind::ParseParams { blob_fields };
+        self.start_task(now, Task { key, content, kind }, out);
     }
 
     fn accept_blob(&mut self, key: Key, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {

@@ -6,6 +6,7 @@ mod fetching;
 mod replies;
 mod routers;
 mod sweep;
+mod tasks;
 
 use std::collections::VecDeque;
 
@@ -47,6 +48,8 @@ pub struct Executor<S> {
     blob_cache: BlobCache,
     /// The total size of all jobs' inputs.
     input_bytes: u64,
+    /// The total size of the results of jobs in [`Phase::Hashing`].
+    unhashed_result_bytes: u64,
     name_buffer: Vec<u8>,
     counters: Counters,
 }
@@ -80,6 +83,7 @@ impl<S: Storage> Executor<S> {
             offers: Offers::new(settings.result_memory_bytes),
             blob_cache: create_blob_cache(settings.blob_cache_bytes),
             input_bytes: 0,
+            unhashed_result_bytes: 0,
             name_buffer: Vec::new(),
             counters: Counters::default(),
             settings,
@@ -119,7 +123,7 @@ impl<S: Storage> Executor<S> {
             job_count: self.jobs.len(),
             transfer_bytes: self.input_bytes
                 + self.fetcher.get_reserved_bytes()
-                + self.offers.get_held_bytes(),
+                + self.get_result_bytes(),
             counters: self.counters,
             executions: executions.collect(),
         }
@@ -127,7 +131,11 @@ impl<S: Storage> Executor<S> {
 
     /// Returns whether an exit now would lose neither an execution nor a result in transfer.
     pub(crate) fn may_exit(&self) -> bool {
-        !self.engine.holds_claims() && self.offers.get_held_bytes() == 0
+        !self.engine.holds_claims() && self.get_result_bytes() == 0
+    }
+
+    fn get_result_bytes(&self) -> u64 {
+        self.unhashed_result_bytes + self.offers.get_held_bytes()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {

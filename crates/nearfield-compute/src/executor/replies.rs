@@ -12,10 +12,13 @@ use nearfield_wire::{
 
 use super::{Executor, get_job};
 use crate::job::{Job, Phase};
+use crate::task::{Task, TaskKind};
 
 pub(super) enum Reply {
     /// Bytes that two replicas have synced.
     Result(Bytes),
+    /// The same, for a result that routers pull in segments.
+    LargeResult(BlobReference, Bytes),
     Busy(Refusal),
     Failure(Failure),
 }
@@ -55,6 +58,30 @@ impl Refusal {
 }
 
 impl<S: Storage> Executor<S> {
+    /// Ends a job with a saved result. A large one is hashed first.
+    pub(super) fn deliver_result(
+        &mut self,
+        now: Time,
+        key: Key,
+        content: Bytes,
+        out: &mut impl Outbox,
+    ) {
+        if content.len() <= MAX_INLINE_RESULT_BYTES {
+            return self.finish_job(now, key, Reply::Result(content), out);
+        }
+        let byte_count = content.len() as u64;
+        if self.unhashed_result_bytes + byte_count > self.settings.result_memory_bytes {
+            return self.finish_job(now, key, Reply::Busy(Refusal::NoResultMemory), out);
+        }
+        self.unhashed_result_bytes += byte_count;
+        self.release_resources(key, out);
+        let job = get_job(&mut self.jobs, key);
+        job.set_phase(now, Phase::Hashing);
+        job.record_advance(now, None);
+        let kind = TaskKind::HashResult;
+        self.start_task(now, Task { key, content, kind }, out);
+    }
+
     /// Removes a job that has no claims operation, and answers its waiters.
     pub(super) fn finish_job(&mut self, now: Time, key: Key, reply: Reply, out: &mut impl Outbox) {
         self.release_resources(key, out);
@@ -97,15 +124,10 @@ impl<S: Storage> Executor<S> {
             }
             _ => Some(0),
         };
-        let mut large_result_reference = None;
         for waiter in job.waiters {
             let content = match &reply {
-                Reply::Result(bytes) if bytes.len() <= MAX_INLINE_RESULT_BYTES => {
-                    Ok(Content::Inline(bytes))
-                }
-                Reply::Result(bytes) => {
-                    let reference = *large_result_reference
-                        .get_or_insert_with(|| BlobReference::from_content(bytes));
+                Reply::Result(bytes) => Ok(Content::Inline(bytes)),
+                Reply::LargeResult(reference, bytes) => {
                     match self.offers.insert(
                         now,
                         waiter.face,
@@ -113,7 +135,7 @@ impl<S: Storage> Executor<S> {
                         reference.sha256,
                         bytes,
                     ) {
-                        true => Ok(Content::Reference(reference)),
+                        true => Ok(Content::Reference(*reference)),
                         false => Err(Refusal::NoResultMemory.to_failure(class)),
                     }
                 }

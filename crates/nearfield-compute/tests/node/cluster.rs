@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_claims::MemoryStorage;
-use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, Statistics};
+use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, Statistics, Task};
 use nearfield_config::{ComputeSettings, FunctionConfig, FunctionKind};
 use nearfield_control::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
 use nearfield_transfer::serve_range;
@@ -41,6 +41,9 @@ pub struct Host {
     pub announcement: Announcement,
     pub segments: Vec<u8>,
     pub executions: Vec<Execution>,
+    /// The tasks that were started while `are_tasks_paused`.
+    pub tasks: Vec<Task>,
+    pub are_tasks_paused: bool,
     pub kill_timer: Option<Time>,
     /// What the devices behind the router can upload. They never answer a request for a `None`.
     pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
@@ -285,6 +288,8 @@ impl Host {
             announcement: Announcement::default(),
             segments: Vec::new(),
             executions: Vec::new(),
+            tasks: Vec::new(),
+            are_tasks_paused: false,
             kill_timer: None,
             blobs: BTreeMap::new(),
             upload_count: 0,
@@ -350,6 +355,8 @@ impl Host {
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::SetKillTimer(time) => self.kill_timer = time,
+                Action::RunTask(task) if self.are_tasks_paused => self.tasks.push(task),
+                Action::RunTask(task) => self.run_task(now, task),
                 Action::StartExecution(execution) => {
                     assert!(
                         self.kill_timer.is_some(),
@@ -361,6 +368,12 @@ impl Host {
             }
         }
         std::mem::take(&mut self.out.frames)
+    }
+
+    pub fn run_task(&mut self, now: Time, task: Task) {
+        let executor = self.node.get_executor_mut().unwrap();
+        executor.handle_task_output(now, task.run(), &mut self.out);
+        self.node.handle_batch_end(now, &mut self.out);
     }
 
     fn record_packet(&mut self, packet: Packet<'_>) {

@@ -141,3 +141,54 @@ fn large_result_is_served_in_segments_to_its_waiter_only() {
     }
     cluster.assert_idle();
 }
+
+#[test]
+fn requests_merge_and_other_jobs_finish_while_a_large_result_is_hashed() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0].are_tasks_paused = true;
+    let result = vec![7; 300_000];
+    let first_token = cluster.send_interest(0, &create_plain_identity(1));
+    cluster.finish_execution(0, Ok(&result));
+    let second_token = cluster.send_interest(0, &create_plain_identity(1));
+    let other_token = cluster.send_interest(0, &create_plain_identity(2));
+    cluster.finish_execution(0, Ok(b"small"));
+    assert_eq!(
+        cluster.get_reply(other_token),
+        Some(Reply::Result(b"small".into()))
+    );
+    assert_eq!(cluster.get_reply(first_token), None);
+    assert_eq!(cluster.hosts[0].get_statistics().transfer_bytes, 300_000);
+
+    let [task] = std::mem::take(&mut cluster.hosts[0].tasks)
+        .try_into()
+        .unwrap();
+    cluster.hosts[0].run_task(cluster.now, task);
+    cluster.advance_time(0);
+    for token in [first_token, second_token] {
+        let reference = BlobReference::from_content(&result);
+        assert_eq!(cluster.get_reply(token), Some(Reply::Reference(reference)));
+    }
+    assert_eq!(cluster.count_executions(), 2);
+}
+
+#[test]
+fn large_parameters_are_not_claimed_until_a_task_has_parsed_them() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0].are_tasks_paused = true;
+    let params = create_large_params();
+    offer_blob(&mut cluster, &params);
+    let identity = create_identity(PLAIN, &BlobReference::from_content(&params).encode());
+    for _ in 0..2 {
+        cluster.send_interest(0, &identity);
+        cluster.advance_time(1000);
+    }
+    assert_eq!(cluster.hosts[0].kill_timer, None);
+
+    let [task] = std::mem::take(&mut cluster.hosts[0].tasks)
+        .try_into()
+        .unwrap();
+    cluster.hosts[0].run_task(cluster.now, task);
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_executions(), 1);
+    assert_eq!(cluster.hosts[0].upload_count, 1);
+}
