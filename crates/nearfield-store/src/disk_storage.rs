@@ -100,11 +100,6 @@ impl DiskStorage {
         self.maintenance.space.get_usage()
     }
 
-    /// Returns whether the current segment is full while the previous one still awaits its flush.
-    pub fn is_write_backlogged(&self) -> bool {
-        self.log.is_segment_full() && self.maintenance.is_flushing()
-    }
-
     fn spawn_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
         let thread = thread::Builder::new()
             .name(name.to_owned())
@@ -194,6 +189,11 @@ impl Storage for DiskStorage {
     fn request_sync(&mut self, id: SyncId) {
         let position = self.log.get_position();
         self.syncer.request_sync(SyncRequest { id, position });
+    }
+
+    /// Returns whether the current segment is full while the previous one still awaits its flush.
+    fn is_write_backlogged(&self) -> bool {
+        self.log.is_segment_full() && self.maintenance.is_flushing()
     }
 
     fn get_free_bytes(&self) -> u64 {

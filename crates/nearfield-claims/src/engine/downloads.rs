@@ -10,7 +10,7 @@ use nearfield_wire::{Key, Time};
 use super::Engine;
 use super::links::Links;
 use crate::database::StorageResult;
-use crate::limits::{MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, SEGMENT_WINDOW};
+use crate::limits::{BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, SEGMENT_WINDOW};
 use crate::message::{Message, Request, SegmentMessage};
 use crate::operation::{LocatedOutcome, Operation};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
@@ -42,6 +42,9 @@ pub(super) struct Download {
     content: Vec<u8>,
     /// The segments that are requested and have not arrived. All earlier ones have.
     window: Range<u32>,
+    /// The store is behind, so the download takes one segment per pause. Otherwise the store would
+    /// delay every sync, including those of small outcomes.
+    is_throttled: bool,
     deadline: Time,
     retry_count: u32,
 }
@@ -49,9 +52,10 @@ pub(super) struct Download {
 pub(super) type Downloads = BTreeMap<DownloadId, Download>;
 
 impl Download {
-    /// Requests the segments from `start` to the end of a full window.
+    /// Requests the segments from `start` to the end of the window.
     fn request_segments(&mut self, id: DownloadId, start: u32, links: &mut Links) {
-        self.window.end = (self.window.start + SEGMENT_WINDOW).min(id.body.count_segments());
+        let window_size = if self.is_throttled { 1 } else { SEGMENT_WINDOW };
+        self.window.end = (self.window.start + window_size).min(id.body.count_segments());
         if start < self.window.end {
             links.send(
                 self.source,
@@ -110,6 +114,7 @@ impl<S: Storage> Engine<S> {
                 body.length as usize
             }),
             window: 0..0,
+            is_throttled: false,
             deadline: self.wakeup.schedule_retransmission(self.now),
             retry_count: 0,
         };
@@ -167,7 +172,8 @@ impl<S: Storage> Engine<S> {
             if download.retry_count == MAX_DOWNLOAD_RETRIES {
                 failed_ids.push(*id);
             } else {
-                download.retry_count += 1;
+                // A throttled download with an empty window has only paused.
+                download.retry_count += u32::from(!download.window.is_empty());
                 download.deadline = self.wakeup.schedule_retransmission(self.now);
                 download.request_segments(*id, download.window.start, &mut self.links);
             }
@@ -234,7 +240,13 @@ impl<S: Storage> Engine<S> {
         }
         download.retry_count = 0;
         download.deadline = self.wakeup.schedule_retransmission(self.now);
-        if download.window.len() <= SEGMENT_WINDOW as usize / 2 {
+        download.is_throttled =
+            id.is_to_disk && self.replica.database.storage.is_write_backlogged();
+        if download.is_throttled {
+            if download.window.is_empty() {
+                download.deadline = self.wakeup.schedule(self.now + BACKGROUND_PAUSE);
+            }
+        } else if download.window.len() <= SEGMENT_WINDOW as usize / 2 {
             download.request_segments(id, download.window.end, &mut self.links);
         }
         self.report_transfer_progress(id.key);

@@ -26,6 +26,7 @@ pub struct MemoryStorage {
     /// Each requested sync, with the length of the prefix of `undo_log` that it covers.
     pending_syncs: VecDeque<(SyncId, usize)>,
     is_full: bool,
+    is_backlogged: bool,
 }
 
 impl MemoryStorage {
@@ -74,6 +75,11 @@ impl MemoryStorage {
     /// Sets whether the disk reports that it has reached its free-space floor.
     pub fn set_full(&mut self, is_full: bool) {
         self.is_full = is_full;
+    }
+
+    /// Sets the value of [`Storage::is_write_backlogged`].
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.is_backlogged = is_backlogged;
     }
 
     fn truncate_unsynced_writes(&mut self, surviving_count: usize) {
@@ -138,6 +144,10 @@ impl Storage for MemoryStorage {
 
     fn request_sync(&mut self, id: SyncId) {
         self.pending_syncs.push_back((id, self.logged_count));
+    }
+
+    fn is_write_backlogged(&self) -> bool {
+        self.is_backlogged
     }
 
     fn get_free_bytes(&self) -> u64 {

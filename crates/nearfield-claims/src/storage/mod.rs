@@ -95,4 +95,10 @@ pub trait Storage {
     /// the disk counts as full. It is called per request, so it must not make a system call. Writes
     /// must still succeed below the floor, which is the reserve for executions already granted.
     fn get_free_bytes(&self) -> u64;
+
+    /// Returns whether writes arrive faster than the store can absorb them, so that further bulk
+    /// writes would soon delay syncs.
+    fn is_write_backlogged(&self) -> bool {
+        false
+    }
 }

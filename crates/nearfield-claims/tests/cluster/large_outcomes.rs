@@ -7,6 +7,13 @@ use nearfield_claims::{Event, Table};
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
 
+fn count_segments(cluster: &mut Cluster, node: usize) -> usize {
+    cluster
+        .get_engine(node)
+        .get_storage()
+        .get_entry_count(Table::Segments)
+}
+
 #[test]
 fn largest_outcome_replicates_while_small_requests_complete() {
     let mut cluster = Cluster::start(6);
@@ -32,16 +39,21 @@ fn largest_outcome_replicates_while_small_requests_complete() {
 }
 
 #[test]
+fn backlogged_replica_downloads_slowly_and_completes() {
+    let mut cluster = Cluster::start(3);
+    cluster.get_engine(2).get_storage_mut().set_backlogged(true);
+    cluster.function.result_bytes = Some(8 << 20);
+    cluster.start_execution(0, 1, 0);
+    cluster.wait_until(1, |cluster| count_segments(cluster, 1) == 128);
+    assert!(count_segments(&mut cluster, 2) < 64);
+    cluster.wait_until(2, |cluster| count_segments(cluster, 2) == 128);
+}
+
+#[test]
 fn segments_of_an_interrupted_store_are_deleted() {
     let mut cluster = Cluster::start(3);
     cluster.function.result_bytes = Some(8 << 20);
     cluster.start_execution(0, 1, 0);
-    let count_segments = |cluster: &mut Cluster, node| {
-        cluster
-            .get_engine(node)
-            .get_storage()
-            .get_entry_count(Table::Segments)
-    };
     cluster.wait_until(1, |cluster| {
         (0..3).all(|node| count_segments(cluster, node) > 0)
     });
