@@ -35,6 +35,24 @@ impl RouterEndpoint {
     pub fn shut_down(&mut self) {
         self.is_shut_down = true;
     }
+
+    #[inline]
+    fn dispatch_frame(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        frame: impl AsRef<[u8]> + Into<Vec<u8>>,
+        out: &mut impl Outbox,
+    ) {
+        if is_large_packet(frame.as_ref())
+            && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
+        {
+            let task = forward_large_frame(router, now, face, device.clone(), frame.into());
+            spawn_task(task);
+        } else {
+            self.forwarder.handle_frame(now, face, frame.as_ref(), out);
+        }
+    }
 }
 
 impl Endpoint for RouterEndpoint {
@@ -47,14 +65,17 @@ impl Endpoint for RouterEndpoint {
 
     #[inline]
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        if is_large_packet(frame)
-            && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
-        {
-            let task = forward_large_frame(router, now, face, device.clone(), frame.into());
-            spawn_task(task);
-        } else {
-            self.forwarder.handle_frame(now, face, frame, out);
-        }
+        self.dispatch_frame(now, face, frame, out);
+    }
+
+    fn handle_owned_frame(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        frame: Vec<u8>,
+        out: &mut impl Outbox,
+    ) {
+        self.dispatch_frame(now, face, frame, out);
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {

@@ -125,6 +125,9 @@ impl Router {
 
     async fn wait_until_drained(&self) {
         while Arc::strong_count(&self.drain_guard) > 1
+            || self
+                .reactor
+                .with(|_, _, links| links.has_unwritten_output())
             || !self
                 .reactor
                 .inspect(|endpoint| endpoint.forwarder.is_drained(read_clock()))

@@ -120,7 +120,7 @@ impl Connection {
         let builder = hyper::server::conn::http1::Builder::new();
         let mut connection = pin!(
             builder
-                .serve_connection(TokioIo::new(stream), service)
+                .serve_connection(TokioIo::new(crate::YieldingStream::new(stream)), service)
                 .with_upgrades()
         );
 

@@ -13,6 +13,7 @@ mod node;
 mod reactor;
 mod runtime;
 mod socket;
+mod yielding_stream;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
@@ -22,3 +23,4 @@ pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{Runtime, Task, consume_budget, create_runtime, spawn_scoped_task, spawn_task};
 pub use socket::{BoxedStream, Socket, Stream};
+pub use yielding_stream::{YieldingStream, grow_buffer};

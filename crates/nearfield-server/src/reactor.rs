@@ -7,6 +7,7 @@ mod connections;
 mod framer;
 mod links;
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -23,10 +24,8 @@ use framer::{Framer, FramerEvent};
 pub use links::Links;
 
 use crate::authenticator::Authenticator;
+use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{PreciseTimer, Stream, Task, read_clock, spawn_task};
-
-/// The most that one face reads before the other faces and the driver run.
-const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -67,7 +66,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
     /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
     pub fn new(endpoint: E, dialer: Dialer) -> io::Result<Self> {
         let mut timer = PreciseTimer::new()?;
-        let read_buffer = vec![0; READ_BUFFER_BYTES].into();
+        let read_buffer = vec![0; BYTES_PER_TURN].into();
         let core = Core {
             endpoint,
             links: Links::default(),
@@ -148,7 +147,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let mut now = read_clock();
         loop {
             endpoint.handle_batch_end(now, links);
-            links.flush(now);
+            if links.flush(now) {
+                context.waker().wake_by_ref();
+            }
             let Some(deadline) = endpoint
                 .poll_timeout()
                 .into_iter()
@@ -212,7 +213,7 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
         } = core;
         links.register_task(face, context.waker());
         let mut byte_count = 0;
-        while byte_count < READ_BUFFER_BYTES {
+        while byte_count < BYTES_PER_TURN {
             let Some(stream) = links.get_open_stream(face) else {
                 return Poll::Ready(false);
             };
@@ -227,9 +228,14 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
             framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
                 _ if links.get_open_stream(face).is_none() => {}
                 FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                    reactor.handle_hello(frame, links)
+                    reactor.handle_hello(&frame, links)
                 }
-                FramerEvent::Frame(frame) => endpoint.handle_frame(now, face, frame, links),
+                FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                    endpoint.handle_frame(now, face, frame, links)
+                }
+                FramerEvent::Frame(Cow::Owned(frame)) => {
+                    endpoint.handle_owned_frame(now, face, frame, links)
+                }
                 FramerEvent::Refused { .. } if is_node => links.close(face),
                 FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
                     framer::encode_refusal(buffer, head, &failure)

@@ -19,6 +19,9 @@ use crate::runtime::{Direction, Registration, SourceKind};
 pub(crate) const NODE_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same limit for devices, which may be on a lossy radio link.
 pub(crate) const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel accepts no more than this beyond what it has sent. Further segments stay in the face's
+/// queue, where small packets overtake them.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -116,6 +119,7 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(silence_timeout)

@@ -3,7 +3,9 @@ use std::time::Duration;
 use nearfield_server::{
     Dialer, PreciseTimer, Reactor, Socket, create_runtime, read_clock, spawn_task,
 };
-use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time, tlv};
+use nearfield_wire::{
+    ChunkedData, Content, Data, Endpoint, FaceId, IdentityRef, Outbox, Peer, Signature, Time, tlv,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::yield_now;
 
@@ -98,6 +100,39 @@ fn blocked_face_delays_no_other_and_small_frames_overtake_bulk() {
             .concat(),
         )
         .await;
+    });
+}
+
+#[test]
+fn small_frame_overtakes_a_queued_chunked_packet_but_never_splits_one() {
+    let content = bytes::Bytes::from(vec![5; 300_000]);
+    let data = Data {
+        token: &[],
+        load: None,
+        name: &[],
+        identity: IdentityRef {
+            function: &[],
+            version: &[],
+            params: &[],
+        },
+        content: Content::Inline(&content),
+    };
+    let mut packet = Vec::new();
+    data.encode(&mut packet, Signature::DigestSha256);
+    run_with_reactor(async |reactor| {
+        let (mut client, face) = attach_pipe(&reactor).await;
+        for _ in 0..2 {
+            let chunked = ChunkedData::new(data, content.clone());
+            reactor.with(|_, _, links| links.send_chunked(face, chunked));
+        }
+        expect_bytes(&mut client, &packet[..100]).await;
+        reactor.with(|_, _, links| links.send(face, |buffer| buffer.extend(create_frame(3, 4))));
+        expect_bytes(
+            &mut client,
+            &[&packet[100..], &create_frame(3, 4), &packet].concat(),
+        )
+        .await;
+        assert_eq!(reactor.with(|_, _, links| links.get_queued_bytes(face)), 0);
     });
 }
 

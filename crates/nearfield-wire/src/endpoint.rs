@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, FunctionName, Time, encode_message};
+use crate::{Channel, ChunkedData, FunctionName, Time, encode_message};
 
 slotmap::new_key_type! {
     /// One connection. A reconnection is a new face, and an identifier is never reused.
@@ -96,6 +96,15 @@ pub trait Outbox {
         self.send(face, write);
     }
 
+    /// Queues a large packet at low priority.
+    fn send_chunked(&mut self, face: FaceId, mut data: ChunkedData) {
+        self.send_bulk(face, |buffer| {
+            while data.get_remaining_bytes() > 0 {
+                data.write_chunk(buffer);
+            }
+        });
+    }
+
     /// Queues one [`Packet::Message`](crate::Packet::Message).
     fn send_message(&mut self, face: FaceId, channel: Channel, message: &impl Serialize) {
         self.send(face, |buffer| encode_message(buffer, channel, message));
@@ -124,6 +133,18 @@ pub trait Endpoint {
 
     /// One whole TLV has arrived.
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox);
+
+    /// Like [`handle_frame`](Self::handle_frame), for an endpoint that keeps a large frame and would
+    /// otherwise copy it.
+    fn handle_owned_frame(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        frame: Vec<u8>,
+        out: &mut impl Outbox,
+    ) {
+        self.handle_frame(now, face, &frame, out);
+    }
 
     /// The connection has closed. Any suffix of the frames sent on it may be lost.
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox);

@@ -23,7 +23,7 @@ pub use identity::{
 pub use memory_outbox::MemoryOutbox;
 pub use name::{FunctionName, NameError, format_name};
 pub use packet::{
-    Channel, Content, Data, Envelope, Interest, InterestFlags, Nack, OutgoingInterest, Packet,
-    PacketError, Signature, decode_message, encode_message, encode_name,
+    Channel, ChunkedData, Content, Data, Envelope, Interest, InterestFlags, Nack, OutgoingInterest,
+    Packet, PacketError, Signature, decode_message, encode_message, encode_name,
 };
 pub use time::Time;

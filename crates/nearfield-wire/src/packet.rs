@@ -5,7 +5,7 @@ mod envelope;
 mod interest;
 mod message;
 
-pub use data::{Content, Data, Nack, Signature};
+pub use data::{ChunkedData, Content, Data, Nack, Signature};
 pub use envelope::{Envelope, InterestFlags};
 pub use interest::{Interest, OutgoingInterest, encode_name};
 pub use message::{Channel, decode_message, encode_message};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_transfer::Offers;
 use nearfield_wire::{
-    BlobReference, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack, Outbox, Signature,
-    Time, encode_name, format_name,
+    BlobReference, ChunkedData, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack,
+    Outbox, Signature, Time, encode_name, format_name,
 };
 
 use self::paced::PacedReplies;
@@ -182,9 +182,7 @@ impl<O: Observer> Replier<O> {
             });
         }
         match waiter.face.id {
-            Some(face) => out.send(face, |buffer| {
-                self.encode_reply(buffer, &waiter, request, reply)
-            }),
+            Some(face) => self.send_packet(face, &waiter, request, reply, out),
             None => {
                 let reply = reply.map_err(Failure::clone).map(|content| LocalResult {
                     version: request.target.version.clone(),
@@ -203,12 +201,13 @@ impl<O: Observer> Replier<O> {
     }
 
     #[inline]
-    fn encode_reply(
+    fn send_packet(
         &mut self,
-        buffer: &mut Vec<u8>,
+        face: FaceId,
         waiter: &Waiter,
         request: Request<'_>,
         reply: Reply<'_>,
+        out: &mut impl Outbox,
     ) {
         let identity = request.get_identity();
         let digest = waiter
@@ -241,13 +240,13 @@ impl<O: Observer> Replier<O> {
                 let (_, body) = self
                     .last_failure
                     .get_or_insert_with(|| (failure.clone(), failure.to_json()));
-                return Nack {
+                let nack = Nack {
                     token,
                     load,
                     name,
                     body,
-                }
-                .encode(buffer, signature);
+                };
+                return out.send(face, |buffer| nack.encode(buffer, signature));
             }
             Ok(ResultContent::Inline(bytes)) => Content::Inline(bytes),
             Ok(ResultContent::Large(_, bytes)) if waiter.is_stock_client() => {
@@ -258,14 +257,19 @@ impl<O: Observer> Replier<O> {
                 length: bytes.len() as u32,
             }),
         };
-        Data {
+        let data = Data {
             token,
             load,
             name,
             identity,
             content,
+        };
+        match (reply, content) {
+            (Ok(ResultContent::Large(_, bytes)), Content::Inline(_)) => {
+                out.send_chunked(face, ChunkedData::new(data, bytes.clone()))
+            }
+            _ => out.send(face, |buffer| data.encode(buffer, signature)),
         }
-        .encode(buffer, signature);
     }
 
     #[inline]

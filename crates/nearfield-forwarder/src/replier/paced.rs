@@ -1,8 +1,8 @@
 //! Large results for unmodified NDN clients.
 //!
 //! Such a client cannot pull segments, so each waiter gets its own signed copy in one Data. The
-//! copies are made one per timer event, and only while the send queues have room: a plan for a
-//! thousand waiters would otherwise block the router for seconds and take gigabytes.
+//! copies are queued one per timer event, and only while the send queues have room: a plan for a
+//! thousand waiters would otherwise occupy the router for seconds.
 
 use std::collections::VecDeque;
 use std::rc::Rc;

@@ -7,17 +7,19 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use bytes::Bytes;
-use nearfield_server::spawn_task;
+use nearfield_server::{YieldingStream, grow_buffer, spawn_task};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::ChildStdout;
 
 use super::diagnostics::Diagnostics;
 use super::{Launcher, ProcessTree, convert_params_to_json, reaper};
 use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult, StartError, offload_work};
+use crate::{Execution, FunctionResult, StartError, offload_if_large, offload_work};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
+const MIN_READ_BYTES: usize = 1024;
 const EXECUTABLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Program {
@@ -87,30 +89,17 @@ impl Program {
         input: String,
         progress: &ProgressReporter,
     ) -> Result<FunctionResult, StartError> {
-        let mut stdin = process.reaper.stdin.take().expect("stdin is a pipe");
+        let stdin = process.reaper.stdin.take().expect("stdin is a pipe");
         let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
         let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
         let diagnostics = Diagnostics::default();
-        let mut output = Vec::new();
         let transfer = tokio::try_join!(
             async move {
                 // A program may exit without reading its input.
-                let _ = stdin.write_all(input.as_bytes()).await;
+                let _ = YieldingStream::new(stdin).write_all(input.as_bytes()).await;
                 Ok(())
             },
-            async {
-                match stdout
-                    .take(MAX_BLOB_BYTES as u64 + 1)
-                    .read_to_end(&mut output)
-                    .await
-                {
-                    Ok(..=MAX_BLOB_BYTES) => Ok(()),
-                    Ok(_) => Err(format!(
-                        "the result exceeds the limit of {MAX_BLOB_BYTES} bytes"
-                    )),
-                    Err(error) => Err(format!("cannot read the program's stdout: {error}")),
-                }
-            },
+            read_result(stdout),
             async {
                 diagnostics
                     .read_output(stderr, &self.launcher.config, Some(progress))
@@ -118,17 +107,37 @@ impl Program {
                 Ok(())
             },
         );
-        if let Err(message) = transfer {
-            return Ok(Err(message));
-        }
+        let result = match transfer {
+            Ok(((), result, ())) => result,
+            Err(message) => return Ok(Err(message)),
+        };
         match process.wait_for_exit().await {
-            Ok(status) if status.success() => Ok(Ok(output.into())),
+            Ok(status) if status.success() => Ok(Ok(result)),
             Ok(status) if reaper::is_start_failure(status, &diagnostics.get_tail()) => {
                 Err(diagnostics.get_tail())
             }
             status => Ok(Err(diagnostics.describe_exit("the program", status))),
         }
     }
+}
+
+async fn read_result(stdout: ChildStdout) -> FunctionResult {
+    let (mut stdout, mut result) = (YieldingStream::new(stdout), Vec::new());
+    while result.len() <= MAX_BLOB_BYTES {
+        grow_buffer(&mut result, MIN_READ_BYTES, MAX_BLOB_BYTES + 1);
+        match stdout.read_buf(&mut result).await {
+            Ok(0) => {
+                // The node's limits count length, so spare capacity is returned.
+                let shrunk = offload_if_large(result.len(), || result.into_boxed_slice());
+                return Ok(shrunk.await.into());
+            }
+            Ok(_) => {}
+            Err(error) => return Err(format!("cannot read the program's stdout: {error}")),
+        }
+    }
+    Err(format!(
+        "the result exceeds the limit of {MAX_BLOB_BYTES} bytes"
+    ))
 }
 
 /// Returns the absolute path of `directory`, since the program has another working directory.

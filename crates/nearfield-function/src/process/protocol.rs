@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use nearfield_server::Socket;
+use nearfield_server::{Socket, YieldingStream};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use serde::Deserialize;
 use serde_json::json;
@@ -11,8 +11,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
-/// The task yields after copying this much, so that a large transfer does not delay other requests.
-const MAX_COPY_BYTES: usize = 256 << 10;
+/// Larger parameters are not copied to join them with the rest of their line.
+const MAX_JOINED_PARAMS_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
@@ -47,13 +47,13 @@ impl From<io::Error> for ProtocolError {
 }
 
 pub(super) struct Connection {
-    socket: BufReader<Socket>,
+    socket: BufReader<YieldingStream<Socket>>,
 }
 
 impl Connection {
     pub fn new(socket: Socket) -> Self {
         Self {
-            socket: BufReader::new(socket),
+            socket: BufReader::new(YieldingStream::new(socket)),
         }
     }
 
@@ -73,16 +73,16 @@ impl Connection {
             params_json,
             "}\n",
         ];
-        if params_json.len() <= MAX_COPY_BYTES {
+        if params_json.len() <= MAX_JOINED_PARAMS_BYTES {
             // One write wakes the worker once.
-            self.write_bytes(parts.concat().as_bytes()).await?;
+            self.socket.write_all(parts.concat().as_bytes()).await?;
         } else {
             for part in parts {
-                self.write_bytes(part.as_bytes()).await?;
+                self.socket.write_all(part.as_bytes()).await?;
             }
         }
         for (_, content) in blobs {
-            self.write_bytes(content).await?;
+            self.socket.write_all(content).await?;
         }
         Ok(())
     }
@@ -108,10 +108,13 @@ impl Connection {
                 "the result of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes"
             )));
         }
-        let mut result = vec![0; length];
-        for chunk in result.chunks_mut(MAX_COPY_BYTES) {
-            self.socket.read_exact(chunk).await?;
-            yield_after_full_chunk(chunk).await;
+        // Zeroing the buffer first would touch all of it at once.
+        let mut result = Vec::with_capacity(length);
+        let mut reader = (&mut self.socket).take(length as u64);
+        while result.len() < length {
+            if reader.read_buf(&mut result).await? == 0 {
+                return Err(ProtocolError::Disconnected);
+            }
         }
         Ok(result.into())
     }
@@ -122,19 +125,5 @@ impl Connection {
             Ok([]) | Err(_) => ProtocolError::Disconnected,
             Ok(_) => ProtocolError::Violation("it sent data without a request".into()),
         }
-    }
-
-    async fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        for chunk in bytes.chunks(MAX_COPY_BYTES) {
-            self.socket.write_all(chunk).await?;
-            yield_after_full_chunk(chunk).await;
-        }
-        Ok(())
-    }
-}
-
-async fn yield_after_full_chunk(chunk: &[u8]) {
-    if chunk.len() == MAX_COPY_BYTES {
-        tokio::task::yield_now().await;
     }
 }

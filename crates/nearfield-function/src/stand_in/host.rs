@@ -69,7 +69,7 @@ impl StandInHost {
         }
         plan.answer = plan
             .answer
-            .map(|answer| format!(r#"{shared_members},"node":{node_json},{answer}"#));
+            .map(|answer| format!(r#"{{{shared_members},"node":{node_json},{answer}}}"#));
         Ok(plan)
     }
 }

@@ -27,7 +27,8 @@ pub(crate) struct ExecutionPlan {
     /// How long it then runs without reporting progress.
     stall_duration: Duration,
     should_crash_node: bool,
-    /// The JSON object members that hold the answer, or an error message.
+    /// The JSON object members that hold the answer, or an error message. The host turns the members
+    /// into the whole object.
     answer: Result<String, String>,
 }
 
@@ -99,7 +100,7 @@ impl StandIn {
         if plan.should_crash_node {
             raise(Signal::SIGKILL).expect("a process may signal itself");
         }
-        plan.answer.map(|members| format!("{{{members}}}").into())
+        plan.answer.map(Bytes::from)
     }
 
     async fn sleep_until(&self, deadline: Time) {

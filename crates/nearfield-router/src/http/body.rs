@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use nearfield_server::grow_buffer;
 use nearfield_wire::{ErrorCode, Failure};
 
 use super::budget::Reservation;
-use super::offload::{LARGE_BUFFER_BYTES, offload_work};
 
 /// Refuses a `Content-Length` above the limits before it reads anything.
 pub(super) async fn read_body(
@@ -20,6 +20,10 @@ pub(super) async fn read_body(
     };
     let declared_bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
     reserve_bytes(declared_bytes)?;
+    let final_bytes = body
+        .size_hint()
+        .exact()
+        .map_or(max_bytes, |_| declared_bytes);
     let mut content = Vec::new();
     while !body.is_end_stream()
         && let Some(frame) = body.frame().await
@@ -36,16 +40,8 @@ pub(super) async fn read_body(
         if content.is_empty() && body.is_end_stream() {
             return Ok(chunk);
         }
-        let append_chunk = move || {
-            content.reserve_exact(declared_bytes.saturating_sub(content.len()));
-            content.extend_from_slice(&chunk);
-            content
-        };
-        content = if byte_count <= LARGE_BUFFER_BYTES {
-            append_chunk()
-        } else {
-            offload_work(byte_count, append_chunk).await
-        };
+        grow_buffer(&mut content, chunk.len(), final_bytes);
+        content.extend_from_slice(&chunk);
     }
     Ok(content.into())
 }

@@ -13,7 +13,7 @@ use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::{check_size, read_body};
 use super::budget::Reservation;
-use super::offload::{offload_drop, offload_work};
+use super::offload::offload_work;
 
 const PARAMS_PART_NAME: &str = "params";
 const MAX_BLOB_PARTS: usize = 4096;
@@ -42,10 +42,7 @@ impl InputParams {
             .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))?;
         let sha256 = compute_sha256(&canonical);
         // The forwarder's limits count length, so spare capacity is returned.
-        Ok(Self::Hashed(
-            offload_drop(Box::<[u8]>::from(canonical).into()),
-            sha256,
-        ))
+        Ok(Self::Hashed(Box::<[u8]>::from(canonical).into(), sha256))
     }
 
     pub fn as_params(&self) -> Params<'_> {
@@ -138,7 +135,7 @@ async fn parse_multipart(body: Bytes, boundary: String) -> Result<Input, Failure
         params: InputParams::new(params)?,
         blobs: blobs
             .into_iter()
-            .map(|blob| (compute_sha256(&blob), offload_drop(blob)))
+            .map(|blob| (compute_sha256(&blob), blob))
             .collect(),
     })
 }

@@ -1,7 +1,11 @@
 //! Splits a byte stream into whole TLVs, in bounded memory.
 
+use std::borrow::Cow;
+
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Nack, Packet, Signature, tlv};
+
+use crate::yielding_stream::{BYTES_PER_TURN, grow_buffer};
 
 /// The most that all faces together buffer of incomplete frames before large ones are refused.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
@@ -11,12 +15,10 @@ const SMALL_FRAME_BYTES: usize = 1 << 20;
 const HEAD_BYTES: usize = 2048;
 
 pub(super) enum FramerEvent<'a> {
-    Frame(&'a [u8]),
+    /// It is owned if it spanned several reads.
+    Frame(Cow<'a, [u8]>),
     /// The frame that starts with `head` is discarded, and the stream continues after it.
-    Refused {
-        head: &'a [u8],
-        failure: Failure,
-    },
+    Refused { head: &'a [u8], failure: Failure },
 }
 
 #[derive(Default)]
@@ -48,7 +50,7 @@ impl Framer {
                     count
                 }
                 Some(length) if self.partial.is_empty() && length <= input.len() => {
-                    emit(FramerEvent::Frame(&input[..length]));
+                    emit(FramerEvent::Frame(input[..length].into()));
                     length
                 }
                 _ => self.extend_partial(input, *total_partial_bytes, &mut emit),
@@ -73,7 +75,7 @@ impl Framer {
             return count;
         };
         if self.partial.len() == length {
-            emit(FramerEvent::Frame(&std::mem::take(&mut self.partial)));
+            emit(FramerEvent::Frame(std::mem::take(&mut self.partial).into()));
         } else if let Some(failure) = check_frame_length(length, other_partial_bytes)
             && (self.partial.len() >= HEAD_BYTES
                 || !Packet::recover_token_and_name(&self.partial).1.is_empty())
@@ -84,8 +86,8 @@ impl Framer {
                 failure,
             });
         } else {
-            self.partial
-                .reserve((length - self.partial.len()).min(SMALL_FRAME_BYTES));
+            let next_read_bytes = (length - self.partial.len()).min(BYTES_PER_TURN);
+            grow_buffer(&mut self.partial, next_read_bytes, length);
         }
         count
     }

@@ -6,11 +6,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use nearfield_wire::{FaceId, Outbox, Time};
+use nearfield_wire::{ChunkedData, FaceId, Outbox, Time};
 use slotmap::SlotMap;
 use tokio::io::AsyncWrite;
 
 use crate::Stream;
+use crate::yielding_stream::BYTES_PER_TURN;
 
 /// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
 const LAZY_PERIOD: Duration = Duration::from_millis(25);
@@ -43,15 +44,23 @@ enum LinkState {
     Closed,
 }
 
+/// Output of low priority.
+enum Bulk {
+    Frames(Vec<u8>),
+    Chunked(Box<ChunkedData>),
+}
+
 struct Link {
     stream: Box<dyn Stream>,
     /// The face's task, which also wakes when a blocked write can continue.
     task: Waker,
-    /// Whole frames, of which `written_count` bytes are in the socket.
+    /// The output of which `written_count` bytes are in the socket.
     writing: Vec<u8>,
     written_count: usize,
     queued: Vec<u8>,
-    bulk: VecDeque<Vec<u8>>,
+    bulk: VecDeque<Bulk>,
+    /// The first of `bulk` is partly written, so nothing may overtake it.
+    is_inside_frame: bool,
     bulk_bytes: usize,
     state: LinkState,
     is_dirty: bool,
@@ -81,8 +90,10 @@ impl Link {
         self.task.wake_by_ref();
     }
 
+    /// Unless the face has closed, this leaves in `bulk` what exceeds one turn's share.
     fn poll_write(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Poll<io::Result<()>> {
         let context = &mut Context::from_waker(&self.task);
+        let initial_bulk_bytes = self.bulk_bytes;
         loop {
             while self.written_count < self.writing.len() {
                 match ready!(
@@ -101,14 +112,25 @@ impl Link {
                 written.clear();
                 spare_buffers.push(written);
             }
-            if !self.queued.is_empty() {
+            if !self.queued.is_empty() && !self.is_inside_frame {
                 self.writing = std::mem::take(&mut self.queued);
-            } else if let Some(frames) = self.bulk.pop_front() {
-                self.bulk_bytes -= frames.len();
-                self.writing = frames;
-            } else {
-                return Pin::new(&mut self.stream).poll_flush(context);
+                continue;
             }
+            let may_continue = initial_bulk_bytes - self.bulk_bytes < BYTES_PER_TURN
+                || self.state == LinkState::Closed;
+            match self.bulk.pop_front_if(|_| may_continue) {
+                Some(Bulk::Frames(frames)) => self.writing = frames,
+                Some(Bulk::Chunked(mut data)) => {
+                    self.writing = spare_buffers.pop().unwrap_or_default();
+                    data.write_chunk(&mut self.writing);
+                    self.is_inside_frame = data.get_remaining_bytes() > 0;
+                    if self.is_inside_frame {
+                        self.bulk.push_front(Bulk::Chunked(data));
+                    }
+                }
+                None => return Pin::new(&mut self.stream).poll_flush(context),
+            }
+            self.bulk_bytes -= self.writing.len();
         }
     }
 }
@@ -120,6 +142,13 @@ fn find_open_link(links: &mut SlotMap<FaceId, Link>, face: FaceId) -> Option<&mu
 }
 
 impl Links {
+    /// Returns whether any face is waiting to write the rest of its output.
+    pub fn has_unwritten_output(&self) -> bool {
+        self.links
+            .values()
+            .any(|link| link.is_blocked || link.bulk_bytes > 0)
+    }
+
     pub(super) fn insert(&mut self, stream: Box<dyn Stream>, is_node: bool) -> FaceId {
         let face = self.links.insert(Link {
             stream,
@@ -128,6 +157,7 @@ impl Links {
             written_count: 0,
             queued: Vec::new(),
             bulk: VecDeque::new(),
+            is_inside_frame: false,
             bulk_bytes: 0,
             state: LinkState::Open,
             is_dirty: false,
@@ -167,7 +197,8 @@ impl Links {
         self.lazy.first()?.1
     }
 
-    pub(super) fn flush(&mut self, now: Time) {
+    /// Returns whether a face could write more after the next poll.
+    pub(super) fn flush(&mut self, now: Time) -> bool {
         self.lazy.retain_mut(|(face, deadline)| {
             let Some(link) = self.links.get_mut(*face) else {
                 return false;
@@ -177,21 +208,24 @@ impl Links {
             }
             !link.is_dirty
         });
-        for face in self.dirty.drain(..) {
+        self.dirty.retain(|&face| {
             let Some(link) = self.links.get_mut(face) else {
-                continue;
+                return false;
             };
             let outcome = link.poll_write(&mut self.spare_buffers);
-            link.is_dirty = false;
-            link.is_blocked = outcome.is_pending();
             if link.state == LinkState::Closed {
                 self.links.remove(face);
-            } else if matches!(outcome, Poll::Ready(Err(_)))
-                || link.get_queued_bytes() > MAX_QUEUED_BYTES
+                return false;
+            }
+            link.is_dirty = matches!(outcome, Poll::Ready(Ok(()))) && link.bulk_bytes > 0;
+            link.is_blocked = outcome.is_pending();
+            if matches!(outcome, Poll::Ready(Err(_))) || link.get_queued_bytes() > MAX_QUEUED_BYTES
             {
                 link.begin_close();
             }
-        }
+            link.is_dirty
+        });
+        !self.dirty.is_empty()
     }
 }
 
@@ -222,8 +256,16 @@ impl Outbox for Links {
         let mut frames = self.spare_buffers.pop().unwrap_or_default();
         write(&mut frames);
         link.bulk_bytes += frames.len();
-        link.bulk.push_back(frames);
+        link.bulk.push_back(Bulk::Frames(frames));
         link.mark_dirty(face, &mut self.dirty);
+    }
+
+    fn send_chunked(&mut self, face: FaceId, data: ChunkedData) {
+        if let Some(link) = find_open_link(&mut self.links, face) {
+            link.bulk_bytes += data.get_remaining_bytes();
+            link.bulk.push_back(Bulk::Chunked(data.into()));
+            link.mark_dirty(face, &mut self.dirty);
+        }
     }
 
     #[inline]

@@ -1,8 +1,11 @@
 //! Data packets: results, and refusals with ContentType Nack.
 
+mod chunked;
+
+pub use self::chunked::ChunkedData;
 use super::{Envelope, Packet, PacketError, reject_critical_type};
 use crate::tlv::{self, types};
-use crate::{BlobReference, Failure, IdentityRef, compute_sha256};
+use crate::{BlobReference, Failure, IdentityRef, Sha256Digest, compute_sha256};
 
 const CONTENT_TYPE_NACK: u64 = 3;
 const SIGNATURE_TYPE_DIGEST_SHA256: u8 = 0;
@@ -13,6 +16,46 @@ const SIGNATURE_TYPE_NULL: u8 = 200;
 pub enum Signature {
     Null,
     DigestSha256,
+}
+
+impl Signature {
+    /// Returns the size of SignatureInfo and SignatureValue together.
+    #[inline]
+    fn get_encoded_size(self) -> usize {
+        let value_length = match self {
+            Self::Null => 0,
+            Self::DigestSha256 => size_of::<Sha256Digest>(),
+        };
+        tlv::get_element_size(types::SIGNATURE_INFO, self.to_info().len())
+            + tlv::get_element_size(types::SIGNATURE_VALUE, value_length)
+    }
+
+    #[inline]
+    fn to_info(self) -> [u8; 3] {
+        let signature_type = match self {
+            Self::Null => SIGNATURE_TYPE_NULL,
+            Self::DigestSha256 => SIGNATURE_TYPE_DIGEST_SHA256,
+        };
+        [types::SIGNATURE_TYPE as u8, 1, signature_type]
+    }
+
+    #[inline]
+    fn encode_info(self, buffer: &mut Vec<u8>) {
+        tlv::write_element(buffer, types::SIGNATURE_INFO, &self.to_info());
+    }
+
+    /// Ends the packet whose signed part starts at `signed_start`.
+    #[inline]
+    fn sign_packet(self, buffer: &mut Vec<u8>, signed_start: usize) {
+        self.encode_info(buffer);
+        match self {
+            Self::Null => tlv::write_header(buffer, types::SIGNATURE_VALUE, 0),
+            Self::DigestSha256 => {
+                let digest = compute_sha256(&buffer[signed_start..]);
+                tlv::write_element(buffer, types::SIGNATURE_VALUE, &digest);
+            }
+        }
+    }
 }
 
 /// The function's bytes, or a reference under which they can be pulled.
@@ -49,6 +92,23 @@ pub struct Nack<'a> {
 impl Data<'_> {
     #[inline]
     pub fn encode(&self, buffer: &mut Vec<u8>, signature: Signature) {
+        let content = match self.content {
+            Content::Inline(bytes) => bytes,
+            Content::Reference(reference) => &reference.encode(),
+        };
+        let signed_start = self.encode_head(buffer, content.len(), signature);
+        buffer.extend_from_slice(content);
+        signature.sign_packet(buffer, signed_start);
+    }
+
+    /// Appends everything before the content's bytes, and returns where the signed part starts.
+    #[inline]
+    fn encode_head(
+        &self,
+        buffer: &mut Vec<u8>,
+        content_length: usize,
+        signature: Signature,
+    ) -> usize {
         let identity_fields = [
             (types::NAME, self.identity.function),
             (types::FUNCTION_VERSION, self.identity.version),
@@ -58,11 +118,9 @@ impl Data<'_> {
             .iter()
             .map(|(tlv_type, value)| tlv::get_element_size(*tlv_type, value.len()))
             .sum();
-        let (content, marker): (&[u8], &[u8]) = match self.content {
-            Content::Inline(bytes) => (bytes, &[]),
-            Content::Reference(reference) => {
-                (&reference.encode(), &[types::CONTENT_IS_REFERENCE as u8, 0])
-            }
+        let marker: &[u8] = match self.content {
+            Content::Inline(_) => &[],
+            Content::Reference(_) => &[types::CONTENT_IS_REFERENCE as u8, 0],
         };
         let meta_info_length =
             tlv::get_element_size(types::INPUT_IDENTITY, identity_length) + marker.len();
@@ -71,15 +129,15 @@ impl Data<'_> {
             load: self.load,
             name: self.name,
             meta_info_length,
-            content,
+            content_length,
         };
-        layout.encode(buffer, signature, |buffer| {
+        layout.encode_head(buffer, signature, |buffer| {
             tlv::write_header(buffer, types::INPUT_IDENTITY, identity_length);
             for (tlv_type, value) in identity_fields {
                 tlv::write_element(buffer, tlv_type, value);
             }
             buffer.extend_from_slice(marker);
-        });
+        })
     }
 }
 
@@ -91,11 +149,13 @@ impl Nack<'_> {
             load: self.load,
             name: self.name,
             meta_info_length,
-            content: self.body,
+            content_length: self.body.len(),
         };
-        layout.encode(buffer, signature, |buffer| {
+        let signed_start = layout.encode_head(buffer, signature, |buffer| {
             tlv::write_integer(buffer, types::CONTENT_TYPE, CONTENT_TYPE_NACK)
         });
+        buffer.extend_from_slice(self.body);
+        signature.sign_packet(buffer, signed_start);
     }
 
     pub fn parse_failure(&self) -> Failure {
@@ -109,27 +169,21 @@ struct Layout<'a> {
     load: Option<u32>,
     name: &'a [u8],
     meta_info_length: usize,
-    content: &'a [u8],
+    content_length: usize,
 }
 
 impl Layout<'_> {
     #[inline]
-    fn encode(
+    fn encode_head(
         &self,
         buffer: &mut Vec<u8>,
         signature: Signature,
         write_meta_info: impl FnOnce(&mut Vec<u8>),
-    ) {
-        let (signature_type, signature_length) = match signature {
-            Signature::Null => (SIGNATURE_TYPE_NULL, 0),
-            Signature::DigestSha256 => (SIGNATURE_TYPE_DIGEST_SHA256, 32),
-        };
-        let signature_info = [types::SIGNATURE_TYPE as u8, 1, signature_type];
+    ) -> usize {
         let length = tlv::get_element_size(types::NAME, self.name.len())
             + tlv::get_element_size(types::META_INFO, self.meta_info_length)
-            + tlv::get_element_size(types::CONTENT, self.content.len())
-            + tlv::get_element_size(types::SIGNATURE_INFO, signature_info.len())
-            + tlv::get_element_size(types::SIGNATURE_VALUE, signature_length);
+            + tlv::get_element_size(types::CONTENT, self.content_length)
+            + signature.get_encoded_size();
         Envelope {
             token: self.token,
             load: self.load,
@@ -140,15 +194,8 @@ impl Layout<'_> {
         tlv::write_element(buffer, types::NAME, self.name);
         tlv::write_header(buffer, types::META_INFO, self.meta_info_length);
         write_meta_info(buffer);
-        tlv::write_element(buffer, types::CONTENT, self.content);
-        tlv::write_element(buffer, types::SIGNATURE_INFO, &signature_info);
-        match signature {
-            Signature::Null => tlv::write_header(buffer, types::SIGNATURE_VALUE, 0),
-            Signature::DigestSha256 => {
-                let digest = compute_sha256(&buffer[signed_start..]);
-                tlv::write_element(buffer, types::SIGNATURE_VALUE, &digest);
-            }
-        }
+        tlv::write_header(buffer, types::CONTENT, self.content_length);
+        signed_start
     }
 }
 

@@ -1,9 +1,12 @@
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::Result;
 use nearfield_local::harness::{LocalCluster, send_get, wait_until};
+use nearfield_wire::tlv;
 
 use crate::support::*;
+use crate::websocket::encode_interest;
 
 fn start_execution(cluster: &LocalCluster, params: &str) -> Result<TcpStream> {
     let stream = send_call(cluster, FAULT_FUNCTION, &[], params)?;
@@ -35,6 +38,22 @@ fn sigterm_lets_pending_calls_finish() -> Result<()> {
         Ok(!cluster.get_node(EDGE)?.running)
     })?;
     assert!(cluster.read_log(EDGE).contains("drain completed"));
+    Ok(())
+}
+
+#[test]
+fn sigterm_lets_a_stock_ndn_client_read_its_large_result() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let mut stream = TcpStream::connect(cluster.get_node(EDGE)?.ndn_address)?;
+    stream.write_all(&encode_interest(0, r#"{"result_bytes":20000000}"#)?)?;
+    stream.peek(&mut [0])?;
+    cluster.terminate_node(EDGE)?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    let mut packet = Vec::new();
+    stream.read_to_end(&mut packet)?;
+    assert!(packet.len() > 20_000_000);
+    assert_eq!(tlv::get_frame_length(&packet), Some(packet.len()));
     Ok(())
 }
 

@@ -22,7 +22,7 @@ fn open_websocket(cluster: &LocalCluster) -> Result<WebSocket<TcpStream>> {
     Ok(tungstenite::client(format!("ws://{}/v1/ndn", stream.peer_addr()?), stream)?.0)
 }
 
-fn encode_interest(token: u8, params: &str) -> Result<Vec<u8>> {
+pub fn encode_interest(token: u8, params: &str) -> Result<Vec<u8>> {
     let function: FunctionName = FAULT_FUNCTION.parse()?;
     let interest = OutgoingInterest {
         token: &[token],
