@@ -188,6 +188,33 @@ fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
 }
 
 #[test]
+fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
+    let mut scenario = Scenario::start();
+    let (survivor, executor) = (scenario.survivor, scenario.lost_nodes[0]);
+    let cluster = &mut scenario.cluster;
+    // The new member takes its snapshots, and the others save an outcome before its merge is synced.
+    cluster.nodes[survivor].is_sync_stalled = true;
+    cluster.restart_node(survivor);
+    cluster.wait_until(5, |cluster| cluster.get_copyset(0).is_sealed());
+    cluster.run_for_millis(50);
+    for node in scenario.lost_nodes {
+        cluster.network.blocked_links.insert((survivor, node));
+    }
+    cluster.expect_outcome(Call::Claim, executor, 0);
+    cluster.nodes[survivor].is_sync_stalled = false;
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(1);
+
+    scenario.cluster.run_for_millis(45_000);
+    scenario
+        .cluster
+        .expect_failure(survivor, 0, FailureReason::Unavailable);
+    scenario.cluster.start_node(executor);
+    scenario.wait_for_recovery(60);
+    scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+}
+
+#[test]
 fn survivor_qualifies_soon_after_it_was_bypassed() {
     let mut scenario = Scenario::start();
     let survivor = scenario.survivor;

@@ -3,7 +3,6 @@
 use nearfield_claims::{Event, FailureReason};
 
 use crate::harness::Cluster;
-use crate::node::compute_key;
 
 /// A cluster, and the roles of its nodes for one copyset.
 pub struct Scenario {
@@ -52,13 +51,7 @@ impl Scenario {
     /// Waits until the copyset has opened another configuration.
     #[track_caller]
     pub fn wait_for_recovery(&mut self, timeout_seconds: u64) {
-        let get_number = |cluster: &Cluster| {
-            cluster
-                .get_map()
-                .get_shard_copyset(compute_key(0).get_shard())
-                .current
-                .number
-        };
+        let get_number = |cluster: &Cluster| cluster.get_copyset(0).current.number;
         let initial_number = get_number(&self.cluster);
         self.cluster.wait_until(timeout_seconds, |cluster| {
             get_number(cluster) > initial_number

@@ -108,7 +108,8 @@ impl SurvivorCheck {
 
     /// Returns whether the shards may continue from this node, once that is known.
     pub fn get_decision(&self, awaits_observers: bool) -> Option<bool> {
-        if self.has_found_gap || self.required_count == 0 {
+        // Nobody reports a gap of a member that has not joined yet, so only a poll excludes that one.
+        if self.has_found_gap || (self.required_count == 0 && self.complete_until.is_some()) {
             Some(!self.has_found_gap)
         } else {
             (!awaits_observers).then_some(self.has_returned_disk)

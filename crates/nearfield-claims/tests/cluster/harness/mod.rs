@@ -88,11 +88,13 @@ impl Cluster {
         self.nodes[node].get_engine().expect("the node is running")
     }
 
+    pub fn get_copyset(&self, request: u32) -> &Copyset {
+        self.get_map()
+            .get_shard_copyset(compute_key(request).get_shard())
+    }
+
     pub fn get_replicas(&self, request: u32) -> Vec<usize> {
-        let copyset = self
-            .get_map()
-            .get_shard_copyset(compute_key(request).get_shard());
-        copyset
+        self.get_copyset(request)
             .current
             .members
             .iter()
