@@ -151,7 +151,7 @@ impl Simulation {
             process,
             started_us,
         });
-        self.record_unsynced_attempt(execution_id, execution);
+        self.record_unsynced_attempt(host, execution_id, execution);
         self.recorder.coverage.increment(
             "execution",
             if execution.attempt == 1 {
@@ -173,6 +173,7 @@ impl Simulation {
             .insert(execution.id, function);
         self.push_input(host, Input::AdvanceExecution(execution.id));
         self.fire_trigger(Trigger::ExecutionStart, shard, Some(host));
+        self.schedule_grantor_loss(execution.identity.compute_key());
     }
 
     /// The kernel delivers the signal even to a stopped process.

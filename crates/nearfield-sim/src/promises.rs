@@ -7,7 +7,7 @@ use std::time::Duration;
 use nearfield_checker::{
     ExecutionRecord, History, IdentityId, RequestRecord, Tolerances, ViolationKind, check_history,
 };
-use nearfield_compute::Execution;
+use nearfield_compute::{ComputeNode, Execution};
 use nearfield_control::{Copyset, Operation, Recovery};
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Key, Packet, Role, Shard};
@@ -83,7 +83,12 @@ impl Exceptions {
 }
 
 impl Simulation {
-    pub fn record_unsynced_attempt(&mut self, execution_id: u64, execution: &Execution) {
+    pub fn record_unsynced_attempt(
+        &mut self,
+        executor: HostId,
+        execution_id: u64,
+        execution: &Execution,
+    ) {
         if execution.attempt > 1
             || execution.function_index != usize::from(SHORT_FUNCTION_INDEX)
             || self.scenario.compute.sync_grants_first
@@ -91,10 +96,22 @@ impl Simulation {
             return;
         }
         let key = execution.identity.compute_key();
-        let recording_hosts = self
-            .list_hosts(Role::Compute)
-            .filter(|host| self.hosts[*host].disk.read_claim_record(&key).is_some())
-            .collect();
+        let get_node = |host: HostId| Some(&self.hosts[host].get_compute_process()?.node);
+        let holder = get_node(executor).and_then(|node| node.get_agent().get_incarnation());
+        let has_grant = |host: &HostId| match get_node(*host).and_then(ComputeNode::get_executor) {
+            Some(replica) => {
+                let report = replica
+                    .get_engine()
+                    .inspect_key(key)
+                    .expect("reads do not fail");
+                report
+                    .grants
+                    .iter()
+                    .any(|grant| Some(grant.holder) == holder)
+            }
+            None => self.hosts[*host].disk.read_claim_record(&key).is_some(),
+        };
+        let recording_hosts = self.list_hosts(Role::Compute).filter(has_grant).collect();
         let attempt = UnsyncedAttempt {
             key,
             recording_hosts,

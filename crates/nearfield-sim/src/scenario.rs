@@ -42,6 +42,8 @@ pub struct Scenario {
     pub identity_count: usize,
     pub fault_kinds: Vec<FaultKind>,
     pub fault_count: usize,
+    /// How many more executions may lose two of the replicas that have granted them.
+    pub grantor_loss_count: usize,
     /// If false, even a busy reply fails the run.
     pub allows_failures: bool,
 }
@@ -69,6 +71,7 @@ impl Scenario {
             identity_count: 0,
             fault_kinds: Vec::new(),
             fault_count: 0,
+            grantor_loss_count: 0,
             allows_failures: true,
         }
     }

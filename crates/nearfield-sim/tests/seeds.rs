@@ -1,7 +1,7 @@
 //! Fixed seeds. `cargo run -p nearfield-sim -- replay SEED` prints the events of a failing one.
 
 use nearfield_sim::scale::measure_control_traffic;
-use nearfield_sim::{Coverage, run_seed};
+use nearfield_sim::{Coverage, Suite, run_seed, run_suite_seed};
 use nearfield_wire::Role;
 use rayon::prelude::*;
 
@@ -73,4 +73,16 @@ fn control_traffic_per_node_does_not_grow_with_the_cluster() {
 #[test]
 fn deposed_leader_does_not_refuse_a_node_that_has_rejoined() {
     assert_eq!(run_seed(17_307, false).failure, None);
+}
+
+#[test]
+fn no_request_runs_a_third_time_after_its_grantors_are_lost() {
+    let reports = (0..100).into_par_iter().map(|seed| {
+        let report = run_suite_seed(Suite::Attempts, seed, false);
+        assert_eq!(report.failure, None, "seed {seed}");
+        report
+            .coverage
+            .get_count("reconfiguration", "from a survivor")
+    });
+    assert!(reports.sum::<u64>() >= 50);
 }

@@ -29,6 +29,15 @@ impl Simulation {
             ],
         );
         let duration = self.timeline.draw_duration(minimum..=maximum);
+        self.apply_fault(kind, targets, duration);
+    }
+
+    pub(super) fn apply_fault(
+        &mut self,
+        kind: FaultKind,
+        targets: Vec<HostId>,
+        duration: Duration,
+    ) {
         trace!(
             self,
             "fault {kind:?} for {duration:.3?} on {:?}",

@@ -1,5 +1,6 @@
 //! The kinds of fault, and when and where they occur.
 
+mod grantors;
 mod injection;
 
 use std::collections::BTreeSet;
