@@ -2,5 +2,7 @@
 
 mod damage;
 mod fixture;
+mod index;
 mod limits;
 mod model;
+mod release;

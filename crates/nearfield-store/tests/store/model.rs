@@ -1,12 +1,13 @@
 //! Compares the store with `MemoryStorage` across flushes, compactions and restarts.
 
 use nearfield_claims::{MemoryStorage, Storage, Table};
+use nearfield_config::StoreSettings;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::fixture::{TestStore, read_range, read_table};
+use crate::fixture::{TestStore, build_settings, read_range, read_table};
 
 fn run_random_operations(directory: TempDir, seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
@@ -19,7 +20,12 @@ fn run_random_operations(directory: TempDir, seed: u64) {
             0 => {
                 drop(store);
                 model.crash_process();
-                store = TestStore::open(directory.path()).unwrap();
+                // The limits index no table, some tables and all tables.
+                let settings = StoreSettings {
+                    index_bytes: *[0, 20_000, 1 << 30].choose(&mut random).unwrap(),
+                    ..build_settings()
+                };
+                store = TestStore::open_with_settings(directory.path(), settings).unwrap();
             }
             1..20 => {
                 store.sync_writes();
