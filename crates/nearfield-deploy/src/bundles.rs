@@ -101,6 +101,21 @@ fn format_targets(config: &ClusterConfig) -> String {
     format!("{:#}\n", serde_json::Value::from_iter(targets))
 }
 
+/// Returns the units on the host of `node` that its drain needs, each preceded by a space.
+fn format_dependencies(node: &NodeConfig, config: &ClusterConfig) -> String {
+    let roles: &[Role] = match node.role {
+        Role::Compute => &[Role::Controller, Role::ZoneRouter],
+        Role::Edge => &[Role::ZoneRouter],
+        _ => &[],
+    };
+    roles
+        .iter()
+        .flat_map(|&role| config.list_nodes(role))
+        .filter(|other| get_host_address(other) == get_host_address(node))
+        .map(|other| format!(" nearfield-{}.service", other.name))
+        .collect()
+}
+
 fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
     let (command, stop_timeout) = match node.role {
         Role::Compute => {
@@ -113,13 +128,14 @@ fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
             ("compute", max_runtime.unwrap_or_default().as_secs() + 600)
         }
         Role::Controller => ("controller", 30),
-        _ => ("router", 180),
+        _ => ("router", config.router.drain_timeout.as_secs() + 60),
     };
     format!(
         include_str!("../templates/node.service"),
         name = node.name,
         command = command,
         stop_timeout = stop_timeout,
+        dependencies = format_dependencies(node, config),
         data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),
     )
 }

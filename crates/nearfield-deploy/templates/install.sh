@@ -1,11 +1,13 @@
 #!/bin/sh
-# Installs this host's configuration, credentials and units, and starts the nodes that are not
-# running. It restarts and removes nothing.
+# Installs this host's configuration, credentials and units, and the binary if it is in this
+# directory. Starts the nodes that are not running. It restarts and removes nothing.
 set -eu
 cd "$(dirname "$0")"
 
-if [ ! -x /usr/local/bin/nearfield ]; then
-    echo "install the nearfield binary as /usr/local/bin/nearfield first" >&2
+if [ -f nearfield ]; then
+    install nearfield /usr/local/bin/
+elif [ ! -x /usr/local/bin/nearfield ]; then
+    echo "copy the nearfield binary to $PWD or /usr/local/bin first" >&2
     exit 1
 fi
 id nearfield >/dev/null 2>&1 ||
@@ -16,4 +18,14 @@ id nearfield >/dev/null 2>&1 ||
 done
 install -m 644 nearfield-*.service /etc/systemd/system/
 systemctl daemon-reload
-systemctl enable --now nearfield-*.service
+systemctl --quiet enable --now nearfield-*.service
+
+# systemd reports success as soon as it has forked, even if the node then cannot start.
+pids=$(systemctl show --property MainPID nearfield-*.service)
+sleep 2
+if [ "$pids" != "$(systemctl show --property MainPID nearfield-*.service)" ] ||
+    echo "$pids" | grep -qx MainPID=0; then
+    systemctl --no-pager --full status nearfield-*.service >&2 || true
+    echo "a node exited within 2 s of its start" >&2
+    exit 1
+fi

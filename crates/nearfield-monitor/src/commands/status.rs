@@ -1,6 +1,7 @@
 //! `nearfield status`.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 
@@ -11,19 +12,32 @@ use crate::status::STATUS_PATH;
 
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// List every node, even in a large cluster
     #[arg(long)]
     all: bool,
+    /// Wait this long until every node is ready and no shard is under-replicated, or else fail
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
     common: CommonArguments,
 }
 
-pub(super) async fn create_report(Arguments { all, common }: Arguments) -> anyhow::Result<String> {
+pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
+    let Arguments { all, wait, common } = arguments;
     let (config, client) = common.load_cluster()?;
-    let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
+    let start = Instant::now();
+    let (responses, overview) = loop {
+        let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
+        let overview = Overview::new(&responses);
+        if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
+            break (responses, overview);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
     if responses.iter().all(|(_, response)| response.is_err())
         && let Some((_, Err(error))) = responses.first()
     {
@@ -32,9 +46,19 @@ pub(super) async fn create_report(Arguments { all, common }: Arguments) -> anyho
             common.cluster.get_config_path().display()
         );
     }
-    common.format_report(&Overview::new(&responses), |overview| {
-        format_overview(overview, all)
-    })
+    if let Some(wait) = wait.filter(|_| !is_healthy(&overview)) {
+        bail!(
+            "the cluster is not ready and fully replicated after {}\n{}",
+            humantime::format_duration(wait),
+            format_overview(&overview, all).trim_end()
+        );
+    }
+    common.format_report(&overview, |overview| format_overview(overview, all))
+}
+
+fn is_healthy(overview: &Overview) -> bool {
+    count_ready_nodes(overview.nodes.iter()) == overview.nodes.len()
+        && overview.under_replicated_shards == Some(0)
 }
 
 fn format_overview(overview: &Overview, list_all: bool) -> String {

@@ -100,12 +100,15 @@ fn generated_units_run_a_secured_cluster_that_an_operator_can_observe() -> Resul
     let _services = units
         .map(|unit| Service::start(unit))
         .collect::<Result<Vec<_>>>()?;
+    wait_until("a node answers", TIMEOUT, || {
+        run(&["status", CONFIG]).map(|_| true)
+    })?;
+    let error = run(&["status", CONFIG, "--wait=1ms"]).unwrap_err();
+    assert!(error.to_string().contains("not ready and fully"), "{error}");
     wait_until("bootstrap succeeds", TIMEOUT, || {
         run(&["bootstrap", CONFIG]).map(|_| true)
     })?;
-    wait_until("every node is ready", TIMEOUT, || {
-        Ok(run(&["status", CONFIG])?.contains("Nodes ready: 15 of 15"))
-    })?;
+    assert!(run(&["status", CONFIG, "--wait=1m"])?.contains("Nodes ready: 15 of 15"));
 
     let issued = run(&["credentials", "issue", CONFIG, "--prefix=/port", "crane-17"])?;
     fs::write(
@@ -199,5 +202,48 @@ fn init_gives_each_host_only_its_own_keys_and_keeps_them_on_later_runs() -> Resu
             .exists()
     );
     assert_eq!(read_credentials(), original_credentials);
+    Ok(())
+}
+
+#[test]
+fn units_leave_a_draining_node_its_dependencies_and_its_drain_timeout() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let output_directory = directory.path().join("nearfield-cluster");
+    fs::write(directory.path().join("hosts"), "a quay\nb quay\nc yard")?;
+    run_command(directory.path(), &["init", "hosts"])?;
+    let config_path = output_directory.join("cluster.toml");
+    let config = fs::read_to_string(&config_path)? + "[router]\ndrain_timeout = '10m'\n";
+    fs::write(config_path, config)?;
+    run_command(directory.path(), &["init", "hosts"])?;
+    for (node, expected) in [
+        (
+            "compute-0",
+            "target nearfield-controller-0.service nearfield-zone-router-0.service\n",
+        ),
+        ("edge-0", "target nearfield-zone-router-0.service\n"),
+        ("edge-0", "TimeoutStopSec=660\n"),
+    ] {
+        let path = output_directory.join(format!("hosts/a/nearfield-{node}.service"));
+        let unit = fs::read_to_string(path)?;
+        assert!(unit.contains(expected), "{unit}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_controller_that_moves_to_another_host_gets_a_new_certificate() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let issue_certificates =
+        |hosts: &str| -> Result<_> {
+            fs::write(directory.path().join("hosts"), hosts)?;
+            run_command(directory.path(), &["init", "hosts"])?;
+            let nodes = directory.path().join("nearfield-cluster/credentials/nodes");
+            Ok(["controller-0.pem", "controller-2.pem"]
+                .map(|name| fs::read(nodes.join(name)).unwrap()))
+        };
+    let before = issue_certificates("fd00::1 quay\nb yard\nc gate")?;
+    let after = issue_certificates("fd00::1 quay\nb yard\nd gate")?;
+    assert_eq!(before[0], after[0]);
+    assert_ne!(before[1], after[1]);
     Ok(())
 }
