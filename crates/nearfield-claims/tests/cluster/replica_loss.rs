@@ -203,6 +203,7 @@ fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
     cluster.expect_outcome(Call::Claim, executor, 0);
     cluster.nodes[survivor].is_sync_stalled = false;
     scenario.kill_lost_nodes();
+    scenario.cluster.network.blocked_links.clear();
     scenario.wait_for_recovery(1);
 
     scenario.cluster.run_for_millis(45_000);
