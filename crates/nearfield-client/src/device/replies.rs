@@ -92,11 +92,19 @@ impl Device {
             Content::Inline(content) => {
                 self.deliver_result(id, version, Bytes::copy_from_slice(content), out)
             }
+            // The call has left `source`, which is probably about to exit.
+            Content::Reference(_) if call.is_downloading_from(self.links.get_active_edge()) => {
+                call.forget_edge(source.edge)
+            }
             Content::Reference(reference) => {
-                call.download = Some(Box::new(Download {
+                let download = Box::new(Download {
                     edge: source.edge,
                     version,
-                }));
+                });
+                // The previous source has replied, so it must be asked again if this one fails.
+                if let Some(previous) = call.download.replace(download) {
+                    call.forget_edge(previous.edge);
+                }
                 let send = &mut send_to(out);
                 self.fetcher.cancel(&id, send);
                 let length = u64::from(reference.length).min(MAX_BLOB_BYTES as u64);
