@@ -5,6 +5,7 @@
 //!
 //! This crate is sans-IO. It reads no clock, opens no socket and may depend only on `nearfield-wire`.
 
+mod activation;
 mod agent;
 mod controller;
 mod lease;
@@ -14,6 +15,7 @@ mod placement;
 mod rules;
 mod settings;
 
+pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
 pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
 pub use controller::{
     Command, Controller, ControllerAction, ControllerEndpoint, Operation, OperationError,

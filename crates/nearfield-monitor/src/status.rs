@@ -81,6 +81,8 @@ pub struct ComputeStatus {
     pub executions: Vec<RunningExecution>,
     /// The loaded versions of each function, by name.
     pub installed_versions: BTreeMap<String, Vec<String>>,
+    /// The version of each function that the node announces, by name.
+    pub active_versions: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -54,6 +54,15 @@ pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>)
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             executions: executions.collect(),
             installed_versions,
+            active_versions: context
+                .config
+                .functions
+                .iter()
+                .filter_map(|function| {
+                    let version = node.get_executor()?.get_active_version(&function.name)?;
+                    Some((function.name.to_string(), version.to_owned()))
+                })
+                .collect(),
         }),
     }
 }

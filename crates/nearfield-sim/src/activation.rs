@@ -5,13 +5,12 @@
 use std::time::Duration;
 
 use nearfield_client::{CallResult, Request};
-use nearfield_control::Operation;
-use nearfield_wire::link::VERSION_LEASE;
+use nearfield_control::{ActivationStatus, ActivationTracker, Operation, VersionReport};
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 
 use crate::function::{VERSIONED_FUNCTION, VERSIONS, build_versioned_request, parse_version};
-use crate::host::{Input, Process};
+use crate::host::{HostId, Input, Process};
 use crate::simulation::Simulation;
 use crate::trace::trace;
 
@@ -25,8 +24,8 @@ const EXTRA_DURATION: Duration = Duration::from_secs(40);
 pub struct Activations {
     /// The number of activations that have begun.
     count: usize,
-    /// While the latest is running: when the map or a router last had the other version.
-    last_stale_at: Option<Time>,
+    /// `Some` while the latest is running.
+    tracker: Option<ActivationTracker>,
     /// For each call, `count` at its start, or `None` if an activation was running.
     calls: Vec<Option<usize>>,
 }
@@ -44,11 +43,11 @@ impl Simulation {
         if now > Time::ZERO + self.scenario.duration + EXTRA_DURATION {
             return;
         }
-        match self.activations.last_stale_at {
-            Some(last_stale_at) => self.advance_activation(last_stale_at),
+        match self.activations.tracker {
+            Some(tracker) => self.advance_activation(tracker),
             None if self.timeline.rng.random_ratio(1, 60) => {
                 self.activations.count += 1;
-                self.activations.last_stale_at = Some(now);
+                self.activations.tracker = Some(ActivationTracker::new(now));
             }
             None => {}
         }
@@ -77,43 +76,32 @@ impl Simulation {
         }
     }
 
-    /// Polls the map and the routers as `function activate` does, from the leading controller's host.
-    fn advance_activation(&mut self, last_stale_at: Time) {
+    /// Polls the map and the routers as `function activate` does.
+    fn advance_activation(&mut self, mut tracker: ActivationTracker) {
         let (now, version) = (self.timeline.now, self.activations.get_version());
         let active_versions = self.consensus.get_map().get_active_versions();
-        let mut is_stale = active_versions
+        if active_versions
             .get(VERSIONED_FUNCTION)
-            .is_none_or(|active| active != version);
-        if is_stale {
-            self.submit_operation(Operation::Activate {
+            .is_none_or(|active| active != version)
+        {
+            self.activations.tracker = Some(ActivationTracker::new(now + POLL_INTERVAL));
+            return self.submit_operation(Operation::Activate {
                 function: VERSIONED_FUNCTION.into(),
                 version: version.into(),
             });
         }
-        let mut has_silent_router = false;
-        for id in self
-            .list_hosts(Role::ZoneRouter)
-            .chain(self.list_hosts(Role::Edge))
-        {
-            let is_reachable = self.hosts[id].is_responsive()
-                && self
-                    .consensus
-                    .leader
-                    .is_some_and(|leader| self.network.are_connected(leader, id));
-            match &self.hosts[id].process {
-                Some(Process::Router(router)) if is_reachable => {
-                    is_stale |= router.list_functions().iter().any(|route| {
-                        route.function.to_string() == VERSIONED_FUNCTION && route.version != version
-                    });
-                }
-                _ => has_silent_router = true,
-            }
-        }
-        if is_stale {
-            self.activations.last_stale_at = Some(now);
-        } else if !has_silent_router || now - last_stale_at >= 2 * VERSION_LEASE {
+        let hosts = [Role::Edge, Role::ZoneRouter, Role::Compute]
+            .into_iter()
+            .flat_map(|role| self.list_hosts(role));
+        let reports = Vec::from_iter(hosts.map(|host| self.poll_version(host)));
+        let has_silent_router = reports
+            .iter()
+            .any(|report| report.version.is_none() && report.role != Role::Compute);
+        let is_complete =
+            tracker.handle_reports(now, version, &reports) == ActivationStatus::Complete;
+        self.activations.tracker = (!is_complete).then_some(tracker);
+        if is_complete {
             trace!(self, "operation has activated version {version}");
-            self.activations.last_stale_at = None;
             let name = if has_silent_router {
                 "with a silent router"
             } else {
@@ -123,15 +111,35 @@ impl Simulation {
         }
     }
 
+    /// The operator works on the leading controller's host.
+    fn poll_version(&self, host: HostId) -> VersionReport<'_> {
+        let is_reachable = self.hosts[host].is_responsive()
+            && self
+                .consensus
+                .leader
+                .is_some_and(|leader| self.network.are_connected(leader, host));
+        let peer = &self.peers[host];
+        VersionReport {
+            name: &peer.name,
+            role: peer.role,
+            zone: &peer.zone,
+            version: match &self.hosts[host].process {
+                Some(Process::Router(router)) if is_reachable => router
+                    .list_functions()
+                    .into_iter()
+                    .find(|route| route.function.to_string() == VERSIONED_FUNCTION)
+                    .map(|route| route.version),
+                _ => None,
+            },
+        }
+    }
+
     fn start_versioned_call(&mut self, request: Request) {
         let activations = &mut self.activations;
         let id = FIRST_VERSIONED_CALL_ID + activations.calls.len() as u64;
-        activations.calls.push(
-            activations
-                .last_stale_at
-                .is_none()
-                .then_some(activations.count),
-        );
+        activations
+            .calls
+            .push(activations.tracker.is_none().then_some(activations.count));
         let devices = self.list_hosts(Role::Device);
         let device = self.timeline.rng.random_range(devices);
         trace!(self, "call {id} from {}", self.peers[device].name);

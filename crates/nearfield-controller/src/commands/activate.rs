@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use nearfield_control::Operation;
+use nearfield_control::{ActivationStatus, ActivationTracker, Operation, VersionReport};
 use nearfield_monitor::poll_nodes;
 use nearfield_monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
-use nearfield_wire::link::VERSION_LEASE;
+use nearfield_server::read_clock;
 use nearfield_wire::{FunctionName, Role};
-use tokio::time::Instant;
 
 use super::ControllerClient;
 
-/// How long a router that answers may take to learn the new version.
+/// How long the nodes may take to confirm the new version.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl ControllerClient {
@@ -49,7 +48,7 @@ impl ControllerClient {
                 .is_some_and(|active| active == version)
         })
         .await?;
-        self.wait_for_routers(name, version).await
+        self.wait_for_propagation(name, version).await
     }
 
     /// Activating a version that no compute node can run would take the function down.
@@ -79,50 +78,61 @@ impl ControllerClient {
         Ok(())
     }
 
-    async fn wait_for_routers(&self, function: &FunctionName, version: &str) -> anyhow::Result<()> {
-        let mut routers: Vec<_> = self
-            .config
-            .list_nodes(Role::Edge)
-            .chain(self.config.list_nodes(Role::ZoneRouter))
-            .collect();
-        let started_at = Instant::now();
-        let mut last_stale_at = started_at;
+    async fn wait_for_propagation(
+        &self,
+        function: &FunctionName,
+        version: &str,
+    ) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        let mut tracker = ActivationTracker::new(started_at);
         loop {
-            let (mut stale, mut silent) = (Vec::new(), Vec::new());
-            for (router, status) in
-                poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH).await
-            {
-                match status.map(|status| status.detail) {
-                    Ok(RoleStatus::Router(status)) => {
-                        let mut routes = status
-                            .functions
-                            .iter()
-                            .filter(|route| route.function == *function);
-                        stale.extend(
-                            routes
-                                .any(|route| route.version != version)
-                                .then_some(router),
-                        );
-                    }
-                    _ => silent.push(router),
-                }
-            }
-            if let Some(router) = stale.first() {
+            let reports = self.poll_versions(function).await;
+            let problem = match tracker.handle_reports(read_clock(), version, &reports) {
+                ActivationStatus::Complete => return Ok(()),
+                ActivationStatus::AwaitingLeases => None,
+                ActivationStatus::StaleNode(name) => Some(format!(
+                    "{name} still has another; check its links, and that the compute nodes have loaded this version"
+                )),
+                ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
+                    "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
+                     they can serve the previous version until it heals"
+                )),
+            };
+            if let Some(problem) = problem {
                 ensure!(
-                    started_at.elapsed() < PROPAGATION_TIMEOUT,
-                    "version {version} is active in the cluster map, but after {PROPAGATION_TIMEOUT:?} {} routers, such as {}, \
-                     still have another; check their links, and that the compute nodes have loaded this version",
-                    stale.len(),
-                    router.name
+                    read_clock() - started_at < PROPAGATION_TIMEOUT,
+                    "version {version} is active in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}"
                 );
-                last_stale_at = Instant::now();
-            // The version leases of a silent edge router and of its zone router run out in turn.
-            } else if silent.is_empty() || last_stale_at.elapsed() >= 2 * VERSION_LEASE {
-                return Ok(());
             }
-            routers = [stale, silent].concat();
-            self.report_and_wait(format!("waiting for {} routers", routers.len()))
+            let unconfirmed_count = reports
+                .iter()
+                .filter(|report| report.version.as_deref() != Some(version))
+                .count();
+            self.report_and_wait(format!("waiting for {unconfirmed_count} nodes"))
                 .await;
         }
+    }
+
+    async fn poll_versions(&self, function: &FunctionName) -> Vec<VersionReport<'_>> {
+        let nodes = [Role::Edge, Role::ZoneRouter, Role::Compute]
+            .into_iter()
+            .flat_map(|role| self.config.list_nodes(role));
+        poll_nodes::<NodeStatus>(&self.admin, nodes, STATUS_PATH)
+            .await
+            .into_iter()
+            .map(|(node, status)| VersionReport {
+                name: &node.name,
+                role: node.role,
+                zone: &node.zone,
+                version: match status.map(|status| status.detail) {
+                    Ok(RoleStatus::Router(status)) => status
+                        .functions
+                        .into_iter()
+                        .find(|route| route.function == *function)
+                        .map(|route| route.version),
+                    _ => None,
+                },
+            })
+            .collect()
     }
 }

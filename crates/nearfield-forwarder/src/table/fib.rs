@@ -256,22 +256,15 @@ impl Fib {
     fn rebuild(&mut self) {
         for route in &mut self.routes {
             route.costs.clear();
+            (route.is_listed, route.is_listed_directly) = (false, false);
         }
-        let was_listed: Vec<bool> = self
-            .routes
-            .iter_mut()
-            .map(|route| {
-                route.is_listed_directly = false;
-                std::mem::take(&mut route.is_listed)
-            })
-            .collect();
         let hops = std::mem::take(&mut self.hops);
         for (hop_index, hop) in iter_hops(&hops) {
             for description in &hop.announcement.functions {
                 if !(1..=MAX_VERSION_BYTES).contains(&description.version.len()) {
                     continue;
                 }
-                let route = self.merge_description(description, &was_listed);
+                let route = self.merge_description(description);
                 route.is_listed_directly |= hop.locality == Locality::Direct;
                 route.costs.resize(hops.len(), None);
                 route.costs[hop_index.0 as usize] = description.cost;
@@ -280,13 +273,9 @@ impl Fib {
         self.hops = hops;
     }
 
-    /// Adopts `description` unless a later epoch is known. A function that nobody listed has
-    /// forgotten its epoch, so a newly bootstrapped cluster can start again from zero.
-    fn merge_description(
-        &mut self,
-        description: &FunctionRoute,
-        was_listed: &[bool],
-    ) -> &mut Route {
+    /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last
+    /// next hop, because the first node to return may have missed an activation.
+    fn merge_description(&mut self, description: &FunctionRoute) -> &mut Route {
         let index = *self
             .route_indexes
             .entry(description.function.clone())
@@ -302,9 +291,8 @@ impl Fib {
             });
         }
         let route = &mut self.routes[index];
-        let has_epoch = route.is_listed || was_listed.get(index) == Some(&true);
         route.is_listed = true;
-        if !has_epoch || description.epoch >= route.description.epoch {
+        if description.epoch >= route.description.epoch {
             let is_new_version = description.version != route.description.version;
             if is_new_version {
                 route

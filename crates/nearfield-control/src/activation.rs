@@ -1,0 +1,86 @@
+//! Decides when a function version that has committed is in effect on every edge router.
+
+use std::time::Duration;
+
+use nearfield_wire::link::VERSION_LEASE;
+use nearfield_wire::{Role, Time};
+
+/// The version leases of a silent edge router and of its zone router run out in turn.
+const SILENT_ROUTER_DELAY: Duration = VERSION_LEASE.saturating_mul(2);
+
+/// A router's or compute node's answer to one poll.
+#[derive(Clone, Debug)]
+pub struct VersionReport<'a> {
+    pub name: &'a str,
+    pub role: Role,
+    pub zone: &'a str,
+    /// `None` if the node did not answer, or has yet to learn any version.
+    pub version: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActivationStatus<'a> {
+    Complete,
+    /// The named node has another version. A restarting router could adopt it.
+    StaleNode(&'a str),
+    AwaitingLeases,
+    /// Behind a partition, the zone router could be renewing the edge router's version lease.
+    Unprovable {
+        edge: &'a str,
+        zone_router: &'a str,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ActivationTracker {
+    last_stale_at: Time,
+}
+
+impl ActivationTracker {
+    /// Starts tracking a version that had committed by `now`.
+    pub fn new(now: Time) -> Self {
+        Self { last_stale_at: now }
+    }
+
+    /// Takes one report for each router and compute node of the cluster.
+    pub fn handle_reports<'a>(
+        &mut self,
+        now: Time,
+        version: &str,
+        reports: &[VersionReport<'a>],
+    ) -> ActivationStatus<'a> {
+        let stale_node = reports.iter().find(|report| {
+            report
+                .version
+                .as_ref()
+                .is_some_and(|other| other != version)
+        });
+        let iter_silent = |role| {
+            reports
+                .iter()
+                .filter(move |report| report.role == role && report.version.is_none())
+        };
+        let silent_pair = iter_silent(Role::ZoneRouter).find_map(|zone_router| {
+            let edge = iter_silent(Role::Edge).find(|edge| edge.zone == zone_router.zone)?;
+            Some(ActivationStatus::Unprovable {
+                edge: edge.name,
+                zone_router: zone_router.name,
+            })
+        });
+        if let Some(status) = stale_node
+            .map(|report| ActivationStatus::StaleNode(report.name))
+            .or(silent_pair)
+        {
+            self.last_stale_at = now;
+            status
+        } else if reports
+            .iter()
+            .all(|report| report.version.is_some() || report.role == Role::Compute)
+            || now >= self.last_stale_at + SILENT_ROUTER_DELAY
+        {
+            ActivationStatus::Complete
+        } else {
+            ActivationStatus::AwaitingLeases
+        }
+    }
+}
