@@ -16,6 +16,8 @@ pub struct ForwarderConfig {
     /// The bits of the short hash that are used. Tests set it to zero, which makes every identity
     /// collide.
     pub short_hash_mask: u32,
+    /// The number of routers and compute nodes that should have a link to this router.
+    pub neighbour_count: usize,
     pub placement: Placement,
     pub limits: Limits,
 }
@@ -29,6 +31,7 @@ impl ForwarderConfig {
             role,
             seed: 0,
             short_hash_mask: u32::MAX,
+            neighbour_count: 0,
             placement: Placement::default(),
             limits: Limits::default(),
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nearfield_config::{ClusterConfig, NodeConfig};
-use nearfield_forwarder::Forwarder;
+use nearfield_forwarder::{Forwarder, ForwarderConfig};
 use nearfield_monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
 use nearfield_server::{NodeContext, Reactor, read_clock};
 use nearfield_wire::{Failure, Outbox, Role};
@@ -40,7 +40,10 @@ impl Router {
         } = &*context;
         let recorder = ReplyRecorder::new(node.name.clone(), FailureLog::new(directory));
         let forwarder = Forwarder::new(
-            config.router.to_forwarder_config(node, rand::random()),
+            ForwarderConfig {
+                neighbour_count: count_neighbours(config, node),
+                ..config.router.to_forwarder_config(node, rand::random())
+            },
             recorder,
         );
         let reactor = Reactor::listen(&context, RouterEndpoint::new(forwarder))?;
@@ -95,13 +98,11 @@ impl Router {
                 ..RouterStatus::default()
             };
             forwarder.get_observer().add_to_status(&mut status);
-            let not_ready_reason = match self.drain_start_time.get() {
-                Some(_) => Some("draining".into()),
-                None => (!forwarder.has_routes()).then(|| "no route to any function".into()),
-            };
             NodeStatus {
                 name: self.context.node.name.clone(),
-                not_ready_reason,
+                not_ready_reason: forwarder
+                    .find_not_ready_reason(read_clock())
+                    .map(String::from),
                 detail: RoleStatus::Router(status),
             }
         })
@@ -147,4 +148,16 @@ fn list_upstreams<'a>(
         .list_nodes(Role::ZoneRouter)
         .take_while(|upstream| upstream.name != node.name)
         .filter(|upstream| node.role == Role::ZoneRouter || upstream.zone == node.zone)
+}
+
+/// Counts the nodes of the cluster file that have a link to `router`.
+fn count_neighbours(config: &ClusterConfig, router: &NodeConfig) -> usize {
+    let is_neighbour = |node: &&NodeConfig| match (router.role, node.role) {
+        (Role::ZoneRouter, Role::ZoneRouter) => node.name != router.name,
+        (Role::ZoneRouter, Role::Edge | Role::Compute) | (Role::Edge, Role::ZoneRouter) => {
+            node.zone == router.zone
+        }
+        _ => false,
+    };
+    config.nodes.iter().filter(is_neighbour).count()
 }

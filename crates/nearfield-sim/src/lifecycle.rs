@@ -119,6 +119,11 @@ impl Simulation {
         let config = ForwarderConfig {
             seed: self.timeline.rng.random(),
             short_hash_mask: self.scenario.short_hash_mask,
+            neighbour_count: self
+                .peers
+                .iter()
+                .filter(|other| is_dialed(peer, other) || is_dialed(other, peer))
+                .count(),
             placement: self.scenario.placement,
             limits: self.scenario.router_limits.clone(),
             ..ForwarderConfig::new(&peer.name, &peer.zone, peer.role)

@@ -132,7 +132,7 @@ impl Simulation {
         let now = host.clock.to_local_time(self.timeline.now);
         match &host.process {
             Some(Process::Compute(process)) => process.node.find_not_ready_reason(now).is_none(),
-            Some(Process::Router(router)) => router.has_routes(),
+            Some(Process::Router(router)) => router.find_not_ready_reason(now).is_none(),
             Some(Process::Controller(process)) => process.controller.get_map().is_some(),
             Some(Process::Device(_)) | None => false,
         }

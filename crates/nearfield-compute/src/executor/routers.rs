@@ -59,7 +59,10 @@ impl<S: Storage> Executor<S> {
         is_draining: bool,
         out: &mut impl Outbox,
     ) {
-        self.claim_deadline = claim_deadline;
+        let previous_deadline = std::mem::replace(&mut self.claim_deadline, claim_deadline);
+        if previous_deadline == Time::ZERO && claim_deadline > Time::ZERO {
+            self.send_announcement(&self.routers, out);
+        }
         self.engine.set_claim_deadline(claim_deadline);
         if is_draining && !self.announcement.draining {
             self.announcement.draining = true;
@@ -126,6 +129,10 @@ impl<S: Storage> Executor<S> {
     }
 
     fn send_announcement(&self, faces: &[FaceId], out: &mut impl Outbox) {
+        // Before its first lease the node would refuse every new request.
+        if self.claim_deadline == Time::ZERO && !self.announcement.draining {
+            return;
+        }
         let message = LinkMessage::Announcement(self.announcement.clone());
         faces.iter().for_each(|face| message.send(*face, out));
     }

@@ -45,6 +45,19 @@ impl<O: Observer> Forwarder<O> {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
+        // A draining compute node's busy reply says nothing about other nodes' queues, so it must
+        // not end the search, here or downstream.
+        let failure = if failure.code == ErrorCode::Busy
+            && self.config.role == Role::ZoneRouter
+            && let next_hop = self.fib.get_hop(hop)
+            && next_hop.locality == Locality::Direct
+            && next_hop.announcement.draining
+            && self.pit.get(id).is_final_attempt
+        {
+            Failure::new(ErrorCode::Unavailable, failure.message).with_node(self.get_hop_name(hop))
+        } else {
+            failure
+        };
         let state = if failure.code == ErrorCode::Busy {
             AttemptState::Busy
         } else {

@@ -49,6 +49,7 @@ pub struct Forwarder<O = ()> {
     has_route_change: bool,
     /// When a next hop last announced or closed, or else when the first request arrived.
     routes_changed_at: Option<Time>,
+    first_route_change_at: Option<Time>,
     /// Reports to send when the current batch of events ends.
     progress_batches: BTreeMap<FaceId, Vec<ProgressReport>>,
     waiter_count: u64,
@@ -78,6 +79,7 @@ impl<O: Observer> Forwarder<O> {
             announcer: Announcer::default(),
             has_route_change: false,
             routes_changed_at: None,
+            first_route_change_at: None,
             progress_batches: BTreeMap::new(),
             waiter_count: 0,
             next_liveness_check: Time::MAX,

@@ -29,6 +29,24 @@ impl<O: Observer> Forwarder<O> {
             .any(|route| route.cost.is_some())
     }
 
+    /// Returns why the router cannot yet stand in for another node that is about to be restarted.
+    pub fn find_not_ready_reason(&self, now: Time) -> Option<&'static str> {
+        let count_neighbours = || self.faces.iter().filter(|face| !face.is_device()).count();
+        // A neighbour that has not redialed within `ROUTE_TIMEOUT` is down.
+        let is_starting = self
+            .first_route_change_at
+            .is_some_and(|time| now < time + ROUTE_TIMEOUT);
+        if self.drain_started_at.is_some() {
+            Some("draining")
+        } else if !self.has_routes() {
+            Some("no route to any function")
+        } else if is_starting && count_neighbours() < self.config.neighbour_count {
+            Some("waiting for neighbours to connect")
+        } else {
+            None
+        }
+    }
+
     /// Asks downstream routers and native devices to use another router. Requests are still served.
     pub fn start_drain(&mut self, now: Time, out: &mut impl Outbox) {
         self.drain_started_at.get_or_insert(now);
@@ -81,6 +99,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn record_route_change(&mut self, now: Time) {
         self.has_route_change = true;
         self.routes_changed_at = Some(now);
+        self.first_route_change_at.get_or_insert(now);
     }
 
     /// Whether a missing route may be about to arrive, because the router has just started or a

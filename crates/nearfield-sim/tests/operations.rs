@@ -1,0 +1,37 @@
+//! Fixed seeds of the suites with operator actions. `nearfield-sim replay SEED --suite SUITE` prints
+//! the events of a failing one.
+
+use nearfield_sim::{Coverage, Suite, run_suite_seed};
+use rayon::prelude::*;
+
+fn run_seeds(suite: Suite, seed_count: u64) -> Coverage {
+    let coverages: Vec<_> = (0..seed_count)
+        .into_par_iter()
+        .map(|seed| {
+            let report = run_suite_seed(suite, seed, false);
+            assert_eq!(report.failure, None, "seed {seed} of {suite:?}");
+            report.coverage
+        })
+        .collect();
+    coverages.iter().sum()
+}
+
+#[test]
+fn joins_removals_and_rolling_restarts_fail_no_call_and_rerun_nothing() {
+    let coverage = run_seeds(Suite::Planned, 60);
+    for (category, name) in [
+        ("compute exit", "drained"),
+        ("compute exit", "removed"),
+        ("reply", "result"),
+    ] {
+        assert!(coverage.get_count(category, name) >= 10, "{coverage}");
+    }
+}
+
+#[test]
+fn no_call_gets_the_previous_version_after_an_activation() {
+    let coverage = run_seeds(Suite::Versions, 60);
+    for name in ["checked result", "on every router", "with a silent router"] {
+        assert!(coverage.get_count("activation", name) > 0, "{coverage}");
+    }
+}
