@@ -1,15 +1,15 @@
 //! The endpoint that joins the membership agent to the executor, and dispatches frames by role.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use nearfield_claims::{Engine, OpenError, Storage, read_disk_label};
 use nearfield_config::{ComputeSettings, FunctionConfig};
 use nearfield_control::{Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time, decode_message};
 
 use crate::catalog::Catalog;
+use crate::peers::Peers;
 use crate::{Action, Executor, ExitReason};
 
 #[derive(Clone, Debug)]
@@ -52,12 +52,7 @@ pub struct ComputeNode<S> {
     /// `None` once the executor has taken it.
     startup: Option<Startup<S>>,
     executor: Option<Executor<S>>,
-    peers: BTreeMap<FaceId, Peer>,
-    /// The part of `peers` that every frame needs, in a table that spans few cache lines.
-    peer_roles: HashMap<FaceId, Role>,
-    /// The face on which each peer last opened or sent a control message. An older one may be a
-    /// connection to a host that has since restarted.
-    control_faces: BTreeMap<String, FaceId>,
+    peers: Peers,
     kill_timer: Option<Time>,
     has_moved_shards: bool,
     has_exited: bool,
@@ -83,9 +78,7 @@ impl<S: Storage> ComputeNode<S> {
             agent: Agent::new(agent_config, now),
 
             executor: None,
-            peers: BTreeMap::new(),
-            peer_roles: HashMap::default(),
-            control_faces: BTreeMap::new(),
+            peers: Peers::default(),
             kill_timer: None,
             has_moved_shards: false,
             has_exited: false,
@@ -179,8 +172,8 @@ impl<S: Storage> ComputeNode<S> {
         while let Some(action) = self.agent.poll_action() {
             match action {
                 AgentAction::Send { to, message } => {
-                    if let Some(face) = self.control_faces.get(&to) {
-                        out.send_message(*face, Channel::Control, &message);
+                    if let Some(face) = self.peers.get_control_face(&to) {
+                        out.send_message(face, Channel::Control, &message);
                     }
                 }
                 AgentAction::Connect { name, address } => out.connect(&name, &address),
@@ -232,8 +225,8 @@ impl<S: Storage> ComputeNode<S> {
                 .insert(Executor::new(&self.config, catalog, engine));
             executor.set_map(now, incarnation, map, out);
             self.peers
-                .iter()
-                .for_each(|(face, peer)| executor.handle_open(now, *face, peer, out));
+                .iter_faces()
+                .for_each(|(face, peer)| executor.handle_open(now, face, peer, out));
         } else if let Some(executor) = &mut self.executor {
             executor.set_map(now, incarnation, map, out);
         }
@@ -255,9 +248,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         ) {
             return out.close(face);
         }
-        self.peers.insert(face, peer.clone());
-        self.peer_roles.insert(face, peer.role);
-        self.control_faces.insert(peer.name.clone(), face);
+        self.peers.add_face(face, peer);
         self.agent.handle_peer_up(now, &peer.name);
         if let Some(executor) = self.get_executor_mut() {
             executor.handle_open(now, face, peer, out);
@@ -265,7 +256,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     }
 
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        let Some(&role) = self.peer_roles.get(&face).filter(|_| !self.has_exited) else {
+        let Some(role) = self.peers.get_role(face).filter(|_| !self.has_exited) else {
             return;
         };
         let Ok(packet) = Packet::parse(frame) else {
@@ -280,9 +271,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             }
             (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
                 if let Ok(message) = decode_message(payload) {
-                    let peer = &self.peers[&face];
-                    self.control_faces.insert(peer.name.clone(), face);
-                    self.agent.handle_message(now, &peer.name, message);
+                    let name = self.peers.select_control_face(face);
+                    self.agent.handle_message(now, name, message);
                     self.process_agent_actions(now, out);
                 }
             }
@@ -295,19 +285,11 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
-        self.peer_roles.remove(&face);
-        let Some(closed) = self.peers.remove(&face) else {
+        if self.peers.get_role(face).is_none() {
             return;
-        };
-        if self.control_faces.get(&closed.name) == Some(&face) {
-            if let Some((other_face, _)) =
-                self.peers.iter().find(|(_, peer)| peer.name == closed.name)
-            {
-                self.control_faces.insert(closed.name, *other_face);
-            } else {
-                self.control_faces.remove(&closed.name);
-                self.agent.handle_peer_down(now, &closed.name);
-            }
+        }
+        if let Some(name) = self.peers.remove_face(face) {
+            self.agent.handle_peer_down(now, &name);
         }
         if let Some(executor) = self.get_executor_mut() {
             executor.handle_close(now, face, out);

@@ -8,6 +8,7 @@ mod gaps;
 mod hedging;
 mod links;
 mod maintenance;
+mod membership;
 mod operations;
 mod reconfiguration;
 mod report;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_control::{ClusterMap, CopysetId, Incarnation, NodeId};
-use nearfield_wire::{FaceId, Outbox, Peer, Role, Time, decode_message};
+use nearfield_wire::{FaceId, Outbox, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -117,16 +118,6 @@ impl<S: Storage> Engine<S> {
         Ok(engine)
     }
 
-    /// Installs a newer cluster map.
-    pub fn set_map(&mut self, now: Time, map: Arc<ClusterMap>) {
-        if map.get_version() > self.topology.map.get_version() {
-            self.process_input(now, |engine| {
-                let previous = engine.topology.replace_map(map);
-                engine.apply_map(Some(&previous))
-            });
-        }
-    }
-
     /// Allows new claims before `deadline` only. It is [`Time::ZERO`] at first, and for a drain.
     pub fn set_claim_deadline(&mut self, deadline: Time) {
         self.claim_deadline = deadline;
@@ -136,20 +127,6 @@ impl<S: Storage> Engine<S> {
     /// armed before [`handle_batch_end`](Self::handle_batch_end).
     pub fn holds_claims(&self) -> bool {
         self.claiming_count > 0
-    }
-
-    /// Reports an open face. Those of peers other than compute nodes are ignored.
-    pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
-        if peer.role == Role::Compute {
-            self.links.add_face(face, &peer.name);
-            self.process_input(now, Self::resolve_faces);
-        }
-    }
-
-    pub fn handle_close(&mut self, face: FaceId) {
-        if let Some(node) = self.links.remove_face(self.now, face) {
-            self.process_input(self.now, |engine| engine.retransmit_to_node(node));
-        }
     }
 
     /// Handles the payload of a message on the Replica channel.
@@ -285,56 +262,6 @@ impl<S: Storage> Engine<S> {
                 self.handle_gap_message(sender.node, gap, number, message)
             }
         }
-    }
-
-    fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
-        self.links.update_dials(&self.topology.map);
-        self.resolve_faces()?;
-        let topology = &self.topology;
-        if previous.is_some_and(|previous| {
-            self.gaps
-                .handle_map_change(self.now, topology.local, previous, &topology.map)
-        }) {
-            self.catch_up.request_polls(|_| true);
-        }
-        let outages = topology
-            .map
-            .get_copysets()
-            .iter()
-            .filter(|copyset| !topology.get_voters(copyset.shards.start).is_quorum());
-        self.outage_starts = outages
-            .map(|copyset| {
-                (
-                    copyset.id,
-                    *self.outage_starts.get(&copyset.id).unwrap_or(&self.now),
-                )
-            })
-            .collect();
-        self.drive_all_operations(|operation, context| operation.handle_map_change(context))?;
-        self.update_sources()?;
-        self.update_steps(previous);
-        self.update_unused_shards();
-        self.advance_pulls();
-        self.advance_steps()
-    }
-
-    fn resolve_faces(&mut self) -> StorageResult {
-        self.links
-            .resolve_faces(&self.topology.map)
-            .into_iter()
-            .try_for_each(|node| self.retransmit_to_node(node))
-    }
-
-    /// Repeats every request that `node` may have missed while it had no working face.
-    fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
-        self.drive_all_operations(|operation, context| {
-            operation.handle_reconnection(context, node)
-        })?;
-        self.retransmit_downloads(node);
-        self.retransmit_pulls(node);
-        self.retransmit_steps(node);
-        self.gaps.permits.retransmit_reports(node, &mut self.links);
-        Ok(())
     }
 
     fn send_after_sync(&mut self, sync: SyncId, node: NodeId, message: Message) {
