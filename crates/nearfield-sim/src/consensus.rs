@@ -175,6 +175,7 @@ impl Simulation {
             for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
                 self.record_recovery_from_disks(copyset);
                 self.fire_trigger(Trigger::Seal, copyset.shards.start, None);
+                self.schedule_calls_during_seal();
                 self.recorder.coverage.increment(
                     "reconfiguration",
                     match copyset.next.as_ref().map(|next| next.recovery) {

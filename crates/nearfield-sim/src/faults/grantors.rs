@@ -1,5 +1,7 @@
 //! The loss of two replicas that have granted an attempt, which random faults seldom produce.
 
+use std::time::Duration;
+
 use nearfield_wire::Key;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -24,12 +26,17 @@ impl Scenario {
 }
 
 impl Simulation {
+    /// Starts requests that only the continuing members of a sealed copyset may learn of.
+    pub fn schedule_calls_during_seal(&mut self) {
+        if self.may_lose_grantors() && self.timeline.rng.random_ratio(1, 3) {
+            let subject_index = self.create_subject(false);
+            self.schedule_burst(subject_index, Duration::ZERO);
+        }
+    }
+
     /// Sometimes makes two replicas that know of the execution of `key` fail for longer than a lease.
     pub fn schedule_grantor_loss(&mut self, key: Key) {
-        if self.scenario.grantor_loss_count == 0
-            || self.faults.unfinished_count == 0
-            || self.timeline.rng.random()
-        {
+        if !self.may_lose_grantors() || self.timeline.rng.random_ratio(2, 3) {
             return;
         }
         self.scenario.grantor_loss_count -= 1;
@@ -38,10 +45,17 @@ impl Simulation {
         self.schedule_fault_step(delay, move |simulation| simulation.inject_grantor_loss(key));
     }
 
+    fn may_lose_grantors(&self) -> bool {
+        self.scenario.grantor_loss_count > 0 && self.faults.unfinished_count > 0
+    }
+
     fn inject_grantor_loss(&mut self, key: Key) {
         let replicas = self.list_replicas(key.get_shard()).into_iter();
         let grantors = replicas
-            .filter(|host| self.hosts[*host].disk.read_claim_record(&key).is_some())
+            .filter(|host| {
+                let disk = &self.hosts[*host].disk;
+                disk.has_outcome(&key) || disk.read_claim_record(&key).is_some()
+            })
             .choose_multiple(&mut self.timeline.rng, 2);
         let kinds = [FaultKind::Kill, FaultKind::Pause, FaultKind::Partition];
         let kind = choose_value(&mut self.timeline.rng, &kinds);
