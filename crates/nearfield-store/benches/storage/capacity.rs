@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -32,11 +32,17 @@ pub struct Arguments {
     lookups: usize,
     #[arg(long, default_value_t = 3)]
     rounds: usize,
+    /// Keeps the store in this directory, and loads it only if it does not exist
+    #[arg(long)]
+    store: Option<PathBuf>,
 }
 
 impl Arguments {
     pub fn run(&self, directory: &Path) -> Result<()> {
-        self.load_results(directory)?;
+        let directory = &self.store.clone().unwrap_or(directory.join("store"));
+        if !directory.exists() {
+            self.load_results(directory)?;
+        }
         for page_cache in ["kept", "emptied"] {
             let prepare_page_cache = || match page_cache {
                 "kept" => Ok(()),

@@ -11,6 +11,10 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
+/// The allocator of the `nearfield` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// Where to create the benchmark's files, which are deleted afterwards

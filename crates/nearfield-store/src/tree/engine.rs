@@ -16,8 +16,9 @@ use super::writeback::Writeback;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::pacer::Pacer;
 
-/// Values of this length or more go to value files, which compaction does not rewrite.
-const SEPARATED_VALUE_LENGTH: u32 = 128;
+/// Values of this length or more go to value files, which compaction does not rewrite and the
+/// outcome index reads directly.
+const SEPARATED_VALUE_LENGTH: u32 = 64;
 /// About what an outcome's key and address, or a change log entry, take in a table.
 const TABLE_ENTRY_BYTES: usize = 56;
 /// A compaction rewrites at most this share of the value files that are partly garbage.

@@ -47,7 +47,7 @@ fn run_random_operations(directory: TempDir, seed: u64) {
                 model.delete(table, &key).unwrap();
             }
             1200..2600 => {
-                let mut value = vec![0; *[0, 8, 127, 128, 600].choose(&mut random).unwrap()];
+                let mut value = vec![0; *[0, 8, 63, 64, 600].choose(&mut random).unwrap()];
                 random.fill(&mut value[..]);
                 store.storage.put(table, &key, &value).unwrap();
                 model.put(table, &key, &value).unwrap();
