@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Failure, IdentityRef, Peer};
+use nearfield_wire::{Failure, IdentityRef, Peer, Time};
 
 /// Table sizes, and counters since the forwarder was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +50,7 @@ pub struct Statistics {
 /// One reply to a device.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplyRecord<'a> {
+    pub sent_at: Time,
     pub peer: &'a Peer,
     /// The requested name, percent-encoded and bounded in length.
     pub function: &'a str,

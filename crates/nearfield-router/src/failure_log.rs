@@ -29,7 +29,9 @@ pub(crate) struct FailureLog {
     directory: PathBuf,
     /// The first record starts the writer.
     sender: Option<mpsc::Sender<Arc<FailureRecord>>>,
-    lost_count: Arc<AtomicU64>,
+    /// Records that did not reach the writer.
+    dropped_count: u64,
+    write_error_count: Arc<AtomicU64>,
     window: RateWindow,
 }
 
@@ -54,7 +56,8 @@ impl FailureLog {
         Self {
             directory: directory.into(),
             sender: None,
-            lost_count: Arc::default(),
+            dropped_count: 0,
+            write_error_count: Arc::default(),
             window: RateWindow::new(0),
         }
     }
@@ -70,46 +73,46 @@ impl FailureLog {
         }
         let bucket = FixedState::default().hash_one(device) as usize % DEVICE_BUCKET_COUNT;
         let was_used = std::mem::replace(&mut self.window.used_buckets[bucket], true);
-        self.lost_count
-            .fetch_add(was_used.into(), Ordering::Relaxed);
+        self.dropped_count += u64::from(was_used);
         !was_used
     }
 
     pub fn append(&mut self, record: Arc<FailureRecord>) {
         let sender = self.sender.get_or_insert_with(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RECORDS);
-            let (writer, lost_count) =
-                (SegmentWriter::new(&self.directory), self.lost_count.clone());
+            let (writer, error_count) = (
+                SegmentWriter::new(&self.directory),
+                self.write_error_count.clone(),
+            );
             if let Err(error) = std::thread::Builder::new()
-                .spawn(move || write_batches(writer, receiver, &lost_count))
+                .spawn(move || write_batches(writer, receiver, &error_count))
             {
                 tracing::error!(%error, "cannot start the failure log's thread");
             }
             sender
         });
         if sender.try_send(record).is_err() {
-            self.lost_count.fetch_add(1, Ordering::Relaxed);
+            self.dropped_count += 1;
         }
     }
 
     pub fn get_lost_count(&self) -> u64 {
-        self.lost_count.load(Ordering::Relaxed)
+        self.dropped_count + self.write_error_count.load(Ordering::Relaxed)
     }
 }
 
 fn write_batches(
     mut writer: SegmentWriter,
     mut receiver: mpsc::Receiver<Arc<FailureRecord>>,
-    lost_count: &AtomicU64,
+    error_count: &AtomicU64,
 ) {
-    let (mut batch, mut error_count) = (Vec::new(), 0_u64);
+    let mut batch = Vec::new();
     while receiver.blocking_recv_many(&mut batch, MAX_QUEUED_RECORDS) > 0 {
         for record in batch.drain(..) {
             let Err(error) = writer.write_record(Arc::unwrap_or_clone(record)) else {
                 continue;
             };
-            lost_count.fetch_add(1, Ordering::Relaxed);
-            error_count += 1;
+            let error_count = error_count.fetch_add(1, Ordering::Relaxed) + 1;
             if error_count.is_power_of_two() {
                 tracing::warn!(%error, error_count, "cannot write the failure log");
             }

@@ -7,7 +7,8 @@ use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
 use nearfield_monitor::status::RouterStatus;
-use nearfield_wire::{ErrorCode, Failure, IdentityRef};
+use nearfield_server::read_clock;
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Time};
 
 use crate::failure_log::FailureLog;
 
@@ -17,12 +18,15 @@ const MAX_LOGGED_TEXT_BYTES: usize = 512;
 pub(crate) struct ReplyRecorder {
     edge_name: String,
     latency: BTreeMap<String, LatencyHistogram>,
-    failure_counts: BTreeMap<ErrorCode, u64>,
+    /// Indexed by `ErrorCode`.
+    failure_counts: [u64; ErrorCode::ALL.len()],
     /// The requests and connections that were refused before they reached the forwarder and its counters.
     early_busy_count: u64,
     early_failure_count: u64,
     recent_failures: VecDeque<Arc<FailureRecord>>,
     log: FailureLog,
+    /// The time of the last failure, and its Unix milliseconds. A batch reads the wall clock once.
+    last_clock_reading: (Time, i64),
 }
 
 impl ReplyRecorder {
@@ -30,12 +34,12 @@ impl ReplyRecorder {
         Self {
             edge_name,
             latency: BTreeMap::new(),
-            // Prometheus misses the first increase of a counter that was not exported at zero.
-            failure_counts: ErrorCode::ALL.map(|code| (code, 0)).into(),
+            failure_counts: [0; _],
             early_busy_count: 0,
             early_failure_count: 0,
             recent_failures: VecDeque::new(),
             log,
+            last_clock_reading: (Time::ZERO, 0),
         }
     }
 
@@ -45,7 +49,7 @@ impl ReplyRecorder {
             ErrorCode::Busy => self.early_busy_count += 1,
             _ => self.early_failure_count += 1,
         }
-        self.record_failure(device, function, None, failure);
+        self.record_failure(read_clock(), device, function, None, failure);
     }
 
     pub fn add_to_status(&self, status: &mut RouterStatus) {
@@ -53,12 +57,11 @@ impl ReplyRecorder {
         status.counters.busy += self.early_busy_count;
         status.counters.failures += self.early_failure_count;
         status.counters.unlogged_failures = self.log.get_lost_count();
-        let failure_counts = self
-            .failure_counts
-            .iter()
-            .filter(|(code, _)| **code != ErrorCode::Busy);
-        status.failures_by_code = failure_counts
-            .map(|(code, count)| (code.to_string(), *count))
+        // Prometheus misses the first increase of a counter that was not exported at zero.
+        status.failures_by_code = ErrorCode::ALL
+            .into_iter()
+            .filter(|&code| code != ErrorCode::Busy)
+            .map(|code| (code.to_string(), self.failure_counts[code as usize]))
             .collect();
         status.latency = self.latency.clone();
         status.recent_failures = self
@@ -70,13 +73,17 @@ impl ReplyRecorder {
 
     fn record_failure(
         &mut self,
+        now: Time,
         device: &str,
         function: &str,
         identity: Option<IdentityRef<'_>>,
         failure: &Failure,
     ) {
-        *self.failure_counts.entry(failure.code).or_default() += 1;
-        let unix_ms = read_unix_ms();
+        self.failure_counts[failure.code as usize] += 1;
+        if self.last_clock_reading.0 != now {
+            self.last_clock_reading = (now, read_unix_ms());
+        }
+        let (_, unix_ms) = self.last_clock_reading;
         if !self.log.admit_record(device, unix_ms) {
             return;
         }
@@ -104,7 +111,13 @@ impl Observer for ReplyRecorder {
     #[inline]
     fn observe_reply(&mut self, record: &ReplyRecord<'_>) {
         if let Some(failure) = record.failure {
-            self.record_failure(&record.peer.name, record.function, record.identity, failure);
+            self.record_failure(
+                record.sent_at,
+                &record.peer.name,
+                record.function,
+                record.identity,
+                failure,
+            );
         } else if let Some(histogram) = self.latency.get_mut(record.function) {
             histogram.record_latency(record.latency);
         } else {

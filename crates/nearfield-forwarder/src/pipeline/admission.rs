@@ -48,13 +48,14 @@ impl<O: Observer> Forwarder<O> {
             )),
         };
         if let Err(refusal) = admission {
-            let failure = self.record_refusal(face, interest.prefix, refusal);
+            let failure = self.record_refusal(now, face, interest.prefix, refusal);
             send_refusal(face, interest.token, interest.name, &failure, out);
         }
     }
 
     pub(super) fn handle_malformed_frame(
         &mut self,
+        now: Time,
         face: &Face,
         frame: &[u8],
         error: PacketError,
@@ -65,6 +66,7 @@ impl<O: Observer> Forwarder<O> {
             self.replier.statistics.requests += 1;
             let (token, name) = Packet::recover_token_and_name(frame);
             let failure = self.record_refusal(
+                now,
                 face,
                 name,
                 (
@@ -300,6 +302,7 @@ impl<O: Observer> Forwarder<O> {
     #[cold]
     pub(super) fn record_refusal(
         &mut self,
+        now: Time,
         face: &Face,
         function: &[u8],
         (code, message): Refusal,
@@ -307,7 +310,7 @@ impl<O: Observer> Forwarder<O> {
         let failure = self.replier.create_failure(code, message);
         let target = self.fib.find_route(function).map(|route| &*route.active);
         self.replier
-            .record_refusal(face, function, target, &failure);
+            .record_refusal(now, face, function, target, &failure);
         failure
     }
 }

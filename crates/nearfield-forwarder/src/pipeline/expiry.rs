@@ -8,7 +8,7 @@ use super::Forwarder;
 use crate::Observer;
 use crate::replier::Request;
 use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
-use crate::table::pit::EntryId;
+use crate::table::pit::{EntryId, PRELOAD_COUNT};
 use crate::table::waiter::Waiter;
 use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
 
@@ -26,27 +26,31 @@ impl<O: Observer> Forwarder<O> {
     }
 
     pub(super) fn expire_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        // Shared by the entries of one event, which may be thousands.
-        let mut timeout_failure = None;
+        let mut stalled_ids = Vec::new();
         for _ in 0..MAX_TIMERS_PER_EVENT {
             let Some(id) = self.pit.pop_expired(now) else {
-                return;
+                break;
             };
             let entry = self.pit.get(id);
             if self.get_progress_deadline(entry) <= now {
-                let failure = timeout_failure.get_or_insert_with(|| {
-                    Failure::new(
-                        ErrorCode::ProgressTimeout,
-                        "the execution has stopped reporting progress",
-                    )
-                });
-                self.fail_stalled_entry(now, id, failure, out);
+                stalled_ids.push(id);
                 continue;
             }
             if entry.get_earliest_deadline() <= now {
                 self.expire_waiters(now, id, out);
             }
             self.schedule_expiry(now, id);
+        }
+        if stalled_ids.is_empty() {
+            return;
+        }
+        let message = format!("no progress for {} s", PROGRESS_TIMEOUT.as_secs());
+        let mut failure = Failure::new(ErrorCode::ProgressTimeout, message);
+        for ids in stalled_ids.chunks(PRELOAD_COUNT) {
+            self.pit.preload_entries(ids);
+            for &id in ids {
+                self.fail_stalled_entry(now, id, &mut failure, out);
+            }
         }
     }
 

@@ -54,7 +54,7 @@ impl<O: Observer> Forwarder<O> {
         };
         if let Err(refusal) = admission {
             let function = function.as_ref().map_or(&[][..], FunctionName::as_bytes);
-            return Some(Err(self.record_refusal(&face, function, refusal)));
+            return Some(Err(self.record_refusal(now, &face, function, refusal)));
         }
         // Admission produces no event other than this request's reply.
         match self.replier.local_events.remove(event_count)? {

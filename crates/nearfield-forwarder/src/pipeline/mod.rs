@@ -161,7 +161,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (Ok(Packet::Idle), _) => {}
             (Ok(_), _) => self.replier.statistics.invalid_frames += 1,
-            (Err(error), _) => self.handle_malformed_frame(&face, frame, *error, out),
+            (Err(error), _) => self.handle_malformed_frame(now, &face, frame, *error, out),
         }
     }
 

@@ -102,6 +102,7 @@ impl<O: Observer> Replier<O> {
     /// `function` is known.
     pub fn record_refusal(
         &mut self,
+        now: Time,
         face: &Face,
         function: &[u8],
         target: Option<&Target>,
@@ -110,6 +111,7 @@ impl<O: Observer> Replier<O> {
         self.count_reply(Some(failure));
         if face.is_device() {
             self.observer.observe_reply(&ReplyRecord {
+                sent_at: now,
                 peer: &face.peer,
                 function: &format_name(function),
                 class: target.map(|target| target.class),
@@ -173,6 +175,7 @@ impl<O: Observer> Replier<O> {
         self.count_reply(reply.err());
         if waiter.face.is_device() {
             self.observer.observe_reply(&ReplyRecord {
+                sent_at: now,
                 peer: &waiter.face.peer,
                 function: &request.target.function_text,
                 class: Some(request.target.class),

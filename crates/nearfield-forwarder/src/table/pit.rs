@@ -13,6 +13,9 @@ use super::timer_wheel::TimerWheel;
 /// A table that has grown beyond this many slots returns its memory when it empties.
 const RETAINED_SLOT_COUNT: usize = 1 << 16;
 
+/// The most entries that [`Pit::preload_entries`] takes.
+pub const PRELOAD_COUNT: usize = 64;
+
 /// Names one entry. It is also the PIT token of the entry's Interests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
@@ -33,7 +36,8 @@ pub struct Pit {
     generations: Vec<u32>,
     free_indexes: Vec<u32>,
     last_generation: u32,
-    by_identity: HashTable<u32>,
+    /// Each entry's short hash and index. With the hash here, growing the table reads no entry.
+    by_identity: HashTable<(u32, u32)>,
     by_hop: Lists,
     timers: TimerWheel,
 }
@@ -70,12 +74,14 @@ impl Pit {
         identity: IdentityRef<'_>,
         scope: InterestFlags,
     ) -> Option<EntryId> {
-        let index = self.by_identity.find(widen_hash(short_hash), |&index| {
-            let entry = get_occupied(&self.slots, index);
-            entry.short_hash == short_hash
-                && entry.scope == scope
-                && entry.get_identity() == identity
-        })?;
+        let (_, index) = self
+            .by_identity
+            .find(widen_hash(short_hash), |&(hash, index)| {
+                hash == short_hash && {
+                    let entry = get_occupied(&self.slots, index);
+                    entry.scope == scope && entry.get_identity() == identity
+                }
+            })?;
         Some(self.get_id(*index))
     }
 
@@ -97,13 +103,14 @@ impl Pit {
         if let Some(&next_index) = self.free_indexes.last() {
             prefetch_value(&self.slots[next_index as usize]);
         }
-        let hash = widen_hash(entry.short_hash);
+        let hash = entry.short_hash;
         self.last_generation = self.last_generation.wrapping_add(1);
         self.generations[index as usize] = self.last_generation;
         self.slots[index as usize] = Some(entry);
-        self.by_identity.insert_unique(hash, index, |&index| {
-            widen_hash(get_occupied(&self.slots, index).short_hash)
-        });
+        self.by_identity
+            .insert_unique(widen_hash(hash), (hash, index), |&(hash, _)| {
+                widen_hash(hash)
+            });
         self.get_id(index)
     }
 
@@ -114,7 +121,9 @@ impl Pit {
             .take()
             .expect("the entry is pending");
         self.by_identity
-            .find_entry(widen_hash(entry.short_hash), |&index| index == id.index)
+            .find_entry(widen_hash(entry.short_hash), |&(_, index)| {
+                index == id.index
+            })
             .expect("a pending entry is indexed")
             .remove();
         self.by_hop.remove(id.index);
@@ -164,6 +173,22 @@ impl Pit {
         let entry = get_occupied(&self.slots, index);
         prefetch_value(&*entry.params);
         Some(entry.short_hash)
+    }
+
+    /// Loads what removing `ids` will read. In a table of millions of entries each removal misses the
+    /// cache twice, and only in a loop this short do the misses of several overlap.
+    pub fn preload_entries(&self, ids: &[EntryId]) {
+        let mut hashes = [0; PRELOAD_COUNT];
+        for (hash, &id) in hashes.iter_mut().zip(ids) {
+            let entry = self.get(id);
+            *hash = widen_hash(entry.short_hash);
+            // Freeing the parameters writes to their start.
+            prefetch_value(&entry.params[..entry.params.len().min(1)]);
+        }
+        hashes[..ids.len()]
+            .iter()
+            .filter_map(|&hash| self.by_identity.iter_hash(hash).next())
+            .for_each(prefetch_value);
     }
 
     pub fn list_entries(&self, hop: Option<HopIndex>) -> Vec<EntryId> {
