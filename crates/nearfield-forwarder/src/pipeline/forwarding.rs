@@ -121,10 +121,19 @@ impl<O: Observer> Forwarder<O> {
             }
         }
         let is_edge = self.config.role == Role::Edge;
+        // The scan of millions of entries is wasted if none can move.
+        let has_alternative = |blocked| {
+            self.fib
+                .iter_hops()
+                .any(|(index, hop)| index != blocked && !hop.is_suspected)
+        };
         let blocked_hops: Vec<_> = self
             .fib
             .iter_hops()
-            .filter(|&(index, hop)| hop.is_suspected || (is_edge && self.fib.lacks_route(index)))
+            .filter(|&(index, hop)| match is_edge {
+                true => (hop.is_suspected || self.fib.lacks_route(index)) && has_alternative(index),
+                false => hop.is_suspected,
+            })
             .map(|(index, hop)| (index, hop.is_suspected))
             .collect();
         for (hop, is_suspected) in blocked_hops {
