@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
 use nearfield_security::{Access, CredentialsDirectory, write_private_file};
 use nearfield_wire::Role;
@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::layout::get_host_address;
 
-const CREDENTIALS_DIRECTORY: &str = "credentials";
+pub(crate) const CREDENTIALS_DIRECTORY: &str = "credentials";
 const TARGETS_FILE_NAME: &str = "prometheus-targets.json";
 
 pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
@@ -31,11 +31,6 @@ pub(crate) fn write_bundles(
 
     let mut shared_files = vec![Path::new(CLUSTER_FILE_NAME)];
     if let Some(path) = &config.functions_file {
-        ensure!(
-            path.parent() == Some(&directory),
-            "functions_file must be in {}; pass it as --functions",
-            directory.display()
-        );
         shared_files.push(path.strip_prefix(&directory)?);
     }
     let get_bundle = |node| directory.join("hosts").join(get_host_address(node));
@@ -75,10 +70,6 @@ pub(crate) fn write_bundles(
 }
 
 fn create_credentials(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    ensure!(
-        config.credentials.as_deref() == Some(path),
-        "{CLUSTER_FILE_NAME} must keep credentials = {CREDENTIALS_DIRECTORY:?}"
-    );
     let credentials = CredentialsDirectory::new(path);
     credentials.create(&config.nodes, false)?;
     let token_path = path.join("monitor.token");

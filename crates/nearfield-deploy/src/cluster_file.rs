@@ -4,9 +4,13 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, parse_document};
+use nearfield_config::{
+    CLUSTER_FILE_NAME, ClusterConfig, InvalidKey, NodeConfig, parse_document, require,
+};
 use nearfield_security::write_private_file;
 use toml_edit::{DocumentMut, Table};
+
+use crate::bundles::CREDENTIALS_DIRECTORY;
 
 const FUNCTIONS_FILE_NAME: &str = "functions.toml";
 
@@ -19,9 +23,13 @@ impl ClusterFile {
     /// Reads the cluster file in `directory` and its nodes, or starts one that has no node.
     pub fn open(directory: &Path, has_stand_ins: bool) -> anyhow::Result<(Self, Vec<NodeConfig>)> {
         let path = directory.join(CLUSTER_FILE_NAME);
+        let directory = std::path::absolute(directory)?;
         let (nodes, text) = match std::fs::read_to_string(&path) {
             Ok(text) => (
-                parse_document(&path, &text, ClusterConfig::validate)?.nodes,
+                parse_document(&path, &text, |config| {
+                    validate_for_bundles(config, &directory)
+                })?
+                .nodes,
                 text,
             ),
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -103,4 +111,20 @@ impl ClusterFile {
         }
         Ok(())
     }
+}
+
+/// Also checks that the files to copy to the hosts are in `directory`, which is absolute.
+fn validate_for_bundles(config: &ClusterConfig, directory: &Path) -> Result<(), InvalidKey> {
+    config.validate()?;
+    let resolve_path = |path: &Option<PathBuf>| Some(directory.join(path.as_ref()?));
+    require(
+        resolve_path(&config.credentials) == Some(directory.join(CREDENTIALS_DIRECTORY)),
+        "credentials",
+        format!("must be {CREDENTIALS_DIRECTORY:?} in a cluster that `nearfield init` manages"),
+    )?;
+    require(
+        resolve_path(&config.functions_file).is_none_or(|path| path.parent() == Some(directory)),
+        "functions_file",
+        "must name a file in this directory; delete the key and pass the file as --functions",
+    )
 }

@@ -137,7 +137,7 @@ mod tests {
             "rack,Roles,Zone,Host\nrack #2,\"edge*4\ncontroller\",quay,a.example\n3,,yard,fd00::1",
             "host zone roles\na.example quay edge*4,controller\nfd00::1 yard",
             "# The port\na.example  quay edge*4 controller # rack 2\n\nfd00::1\tyard",
-            "Host;Zone;Roles\r\nA.example.;Quay;\"edge*4, controller\"\r\n;;\r\n[FD00:0::1];Yard;\r\n",
+            "sep=;\r\nHost;Zone;Roles\r\nA.example.;Quay;\"edge*4, controller\"\r\n;;\r\n[FD00:0::1];Yard;\r\n",
         ] {
             assert_eq!(parse_hosts(text).unwrap(), expected);
         }

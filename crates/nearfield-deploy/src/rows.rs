@@ -14,6 +14,10 @@ pub(crate) fn split_rows(text: &str) -> anyhow::Result<Vec<Row>> {
     let lines = Vec::from_iter(text.lines().flat_map(|line| line.split('\r')));
     let mut rows = Vec::new();
     for (line_number, line) in (1..).zip(&lines) {
+        // Excel states the delimiter on a first line, which the header also shows.
+        if line_number == 1 && line.starts_with("sep=") {
+            continue;
+        }
         let content = line.split('#').next().unwrap_or_default();
         let fields = split_fields(content);
         if !is_header(&fields) {

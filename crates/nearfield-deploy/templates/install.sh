@@ -25,7 +25,7 @@ pids=$(systemctl show --property MainPID nearfield-*.service)
 sleep 2
 if [ "$pids" != "$(systemctl show --property MainPID nearfield-*.service)" ] ||
     echo "$pids" | grep -qx MainPID=0; then
-    systemctl --no-pager --full status nearfield-*.service >&2 || true
+    journalctl --no-pager --output cat --identifier nearfield --lines 20 >&2
     echo "a node exited within 2 s of its start" >&2
     exit 1
 fi

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use nearfield_config::{ClusterArguments, ClusterConfig};
 use nearfield_security::{Access, CredentialsDirectory, write_private_file};
@@ -60,7 +60,7 @@ pub struct Names {
     /// Device or operator names
     #[arg(value_name = "NAME")]
     names: Vec<String>,
-    /// File with one name per line
+    /// File with one name per line, or with lines that `issue` wrote
     #[arg(long, value_name = "FILE")]
     names_file: Option<PathBuf>,
 }
@@ -124,19 +124,7 @@ impl Command {
                     None => print!("{}", lines.concat()),
                 }
             }
-            Self::Revoke { names, .. } => {
-                let issuer = directory.load_token_issuer()?;
-                let operator = directory
-                    .load_token_verifier()?
-                    .verify_token(&directory.read_admin_token()?)
-                    .context("admin.token must hold only a token, without its name")?;
-                let revocations = names.sign_each(|name| {
-                    // Nodes would close this command's connections in the middle of its list.
-                    ensure!(name != operator.name, "{name:?} is the name in admin.token; first put an --admin token of another name in that file");
-                    Ok(issuer.issue_revocation(name)?)
-                })?;
-                create_runtime()?.block_on(send_revocations(&config, &revocations))?;
-            }
+            Self::Revoke { names, .. } => revoke_tokens(&config, &directory, &names)?,
             Self::RevokeNode { nodes, .. } => revoke_nodes(config, &directory, &nodes)?,
         }
         Ok(ExitCode::SUCCESS)
@@ -157,7 +145,7 @@ impl Names {
     /// Applies `sign` to every name. An error names the line that it came from.
     fn sign_each(
         &self,
-        sign: impl Fn(&str) -> anyhow::Result<String>,
+        mut sign: impl FnMut(&str) -> anyhow::Result<String>,
     ) -> anyhow::Result<Vec<String>> {
         let mut seen = HashSet::new();
         let mut sign_unique = |name: &str| {
@@ -175,7 +163,7 @@ impl Names {
             let lines = text
                 .trim_start_matches('\u{feff}')
                 .lines()
-                .map(str::trim)
+                .map(|line| strip_token(line).trim())
                 .zip(1..);
             for (name, line_number) in
                 lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#'))
@@ -189,6 +177,38 @@ impl Names {
         }
         Ok(signed)
     }
+}
+
+/// Returns the name of a `NAME,TOKEN` line, and any other line unchanged.
+fn strip_token(line: &str) -> &str {
+    // Every JSON Web Token starts with the Base64 encoding of `{"`.
+    line.split_once(",eyJ").map_or(line, |(name, _)| name)
+}
+
+fn revoke_tokens(
+    config: &ClusterConfig,
+    directory: &CredentialsDirectory,
+    names: &Names,
+) -> anyhow::Result<()> {
+    let issuer = directory.load_token_issuer()?;
+    let operator = directory
+        .load_token_verifier()?
+        .verify_token(&directory.read_admin_token()?)
+        .context("admin.token must hold only a token, without its name")?;
+    let mut node_name = None;
+    let revocations = names.sign_each(|name| {
+node_name = node_name.or(config.find_node(name).map(|node| &node.name));
+                    // Nodes would close this command's connections in the middle of its list.
+                    ensure!(name != operator.name, "{name:?} is the name in admin.token; first put an --admin token of another name in that file");
+                    Ok(issuer.issue_revocation(name)?)
+                })?;
+    create_runtime()?.block_on(send_revocations(config, &revocations))?;
+    if let Some(name) = node_name {
+        bail!(
+            "{name:?} is also a node, whose certificate stays valid; to end that, run `nearfield credentials revoke-node {name}`"
+        );
+    }
+    Ok(())
 }
 
 fn revoke_nodes(

@@ -202,6 +202,12 @@ fn init_gives_each_host_only_its_own_keys_and_keeps_them_on_later_runs() -> Resu
             .exists()
     );
     assert_eq!(read_credentials(), original_credentials);
+
+    let config_path = directory.path().join("nearfield-cluster/cluster.toml");
+    let config = fs::read_to_string(&config_path)?.replace("\"credentials\"", "\"keys\"");
+    fs::write(config_path, config)?;
+    let error = run_init(hosts).unwrap_err().to_string();
+    assert!(error.contains("cluster.toml:5: credentials:"), "{error}");
     Ok(())
 }
 

@@ -99,5 +99,7 @@ fn an_edge_leaves_a_revoked_zone_router() -> Result<()> {
 
     let error = revoke_node(&cluster, "zone-router-77").unwrap_err();
     assert!(error.to_string().contains("no certificate was issued"));
+    let outcome = cluster.local.run_command(&["credentials", "revoke", EDGE]);
+    assert!(outcome.unwrap_err().to_string().contains("revoke-node"));
     Ok(())
 }

@@ -2,11 +2,11 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_local::FaultAction::{Kill, Pause, Restart, RestartEmpty, Resume};
 use nearfield_local::harness::wait_until;
 use nearfield_wire::limits::WIRE_VERSION;
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, ErrorCode, Role, encode_message};
+use nearfield_wire::{Channel, ErrorCode, Packet, Role, encode_message};
 
 use crate::support::*;
 
@@ -24,6 +24,12 @@ fn assert_revoked(cluster: &SecureCluster, token: &str) -> Result<()> {
         Some(ErrorCode::Unauthenticated)
     );
     Ok(())
+}
+
+fn wait_until_listening(cluster: &SecureCluster) -> Result<()> {
+    wait_until("the edge listens", TIMEOUT, || {
+        Ok(cluster.send_request(EDGE, "GET /healthz", "")?.status == 200)
+    })
 }
 
 #[test]
@@ -55,7 +61,12 @@ fn revocation_closes_idle_connections_of_one_name_and_a_new_token_works() -> Res
 
     let mut connections = open_connections(&cluster.issue_token("crane-17", "--prefix=/test")?)?;
     assert_revoked(&cluster, &token)?;
-    cluster.local.run_command(&REVOKE)?;
+    let path = cluster.local.get_directory().join("tokens.csv");
+    std::fs::write(&path, format!("crane-17,{token}\n"))?;
+    let option = format!("--names-file={}", path.display());
+    cluster
+        .local
+        .run_command(&["credentials", "revoke", &option])?;
     connections.iter_mut().for_each(assert_closed);
     Ok(())
 }
@@ -85,10 +96,29 @@ fn revocation_reaches_an_edge_that_was_down_or_emptied_and_survives_a_restart() 
         local.apply_fault(Kill, &node.name)?;
     }
     local.apply_fault(Restart, EDGE)?;
-    wait_until("the edge listens", TIMEOUT, || {
-        Ok(cluster.send_request(EDGE, "GET /healthz", "")?.status == 200)
-    })?;
+    wait_until_listening(&cluster)?;
     assert_revoked(&cluster, &token)
+}
+
+#[test]
+fn a_request_that_reaches_a_restarted_edge_before_its_revocation_gets_no_result() -> Result<()> {
+    let cluster = SecureCluster::start(&["--zone-routers=1"])?;
+    let local = &cluster.local;
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    local.apply_fault(Kill, EDGE)?;
+    local.run_command(&REVOKE)?;
+    local.apply_fault(Pause, "zone-router-0")?;
+    local.apply_fault(Restart, EDGE)?;
+    wait_until_listening(&cluster)?;
+    let mut device = cluster.connect_device(EDGE, &token)?.unwrap();
+    device.write_all(&encode_interest(FAULT_FUNCTION, b"{}"))?;
+
+    local.apply_fault(Resume, "zone-router-0")?;
+    while let Ok(frame) = read_frame(&mut device) {
+        assert!(!matches!(Packet::parse(&frame)?, Packet::Data(_)));
+    }
+    assert_closed(&mut device);
+    Ok(())
 }
 
 /// Otherwise a restarted zone router could give an edge router routes before revocations.
