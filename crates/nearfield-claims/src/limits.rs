@@ -65,8 +65,10 @@ pub const SHARD_REMOVAL_DELAY: Duration = Duration::from_secs(600);
 pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
 /// Startup reads at most this many entries to find the end of the change log.
 pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;
-/// The number of change log entries or outcomes that one listing covers.
+/// The number of entries that one listing holds, or reads from storage.
 pub const LISTING_SIZE: usize = 512;
+/// The number of recent writes that one listing examines. A peer shares only some of their shards.
+pub const MAX_LISTING_SCAN: usize = 16 * LISTING_SIZE;
 /// The size of each of the two tables of recent writes: the capacity of 131,072 buckets.
 pub const MAX_RECENT_WRITES: usize = if cfg!(test) { 1 << 12 } else { 114_688 };
 /// A reply with copied outcomes ends at the first record that reaches this size.

@@ -6,7 +6,9 @@ use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, MetadataTag, StorageResult};
-use crate::limits::{CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE};
+use crate::limits::{
+    CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_LISTING_SCAN,
+};
 use crate::message::Listing;
 use crate::{Ballot, Storage, Table};
 
@@ -35,6 +37,20 @@ struct Change {
     ballot: Ballot,
 }
 
+/// Returns how many of `writes` one listing covers, and those among them that are in `shards`.
+fn select_writes(
+    writes: impl Iterator<Item = (Key, Ballot)>,
+    shards: &[Range<Shard>],
+) -> (u64, Vec<(Key, Ballot)>) {
+    let mut count = 0;
+    let entries = writes
+        .inspect(|_| count += 1)
+        .filter(|(key, _)| shards.iter().any(|range| range.contains(&key.get_shard())))
+        .take(LISTING_SIZE)
+        .collect();
+    (count, entries)
+}
+
 impl<S: Storage> Database<S> {
     pub fn get_log_end(&self) -> LogPosition {
         let start = self
@@ -57,25 +73,20 @@ impl<S: Storage> Database<S> {
         let Some(start) = self.resolve_position(position) else {
             return Ok(None);
         };
-        let count = (self.next_sequence - start).min(LISTING_SIZE as u64);
-        let is_listed =
-            |(key, _): &(Key, Ballot)| shards.iter().any(|range| range.contains(&key.get_shard()));
-        let (sequence, entries) = if let Some(writes) = self.recent_writes.iter_from(start) {
-            (
-                start + count,
-                writes.take(count as usize).filter(is_listed).collect(),
-            )
+        let (count, entries) = if let Some(writes) = self.recent_writes.iter_from(start) {
+            select_writes(writes.take(MAX_LISTING_SCAN), shards)
         } else {
+            let count = (self.next_sequence - start).min(LISTING_SIZE as u64);
             let changes = self.read_changes(start, count)?;
             if changes.is_empty() {
                 return Ok(None);
             }
-            let writes = changes.iter().map(|change| (change.key, change.ballot));
-            (
-                start + changes.len() as u64,
-                writes.filter(is_listed).collect(),
+            select_writes(
+                changes.iter().map(|change| (change.key, change.ballot)),
+                shards,
             )
         };
+        let sequence = start + count;
         Ok(Some(Listing {
             entries,
             position: LogPosition {
