@@ -49,9 +49,6 @@ Asking all three replicas in both rounds takes eight messages and three syncs.
 | Claim on all three, store on two, send the third copy with the next message | 7 | Built and dropped for the next row. Twelve runs on a host with a load average above 60 were too noisy to rank it: the one pair on tmpfs without overload had 4.9 wake-ups per request against 5.6, and equal CPU. |
 | Omit one replica from the claim and another from the store | 5 | Chosen; see [hedged-quorums.md](hedged-quorums.md). |
 
-A profile of three engines on real stores (`examples/replication`) put 9% of the samples in this crate's own code. The
-store's buffer and tree, the allocator and the kernel had most of the rest, so the engine keeps plain ordered maps.
-
 ## Waiting without a quorum
 
 With two of six nodes silent, claims on the dead shards would hold their slots for 2 s each and starve the healthy shards.
@@ -76,3 +73,30 @@ It found two faults in code that had passed 36 tests and 1,800 random seeds:
 
 Two contenders with two rounds each and one timeout did not finish in 200 s. Scripted prefixes keep the other scenarios
 under 3.4 million states.
+
+## CPU per request
+
+A profile of 48 compute processes at 400 requests/s each, on eight cores of a busy host, put 11.4% of their samples in this
+crate's own functions. Nearly all were cache misses, since each wake-up starts cold. The shares below are from one profile
+before and one after all three changes, attributed by symbol.
+
+| Change | Symbols | Before | After |
+|---|---|---|---|
+| 8b909f3: hash tables and arrays instead of B-trees | Frame dispatch and `Links` | 2.7% | 1.9% |
+| acf46f2: a flat index of the map, whose nodes and copysets are separate allocations | `get_voters`, `get_configuration`, `check_configuration`, `handle_message` | 1.9% | 1.0% |
+| a881f91: one list of recent writes with a 5-byte index; no log write for a third copy | `RecentWrites` | 0.6% | 0.5% |
+| Together | All of this crate | 11.4% | 9.0% |
+
+With warm caches (`examples/replication --rate 50000 --stored-count 200000`, four alternating runs on an idle 32-vCPU machine),
+a request took 21.9 to 28.3 µs over all three replicas before, and 20.3 to 21.7 µs after, stores included.
+
+Wrong guess: that the 3.4% in B-tree searches were this crate's, as 8b909f3 says. They did not move. Call stacks showed the
+store's write buffer, which I should have checked first.
+
+Not built:
+
+- Dropping stale 25 ms timers early. They are about 3% of a node's wake-ups, but the reactor never moves its timer later, and the
+  deadline of the third copy falls on the same instants.
+- Decoding a store without allocating (1%), and encoding keys in one copy instead of byte by byte (0.4%).
+
+The kernel's share of sending, receiving and waiting is 48%, so the number of messages matters more than anything left here.
