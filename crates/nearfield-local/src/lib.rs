@@ -7,6 +7,7 @@
 mod control;
 mod demo;
 pub mod harness;
+mod host_tuning;
 mod inventory;
 mod isolation;
 mod overrides;

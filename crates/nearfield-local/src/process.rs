@@ -14,22 +14,6 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 
 const LOG_TAIL_LINE_COUNT: usize = 12;
 
-/// Above this many nodes per core, nodes mostly preempt each other.
-const BATCH_NODES_PER_CORE: usize = 12;
-
-/// On a crowded host, gives this thread and its children `SCHED_BATCH`, so that a node finishes its
-/// batch of events before the node that it woke runs. See `journal/one-host-latency.md`.
-pub fn select_scheduling_policy(node_count: usize) -> io::Result<()> {
-    if node_count <= BATCH_NODES_PER_CORE * std::thread::available_parallelism()?.get() {
-        return Ok(());
-    }
-    // SAFETY: an all-zero `sched_param` is valid, and it outlives the call.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
 /// Must be created on a thread that outlives it; see [`configure_child`].
 pub struct NodeProcess {
     pub pid: Pid,
