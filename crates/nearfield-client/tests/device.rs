@@ -418,6 +418,49 @@ fn serves_large_parameters_and_blobs_only_for_their_own_call() {
     }
 }
 
+/// Answers the range requests on `face`, and checks that the call ends with `result`.
+fn serve_result(harness: &mut Harness, face: FaceId, result: &[u8]) {
+    while harness.device.get_pending_count() > 0 {
+        let mut segments = MemoryOutbox::default();
+        for frame in harness.out.take_frames(face) {
+            if let TransferMessage::Request(range) = parse_transfer(&frame) {
+                serve_range(face, &range, Some(result), &mut send_to(&mut segments));
+            }
+        }
+        assert!(!segments.frames.is_empty(), "the fetch has stalled");
+        for segment in segments.take_frames(face) {
+            harness.send_frame(face, |frame| *frame = segment);
+        }
+    }
+    assert!(harness.take_content() == result);
+}
+
+#[test]
+fn keeps_its_download_when_a_draining_edge_also_replies() {
+    let result = vec![7; 70_000];
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let announcement = Announcement {
+        draining: true,
+        ..Announcement::default()
+    };
+    harness.send_message(first, LinkMessage::Announcement(announcement));
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    for face in [second, first] {
+        let content = Content::Reference(BlobReference::from_content(&result));
+        harness.send_data(
+            face,
+            Data {
+                content,
+                ..build_data(&interest)
+            },
+        );
+    }
+    harness.close_face(first);
+    serve_result(&mut harness, second, &result);
+}
+
 #[test]
 fn fetches_a_large_result_again_after_losing_its_edge() {
     let result: Vec<u8> = (0..2_000_000_u32)
@@ -445,19 +488,7 @@ fn fetches_a_large_result_again_after_losing_its_edge() {
             ..build_data(&interest)
         },
     );
-    while harness.device.get_pending_count() > 0 {
-        let mut segments = MemoryOutbox::default();
-        for frame in harness.out.take_frames(second) {
-            if let TransferMessage::Request(range) = parse_transfer(&frame) {
-                serve_range(second, &range, Some(&result), &mut send_to(&mut segments));
-            }
-        }
-        assert!(!segments.frames.is_empty(), "the fetch has stalled");
-        for segment in segments.take_frames(second) {
-            harness.send_frame(second, |frame| *frame = segment);
-        }
-    }
-    assert!(harness.take_content() == result);
+    serve_result(&mut harness, second, &result);
 }
 
 #[test]

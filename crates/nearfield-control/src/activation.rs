@@ -84,3 +84,62 @@ impl ActivationTracker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the status of version 2 after `elapsed_seconds`, given the versions of an edge router,
+    /// its zone router and a compute node.
+    fn get_status(versions: [Option<&str>; 3], elapsed_seconds: u64) -> ActivationStatus<'static> {
+        let roles = [Role::Edge, Role::ZoneRouter, Role::Compute];
+        let reports =
+            Vec::from_iter(
+                roles
+                    .into_iter()
+                    .zip(versions)
+                    .map(|(role, version)| VersionReport {
+                        name: role.as_str(),
+                        role,
+                        zone: "quay",
+                        version: version.map(String::from),
+                    }),
+            );
+        ActivationTracker::new(Time::ZERO).handle_reports(
+            Time::from_millis(1000 * elapsed_seconds),
+            "2",
+            &reports,
+        )
+    }
+
+    #[test]
+    fn a_stale_compute_node_delays_an_activation_but_a_silent_one_does_not() {
+        assert_eq!(
+            get_status([Some("2"), Some("2"), Some("1")], 60),
+            ActivationStatus::StaleNode("compute")
+        );
+        assert_eq!(
+            get_status([Some("2"), Some("2"), None], 0),
+            ActivationStatus::Complete
+        );
+    }
+
+    #[test]
+    fn a_silent_edge_loses_its_lease_only_if_its_zone_routers_confirm() {
+        assert_eq!(
+            get_status([None, Some("2"), Some("2")], 9),
+            ActivationStatus::AwaitingLeases
+        );
+        assert_eq!(
+            get_status([None, Some("2"), Some("2")], 10),
+            ActivationStatus::Complete
+        );
+        assert_eq!(
+            get_status([None, None, Some("2")], 60),
+            ActivationStatus::Unprovable {
+                edge: "edge",
+                zone_router: "zone-router"
+            }
+        );
+    }
+}

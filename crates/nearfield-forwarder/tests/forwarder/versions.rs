@@ -37,6 +37,15 @@ fn highest_epoch_wins_and_old_results_are_neither_served_nor_joined() {
 }
 
 #[test]
+fn epoch_outlives_the_last_announcement() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.send_announcement(zone.computes[0], create_announcement("2", 5));
+    network.send_announcement(zone.computes[0], Default::default());
+    network.send_announcement(zone.computes[0], create_announcement("1", 4));
+    assert_eq!(run_uncached_request(&mut network, &zone), b"2");
+}
+
+#[test]
 fn long_job_from_before_the_switch_keeps_its_version() {
     let (mut network, zone) = create_zone(1, 1);
     let job = network.start_job(&zone, &Call::new(1));
