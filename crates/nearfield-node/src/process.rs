@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::process::ExitCode;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
@@ -17,7 +18,7 @@ use nearfield_wire::{Outbox, Role, Time};
 use crate::administration::handle_request;
 use crate::driver::{Driver, exit_process};
 use crate::kill_timer::KillTimer;
-use crate::store::{SyncReceiver, open_store};
+use crate::store::{SyncStatus, open_store};
 
 /// How often the node reads the wall clock, which it needs only for retention.
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
@@ -169,13 +170,9 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
     }
 }
 
-async fn forward_syncs(
-    context: Rc<NodeContext>,
-    reactor: Reactor<Driver>,
-    mut syncs: SyncReceiver,
-) {
-    while syncs.changed().await.is_ok() {
-        let result = syncs.borrow_and_update().clone();
+async fn forward_syncs(context: Rc<NodeContext>, reactor: Reactor<Driver>, syncs: Arc<SyncStatus>) {
+    loop {
+        let result = syncs.wait_for_sync().await;
         let id = result.unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
         update_executor(&reactor, |executor, now, _| {
             executor.handle_sync_completed(now, id)

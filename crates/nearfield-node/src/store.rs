@@ -1,36 +1,56 @@
 //! Opens a node's store, and sets a corrupt one aside.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use nearfield_claims::{StorageError, SyncId};
 use nearfield_config::StoreSettings;
 use nearfield_store::DiskStorage;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 const STORE_DIRECTORY_NAME: &str = "store";
 
 /// The latest completed sync, or the first failure of the store's threads.
-pub(crate) type SyncReceiver = watch::Receiver<Result<SyncId, StorageError>>;
+#[derive(Default)]
+pub(crate) struct SyncStatus {
+    completed_id: AtomicU64,
+    failure: OnceLock<StorageError>,
+    changed: Notify,
+}
+
+impl SyncStatus {
+    pub async fn wait_for_sync(&self) -> Result<SyncId, StorageError> {
+        self.changed.notified().await;
+        match self.failure.get() {
+            Some(error) => Err(error.clone()),
+            None => Ok(SyncId(self.completed_id.load(Ordering::Acquire))),
+        }
+    }
+
+    fn record_result(&self, result: Result<SyncId, StorageError>) {
+        match result {
+            Ok(id) => _ = self.completed_id.fetch_max(id.0, Ordering::Release),
+            Err(error) => _ = self.failure.set(error),
+        }
+        self.changed.notify_one();
+    }
+}
 
 pub(crate) fn open_store(
     node_directory: &Path,
     settings: StoreSettings,
-) -> Result<(DiskStorage, SyncReceiver), StorageError> {
-    let (sender, receiver) = watch::channel(Ok(SyncId::default()));
+) -> Result<(DiskStorage, Arc<SyncStatus>), StorageError> {
+    let status = Arc::new(SyncStatus::default());
+    let callback_status = status.clone();
     let storage = DiskStorage::open(
         &node_directory.join(STORE_DIRECTORY_NAME),
         settings,
-        move |result| {
-            sender.send_modify(|state| {
-                if let Ok(previous) = *state {
-                    *state = result.map(|id| id.max(previous));
-                }
-            });
-        },
+        move |result| callback_status.record_result(result),
     )?;
-    Ok((storage, receiver))
+    Ok((storage, status))
 }
 
 /// Renames the store, so that the next incarnation starts empty and catches up from its peers.
