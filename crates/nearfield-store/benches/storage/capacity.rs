@@ -43,41 +43,25 @@ impl Arguments {
         if !directory.exists() {
             self.load_results(directory)?;
         }
-        for page_cache in ["kept", "emptied"] {
-            let prepare_page_cache = || match page_cache {
-                "kept" => Ok(()),
-                _ => evict_page_cache(directory),
-            };
-            prepare_page_cache()?;
-            let start_time = Instant::now();
-            let (storage, _) = open_store(directory)?;
-            println!(
-                "page cache {page_cache}: open after {:.2?}",
-                start_time.elapsed()
-            );
-            self.measure_lookups(&storage, |_| {
-                storage.is_fully_indexed() || start_time.elapsed() > INDEX_TIMEOUT
-            })?;
-            println!(
-                "fully indexed after {:.2?}: {}",
-                start_time.elapsed(),
-                storage.is_fully_indexed()
-            );
-            for _ in 0..self.rounds {
-                prepare_page_cache()?;
-                self.measure_lookups(&storage, |count| count == self.lookups)?;
-            }
-        }
+        evict_page_cache(directory)?;
+        let start_time = Instant::now();
+        let (storage, _) = open_store(directory)?;
+        println!("open after {:.2?}", start_time.elapsed());
+        let is_indexing = || !storage.is_fully_indexed() && start_time.elapsed() < INDEX_TIMEOUT;
+        let random_indexes = std::iter::repeat_with(|| rand::random_range(1..=self.results));
+        self.measure_lookups(&storage, random_indexes.take_while(|_| is_indexing()))?;
+        println!("indexed after {:.2?}", start_time.elapsed());
         for _ in 0..self.rounds {
+            let indexes: Vec<u64> = random_indexes.take(self.lookups).collect();
+            evict_page_cache(directory)?;
+            for label in ["page cache emptied", "the same keys again"] {
+                println!("{label}:");
+                self.measure_lookups(&storage, indexes.iter().copied())?;
+            }
             evict_page_cache(directory)?;
             self.measure_bare_reads(directory)?;
         }
-        let peak_kibibytes = getrusage(UsageWho::RUSAGE_SELF)?.max_rss();
-        println!(
-            "peak resident memory: {} MB",
-            peak_kibibytes * 1024 / 1_000_000
-        );
-        Ok(())
+        print_peak_memory()
     }
 
     fn load_results(&self, directory: &Path) -> Result<()> {
@@ -102,17 +86,16 @@ impl Arguments {
             "disk space per result: {} bytes",
             storage.get_usage().used_bytes / self.results
         );
-        Ok(())
+        print_peak_memory()
     }
 
     fn measure_lookups(
         &self,
         storage: &DiskStorage,
-        is_finished: impl Fn(usize) -> bool,
+        indexes: impl Iterator<Item = u64>,
     ) -> Result<()> {
         let (mut stored_latencies, mut absent_latencies) = (Vec::new(), Vec::new());
-        while !is_finished(stored_latencies.len()) {
-            let index = rand::random_range(1..=self.results);
+        for index in indexes {
             let (stored_request, absent_request) =
                 (Request::new(index), Request::new(self.results + index));
             let start_time = Instant::now();
@@ -143,9 +126,15 @@ impl Arguments {
             file.read_at(&mut [0; RECORD_BYTES], rand::random_range(0..*length))?;
             latencies.push(start_time.elapsed());
         }
-        println!("  bare read: {}", format_latencies(latencies));
+        println!("bare read: {}", format_latencies(latencies));
         Ok(())
     }
+}
+
+fn print_peak_memory() -> Result<()> {
+    let peak_bytes = getrusage(UsageWho::RUSAGE_SELF)?.max_rss() * 1024;
+    println!("peak resident memory: {} MB", peak_bytes / 1_000_000);
+    Ok(())
 }
 
 /// Drops the store's files from the page cache, as a reboot would.
