@@ -71,9 +71,10 @@ requests/s, 10,000 devices, two processes):
 | One process in place of two | 0.64, 0.67, 0.66 | 46, 324, 163 ms |
 | A 100 µs scheduler slice, so that a woken edge router does not preempt the sender | 0.81, 0.77, 0.77 | 2.8, 5.3, 6.6 ms |
 
-Neither was kept. The one avoidable cost was a timer per request that outlived its reply, and 100 ms later
-touched a cold device to find nothing; a reply now removes it. Hashing ahead of the run or checking answers
-after it would move 3% of the time out of the run for gigabytes of memory, so they were not built.
+Neither was kept. Each request's timer used to outlive its reply, and 100 ms later touch a cold device to
+find nothing. A reply now removes it, which gained nothing measurable: 0.79 cores in three runs before, and
+0.78, 0.80 and 0.78 in the runs between them. Hashing ahead of the run or checking answers after it would
+move about 4% of the time out of the run for gigabytes of memory, so they were not built.
 
 ## Checker mistakes
 
