@@ -166,8 +166,8 @@ impl Storage for DiskStorage {
         let previous_length = self.log.get_position().offset;
         self.log.write_records(synced_position)?;
         let segment_length = self.log.get_position().offset;
-        if (previous_length..segment_length)
-            .contains(&(self.segment_bytes / URGENT_SEGMENT_DIVISOR))
+        let urgent_length = self.segment_bytes / URGENT_SEGMENT_DIVISOR;
+        if (previous_length..segment_length).contains(&urgent_length) || self.is_write_backlogged()
         {
             self.maintenance.update_urgency();
         }
@@ -191,7 +191,6 @@ impl Storage for DiskStorage {
         self.syncer.request_sync(SyncRequest { id, position });
     }
 
-    /// Returns whether the current segment is full while the previous one still awaits its flush.
     fn is_write_backlogged(&self) -> bool {
         self.log.is_segment_full() && self.maintenance.is_flushing()
     }

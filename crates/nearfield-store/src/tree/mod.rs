@@ -111,12 +111,8 @@ impl Tree {
     }
 
     pub fn read_checkpoint(&self) -> Result<Checkpoint> {
-        match self
-            .reader
-            .get(CHECKPOINT_KEY)?
-            .as_deref()
-            .map(<[u8]>::as_chunks)
-        {
+        let value = self.reader.get(CHECKPOINT_KEY)?;
+        match value.as_deref().map(<[u8]>::as_chunks) {
             Some(([next_segment, salt], [])) => Ok(Checkpoint {
                 next_segment: u64::from_le_bytes(*next_segment),
                 salt: u64::from_le_bytes(*salt),

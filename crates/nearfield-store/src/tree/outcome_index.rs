@@ -18,7 +18,7 @@ use crate::pacer::Pacer;
 
 /// An index entry and its share of the filter.
 const BYTES_PER_KEY: u64 = ENTRY_BYTES as u64 + 2;
-/// One update stops after reading this many keys, since a flush may be waiting for it.
+/// Covers an ordinary compaction's output, which is in memory together with its input's index.
 const MAX_KEYS_PER_UPDATE: usize = 3_000_000;
 
 struct IndexedTable {
@@ -98,7 +98,9 @@ impl IndexBuilder {
         let mut previous_tables = std::mem::take(&mut self.tables);
         let mut new_tables = Vec::new();
         let (mut key_count, mut new_key_count) = (0, 0);
-        self.has_pending_tables = false;
+        // A backlog, as after a start, is indexed one table at a time.
+        let has_backlog = std::mem::take(&mut self.has_pending_tables);
+        let new_key_limit = if has_backlog { 1 } else { MAX_KEYS_PER_UPDATE };
         for file in files {
             let index = previous_tables.remove(&file.id());
             let max_new_count = (index.as_ref())
@@ -108,7 +110,7 @@ impl IndexBuilder {
             let index = match index {
                 _ if key_count + max_new_count > self.max_key_count => continue,
                 Some(index) => index,
-                None if new_key_count >= MAX_KEYS_PER_UPDATE => {
+                None if new_key_count >= new_key_limit => {
                     self.has_pending_tables = true;
                     continue;
                 }
