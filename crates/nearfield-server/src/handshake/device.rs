@@ -1,0 +1,117 @@
+//! The handshake between a device and an edge router.
+
+use std::io;
+use std::net::SocketAddr;
+
+use nearfield_config::Listener;
+use nearfield_security::{SecurityError, get_role_name};
+use nearfield_wire::{Failure, Role};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use super::{HANDSHAKE_TIMEOUT, Hello};
+use crate::client_tls::ClientTls;
+use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::{BoxedStream, Caller, NodeContext, Socket};
+
+pub(crate) async fn accept_device(
+    context: &NodeContext,
+    stream: Socket,
+    address: SocketAddr,
+) -> io::Result<(BoxedStream, Caller)> {
+    let is_open = context.node.open_listeners.contains(&Listener::Ndn);
+    let Some(authenticator) = context.authenticator.as_ref().filter(|_| !is_open) else {
+        return Ok((
+            Box::new(stream),
+            Caller::new_anonymous(&context.node, address),
+        ));
+    };
+    let mut stream = TlsAcceptor::from(authenticator.tls.token_server.clone())
+        .accept(stream)
+        .await?;
+    let Hello::Device { token } = Hello::read(&mut stream).await? else {
+        return Err(io::Error::other("the peer is not a device"));
+    };
+    match authenticator.authenticate_token(&token, address.ip()) {
+        Ok(caller) => {
+            Hello::DeviceAccepted.write(&mut stream).await?;
+            Ok((Box::new(stream), caller))
+        }
+        Err(refusal) => {
+            if let Some(observer) = authenticator.handshake_observer.get() {
+                observer(&refusal);
+            }
+            Hello::DeviceRefused {
+                error_body: refusal.failure.to_json(),
+            }
+            .write(&mut stream)
+            .await?;
+            Err(io::Error::other(refusal.failure))
+        }
+    }
+}
+
+/// What a device needs for a cluster that has credentials.
+#[derive(Clone)]
+pub struct DeviceCredentials {
+    tls: ClientTls,
+    token: String,
+}
+
+impl DeviceCredentials {
+    pub fn new(authority_pem: &str, token: &str) -> Result<Self, SecurityError> {
+        Ok(Self {
+            tls: ClientTls::from_authority_pem(authority_pem)?,
+            token: token.trim().into(),
+        })
+    }
+
+    /// Returns the credentials of another device, sharing the TLS configuration.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self {
+            tls: self.tls.clone(),
+            token: token.trim().into(),
+        }
+    }
+}
+
+impl std::fmt::Debug for DeviceCredentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("DeviceCredentials")
+            .finish_non_exhaustive()
+    }
+}
+
+/// Connects to the NDN listener of an edge router, over TLS when there are `credentials`.
+///
+/// When the edge refuses the token, the error has kind `PermissionDenied` and wraps a [`Failure`].
+pub async fn connect_device(
+    address: &str,
+    credentials: Option<&DeviceCredentials>,
+) -> io::Result<BoxedStream> {
+    let connect = async {
+        let stream = connect_stream(address, None, DEVICE_SILENCE_TIMEOUT).await?;
+        let Some(credentials) = credentials else {
+            return Ok(Box::new(stream) as BoxedStream);
+        };
+        let mut stream = credentials
+            .tls
+            .connect(get_role_name(Role::Edge), stream)
+            .await?;
+        Hello::Device {
+            token: credentials.token.clone(),
+        }
+        .write(&mut stream)
+        .await?;
+        match Hello::read(&mut stream).await? {
+            Hello::DeviceAccepted => Ok(Box::new(stream)),
+            Hello::DeviceRefused { error_body } => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                Failure::from_json(&error_body),
+            )),
+            _ => Err(io::Error::other("the peer is not an edge router")),
+        }
+    };
+    timeout(HANDSHAKE_TIMEOUT, connect).await?
+}
