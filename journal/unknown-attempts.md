@@ -27,7 +27,7 @@ It takes three rules, and the model check finds a third run without any one of t
    holder would exhaust a request whose two contenders died in one power loss.
 
 The first attempt of a short function still takes five messages. The costs: a short request whose node crashes while two other
-nodes are away is `unavailable` until they return, those shards sync each claim meanwhile, and a plan starts about 75 ms later
+nodes are away is `unavailable` until they return, those shards sync each claim meanwhile, and a plan starts one probe timeout later
 when one replica has just fallen silent.
 
 The records travel as a trailing field of the listing, which the first release ignores. A second message could be lost while the
@@ -43,6 +43,10 @@ A restarted replica had merged its snapshots, the two continuing members saved a
 member's first poll. Nobody reports a gap of a member that has not joined, so the observers knew of none. The rule that a member
 qualifies only after a poll had been implied by a comparison of times, and a later shortcut for observers that have never restarted
 skipped that comparison. It is now explicit, with its own test.
+
+Reading the survivor check again after that showed a second fault of the same kind. Observers are chosen among the nodes that have
+shards, so nodes that joined after a gap was recorded could form a quorum that denied it. The survivor now asks a quorum of every
+set of observers since its last poll.
 
 ## The simulator's exceptions
 

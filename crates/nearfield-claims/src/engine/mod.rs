@@ -90,6 +90,7 @@ impl<S: Storage> Engine<S> {
         let maintenance_time = now + MAINTENANCE_INTERVAL.mul_f64(random.random());
         let mut engine = Self {
             settings,
+            gaps: gaps::Gaps::new(now, &map, incarnation.node),
             topology: Topology::new(incarnation, map),
             replica: Replica::load(database)?,
             links: links::Links::new(incarnation.node),
@@ -103,7 +104,6 @@ impl<S: Storage> Engine<S> {
             sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),
             catch_up: catch_up::CatchUp::new(incarnation),
-            gaps: gaps::Gaps::new(now),
             outage_starts: BTreeMap::new(),
             steps: reconfiguration::Steps::default(),
             maintenance: maintenance::Maintenance::new(maintenance_time),

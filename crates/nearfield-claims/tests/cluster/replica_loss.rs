@@ -216,6 +216,30 @@ fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
 }
 
 #[test]
+fn nodes_that_join_after_a_gap_cannot_deny_it() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for_millis(20);
+    cluster
+        .network
+        .blocked_links
+        .extend([(2, 0), (0, 2), (2, 1), (1, 2)]);
+    cluster.expect_outcomes(Call::Claim, 0, 0..30);
+    (3..9).for_each(|node| cluster.start_node(node));
+    cluster.run_for_millis(5000);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.network.blocked_links.clear();
+    cluster.run_for_millis(45_000);
+    for request in 0..30 {
+        cluster.run_call(Call::Claim, 2, request);
+    }
+
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcomes(Call::Claim, 2, 0..30);
+    assert!((0..30).all(|request| cluster.history.count_executions(request) == 1));
+}
+
+#[test]
 fn survivor_qualifies_soon_after_it_was_bypassed() {
     let mut scenario = Scenario::start();
     let survivor = scenario.survivor;

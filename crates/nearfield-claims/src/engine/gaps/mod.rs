@@ -15,6 +15,7 @@ use nearfield_control::{ClusterMap, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
 use rangemap::RangeMap;
 
+use observers::Observers;
 use permits::Permits;
 pub(super) use survivor::SurvivorCheck;
 
@@ -41,6 +42,10 @@ pub(super) struct Gaps {
     closed_gaps: BTreeMap<Gap, u64>,
     /// As a replica: when the latest complete poll of each peer started.
     polls: BTreeMap<Incarnation, ShardTimes>,
+    /// As a replica: the nodes that record its gaps.
+    observers: Observers,
+    /// Each earlier set of observers, with the time at which it was replaced.
+    former_observers: Vec<(Time, Observers)>,
     /// When this node became a replica. The continuing members bypassed it until then.
     join_times: ShardTimes,
     /// The time and map version of the latest join.
@@ -48,7 +53,7 @@ pub(super) struct Gaps {
 }
 
 impl Gaps {
-    pub fn new(start_time: Time) -> Self {
+    pub fn new(start_time: Time, map: &ClusterMap, local: NodeId) -> Self {
         Self {
             start_time,
             permits: Permits::default(),
@@ -56,6 +61,8 @@ impl Gaps {
             ended_gaps: BTreeMap::new(),
             closed_gaps: BTreeMap::new(),
             polls: BTreeMap::new(),
+            observers: Observers::select_for_replica(map, local),
+            former_observers: Vec::new(),
             join_times: ShardTimes::new(),
             last_join: (start_time, 0),
         }
@@ -70,6 +77,11 @@ impl Gaps {
         map: &ClusterMap,
     ) -> bool {
         self.records.retain(|gap, _| !map.is_dead(gap.replica));
+        let observers = Observers::select_for_replica(map, local.node);
+        if observers != self.observers {
+            self.former_observers
+                .push((now, std::mem::replace(&mut self.observers, observers)));
+        }
         let mut has_joined = false;
         for copyset in map
             .get_copysets()

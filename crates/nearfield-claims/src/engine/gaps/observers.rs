@@ -6,6 +6,7 @@ use nearfield_control::{ClusterMap, NodeId, QUORUM};
 
 use crate::limits::OBSERVER_COUNT;
 
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Observers {
     pub nodes: BTreeSet<NodeId>,
 }
@@ -14,7 +15,7 @@ impl Observers {
     /// Takes the nodes that follow `replica`, evenly from the other zones and then from its own.
     ///
     /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
-    /// on them until the shards of one side move, which is after its survivors were checked.
+    /// on them until a node joins or the shards of one move.
     pub fn select_for_replica(map: &ClusterMap, replica: NodeId) -> Self {
         let members = map
             .get_copysets()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use nearfield_control::{ClusterMap, Copyset, Incarnation};
+use nearfield_control::{ClusterMap, Copyset, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
 
 use super::Gaps;
@@ -17,8 +17,9 @@ pub(in crate::engine) struct SurvivorCheck {
     local_start_time: Time,
     /// This node has every outcome that was saved before this time.
     complete_until: Option<Time>,
-    /// How many more observers must deny a later gap.
-    required_count: usize,
+    /// Every set of observers that may have recorded a later gap. A quorum of each must deny one.
+    observer_sets: Vec<Observers>,
+    denying_nodes: BTreeSet<NodeId>,
     has_found_gap: bool,
     /// Whether a source has the disk of a lost member, and so everything saved on both of them.
     has_returned_disk: bool,
@@ -53,19 +54,30 @@ impl SurvivorCheck {
                 .flat_map(|next| &next.sources)
                 .any(|source| source.node == member.node)
         };
-        let observers = Observers::select_for_replica(map, local.node);
+        let join_time = gaps
+            .join_times
+            .overlapping(shards)
+            .map(|(_, time)| *time)
+            .max();
+        let complete_until = last_poll.filter(|time| Some(*time) >= join_time);
+        let observer_sets: Vec<Observers> = gaps
+            .former_observers
+            .iter()
+            .filter(|(end_time, _)| Some(*end_time + GAP_REPORT_VALIDITY) > complete_until)
+            .map(|(_, observers)| observers.clone())
+            .chain([gaps.observers.clone()])
+            .collect();
+        let live_observers = observer_sets
+            .iter()
+            .flat_map(|observers| &observers.nodes)
+            .filter_map(|node| map[*node].get_live_incarnation())
+            .collect();
         let check = Self {
             shards: shards.clone(),
             local_start_time: gaps.start_time,
-            complete_until: last_poll.filter(|time| {
-                Some(*time)
-                    >= gaps
-                        .join_times
-                        .overlapping(shards)
-                        .map(|(_, time)| *time)
-                        .max()
-            }),
-            required_count: observers.get_read_quorum(),
+            complete_until,
+            observer_sets,
+            denying_nodes: BTreeSet::new(),
             has_found_gap: false,
             has_returned_disk: lost_members.any(|member| {
                 is_source(member)
@@ -74,14 +86,7 @@ impl SurvivorCheck {
                         .contains(&member.generation)
             }),
         };
-        (
-            check,
-            observers
-                .nodes
-                .iter()
-                .filter_map(|node| map[*node].get_live_incarnation())
-                .collect(),
-        )
+        (check, live_observers)
     }
 
     /// Takes an observer's answer. Its delay only makes the times later, which is the safe side.
@@ -102,14 +107,17 @@ impl SurvivorCheck {
             || restart_time <= self.local_start_time
             || Some(restart_time + GAP_REPORT_VALIDITY) <= self.complete_until
         {
-            self.required_count = self.required_count.saturating_sub(1);
+            self.denying_nodes.insert(observer.node);
         }
     }
 
     /// Returns whether the shards may continue from this node, once that is known.
     pub fn get_decision(&self, awaits_observers: bool) -> Option<bool> {
+        let is_gap_denied = self.observer_sets.iter().all(|observers| {
+            observers.nodes.intersection(&self.denying_nodes).count() >= observers.get_read_quorum()
+        });
         // Nobody reports a gap of a member that has not joined yet, so only a poll excludes that one.
-        if self.has_found_gap || (self.required_count == 0 && self.complete_until.is_some()) {
+        if self.has_found_gap || (is_gap_denied && self.complete_until.is_some()) {
             Some(!self.has_found_gap)
         } else {
             (!awaits_observers).then_some(self.has_returned_disk)
