@@ -57,3 +57,6 @@ Closing that needs a sync before or at the start of every short run, which is wh
 
 The exception for an undetected rollback stays: one copy is on a missing disk, the other was restored from a backup of the same
 incarnation, and no third replica had it. Only refusing to recover from two disks would prevent it.
+
+One check was wrong. It required two process exits before `attempts-exhausted`. In one seed the second holder was cut off with its
+grant and declared dead, and exited only after the partition healed. The check now requires two incarnations that are dead in the map.

@@ -165,6 +165,13 @@ impl Simulation {
         }
     }
 
+    fn count_dead_incarnations(&self) -> usize {
+        let nodes = self.consensus.get_map().get_nodes().iter();
+        nodes
+            .map(|node| node.generation as usize - node.records.len())
+            .sum()
+    }
+
     /// The promises allow any request to fail, so this check keeps them from holding vacuously.
     fn check_failure_cause(&self, call: Call, failure: &Failure) {
         let subject = &self.workload.subjects[call.subject_index];
@@ -176,7 +183,8 @@ impl Simulation {
             ErrorCode::ProgressTimeout => !is_healthy || has_stall(&subject.request),
             ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
             ErrorCode::Unavailable => !is_healthy || self.may_be_in_doubt(subject.key),
-            ErrorCode::AttemptsExhausted => self.recorder.history.exits.len() >= 2,
+            // A holder that is evicted behind a partition has used its attempt before it exits.
+            ErrorCode::AttemptsExhausted => self.count_dead_incarnations() >= 2,
             _ => false,
         };
         assert!(
