@@ -219,10 +219,8 @@ fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
 fn nodes_that_join_after_a_gap_cannot_deny_it() {
     let mut cluster = Cluster::start(3);
     cluster.run_for_millis(20);
-    cluster
-        .network
-        .blocked_links
-        .extend([(2, 0), (0, 2), (2, 1), (1, 2)]);
+    let links = (0..9).flat_map(|node| [(2, node), (node, 2)]);
+    cluster.network.blocked_links.extend(links);
     cluster.expect_outcomes(Call::Claim, 0, 0..30);
     (3..9).for_each(|node| cluster.start_node(node));
     cluster.run_for_millis(5000);
