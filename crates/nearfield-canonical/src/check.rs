@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use crate::head::{self, Head};
 use crate::number::{decode_float, encode_float};
+use crate::scan::is_ascii;
 use crate::{Error, MAX_DEPTH, MAX_PARAMS_BYTES, Reason, canonicalize_cbor};
 
 /// Whether `input` is valid parameters in canonical form.
@@ -31,6 +32,9 @@ pub fn validate_canonical(input: &[u8]) -> Result<(), Error> {
 /// Returns the bytes after one canonical value that `depth` containers enclose.
 #[inline(always)]
 pub fn skip_value(input: &[u8], depth: usize) -> Option<&[u8]> {
+    if let Some((_, rest)) = split_short_text(input) {
+        return Some(rest);
+    }
     let (head, rest) = Head::split(input)?;
     match head.get_major_type() {
         head::TAG.. => is_canonical_simple(head).then_some(rest),
@@ -55,7 +59,26 @@ fn is_canonical_simple(head: Head) -> bool {
 #[inline(always)]
 fn split_text(head: Head, input: &[u8]) -> Option<(&[u8], &[u8])> {
     let (text, rest) = input.split_at_checked(head.argument.try_into().ok()?)?;
-    (text.is_ascii() || str::from_utf8(text).is_ok()).then_some((text, rest))
+    str::from_utf8(text).is_ok().then_some((text, rest))
+}
+
+/// Splits the commonest item from `input`: canonical ASCII text of under 256 bytes.
+#[inline(always)]
+fn split_short_text(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    const ONE_BYTE_LENGTH: u8 = head::TEXT | 24;
+    let (length, rest) = match *input {
+        [initial @ head::TEXT..ONE_BYTE_LENGTH, ref rest @ ..] => (initial - head::TEXT, rest),
+        [ONE_BYTE_LENGTH, length @ 24..=u8::MAX, ref rest @ ..] => (length, rest),
+        _ => return None,
+    };
+    rest.split_at_checked(length.into())
+        .filter(|(text, _)| is_ascii(text))
+}
+
+#[cold]
+fn split_key(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (head, rest) = Head::split(input)?;
+    split_text(head, rest).filter(|_| head.get_major_type() == head::TEXT && head.is_shortest())
 }
 
 #[inline(never)]
@@ -67,11 +90,7 @@ fn skip_elements(input: &[u8], count: u64, depth: usize) -> Option<&[u8]> {
 fn skip_entries(mut input: &[u8], count: u64, depth: usize) -> Option<&[u8]> {
     let mut previous_key = None;
     for _ in 0..count {
-        let (head, rest) = Head::split(input)?;
-        if head.get_major_type() != head::TEXT || !head.is_shortest() {
-            return None;
-        }
-        let (text, rest) = split_text(head, rest)?;
+        let (text, rest) = split_short_text(input).or_else(|| split_key(input))?;
         // The order of encoded text keys is by length, then by content.
         let key = Some((text.len(), text));
         if key <= previous_key {

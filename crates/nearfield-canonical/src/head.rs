@@ -68,14 +68,24 @@ impl Head {
     /// Whether no shorter head holds the same integer or length.
     #[inline]
     pub fn is_shortest(self) -> bool {
-        self.initial & !MAJOR_MASK < 24 || self == Self::new(self.get_major_type(), self.argument)
+        match self.initial & !MAJOR_MASK {
+            0..24 => true,
+            24 => self.argument >= 24,
+            25 => self.argument > 0xff,
+            26 => self.argument > 0xffff,
+            _ => self.argument > 0xffff_ffff,
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(self, output: &mut Vec<u8>) {
         output.push(self.initial);
-        if let Some(exponent) = (self.initial & !MAJOR_MASK).checked_sub(24) {
-            output.extend_from_slice(&self.argument.to_be_bytes()[8 - (1 << exponent)..]);
+        match self.initial & !MAJOR_MASK {
+            0..24 => {}
+            24 => output.push(self.argument as u8),
+            25 => output.extend((self.argument as u16).to_be_bytes()),
+            26 => output.extend((self.argument as u32).to_be_bytes()),
+            _ => output.extend(self.argument.to_be_bytes()),
         }
     }
 }

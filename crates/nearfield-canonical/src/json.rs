@@ -5,7 +5,9 @@
 
 use std::borrow::Cow;
 
+use crate::head::Head;
 use crate::number::Decimal;
+use crate::scan::{count_unescaped_bytes, parse_plain_integer};
 use crate::writer::Writer;
 use crate::{Error, Reason, check_size, head};
 
@@ -63,6 +65,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Skips whitespace and returns the first byte of the next token.
+    #[inline(always)]
     fn peek_token(&mut self) -> Option<u8> {
         while let Some(b' ' | b'\t' | b'\r' | b'\n') = self.peek_byte() {
             self.offset += 1;
@@ -139,9 +142,18 @@ impl<'a> Parser<'a> {
     }
 
     /// Parses the string whose opening quote is at the current offset.
+    #[inline(always)]
     fn parse_string(&mut self) -> Result<Cow<'a, str>, Error> {
         self.offset += 1;
-        let mut text = Cow::Borrowed(self.take_unescaped());
+        let text = self.take_unescaped();
+        if self.consume_prefix(b"\"") {
+            return Ok(Cow::Borrowed(text));
+        }
+        self.parse_string_remainder(text.into()).map(Cow::Owned)
+    }
+
+    /// Appends the rest of a string with escapes to `text`.
+    fn parse_string_remainder(&mut self, mut text: String) -> Result<String, Error> {
         loop {
             match self.peek_byte() {
                 Some(b'"') => {
@@ -149,8 +161,8 @@ impl<'a> Parser<'a> {
                     return Ok(text);
                 }
                 Some(b'\\') => {
-                    text.to_mut().push(self.parse_escape()?);
-                    text.to_mut().push_str(self.take_unescaped());
+                    text.push(self.parse_escape()?);
+                    text.push_str(self.take_unescaped());
                 }
                 Some(_) => return Err(self.build_error(Reason::ControlCharacter)),
                 None => return Err(self.build_error(Reason::UnexpectedEnd)),
@@ -159,18 +171,10 @@ impl<'a> Parser<'a> {
     }
 
     /// Consumes string content up to the next quote, backslash or control character.
+    #[inline(always)]
     fn take_unescaped(&mut self) -> &'a str {
-        let is_plain = |byte: u8| (byte != b'"') & (byte != b'\\') & (byte >= b' ');
         let start = self.offset;
-        // A fold without an early exit compiles to vector instructions.
-        while let Some(block) = self.get_remaining().first_chunk::<16>()
-            && block.iter().fold(true, |all, &byte| all & is_plain(byte))
-        {
-            self.offset += block.len();
-        }
-        while self.peek_byte().is_some_and(is_plain) {
-            self.offset += 1;
-        }
+        self.offset += count_unescaped_bytes(self.get_remaining());
         &self.text[start..self.offset]
     }
 
@@ -237,6 +241,11 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_number(&mut self) -> Result<(), Error> {
+        if let Some((value, length)) = parse_plain_integer(self.get_remaining()) {
+            self.offset += length;
+            self.writer.write_number(Head::new(head::UNSIGNED, value));
+            return Ok(());
+        }
         let start = self.offset;
         self.consume_prefix(b"-");
         let integer_digits = if self.consume_prefix(b"0") {

@@ -24,6 +24,7 @@ mod json;
 mod number;
 mod reader;
 mod render;
+mod scan;
 mod value;
 mod writer;
 

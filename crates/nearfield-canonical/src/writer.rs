@@ -3,6 +3,8 @@
 //! Values are appended in input order. Closing a container patches its length and, for a map whose
 //! keys arrived unsorted, reorders its entries, so no tree of values is built.
 
+use std::cmp::Ordering;
+
 use crate::head::{self, Head};
 use crate::{Error, MAX_DEPTH, Reason, check_size};
 
@@ -21,6 +23,14 @@ struct Entry {
 impl Entry {
     fn get_key<'a>(&self, output: &'a [u8]) -> &'a [u8] {
         &output[self.start as usize..self.key_end as usize]
+    }
+
+    /// Encoded text keys are ordered by length, then by content.
+    #[inline(always)]
+    fn compare_keys(&self, other: &Self, output: &[u8]) -> Ordering {
+        (self.key_end - self.start)
+            .cmp(&(other.key_end - other.start))
+            .then_with(|| self.get_key(output).cmp(other.get_key(output)))
     }
 
     fn format_key(&self, output: &[u8]) -> String {
@@ -62,16 +72,19 @@ impl Writer {
         self.output.push(initial);
     }
 
+    #[inline(always)]
     pub fn write_number(&mut self, number: Head) {
         number.encode(&mut self.output);
     }
 
     /// Writes a text or byte string, as `major` selects.
+    #[inline(always)]
     pub fn write_string(&mut self, major: u8, content: &[u8]) {
         Head::new(major, content.len() as u64).encode(&mut self.output);
         self.output.extend_from_slice(content);
     }
 
+    #[inline(always)]
     pub fn write_key(&mut self, key: &[u8], input_offset: usize) {
         let start = self.output.len() as u32;
         self.write_string(head::TEXT, key);
@@ -130,13 +143,13 @@ impl Writer {
     fn sort_entries(&mut self, container: &Container) -> Result<(), Error> {
         let output = &self.output;
         let entries = &mut self.entries[container.first_entry_index..];
-        if entries.is_sorted_by(|left, right| left.get_key(output) < right.get_key(output)) {
+        if entries.is_sorted_by(|left, right| left.compare_keys(right, output).is_lt()) {
             return Ok(());
         }
-        entries.sort_unstable_by_key(|entry| entry.get_key(output));
+        entries.sort_unstable_by(|left, right| left.compare_keys(right, output));
         if let Some([left, right]) = entries
             .array_windows()
-            .find(|[left, right]| left.get_key(output) == right.get_key(output))
+            .find(|[left, right]| left.compare_keys(right, output).is_eq())
         {
             let reason = Reason::DuplicateKey(left.format_key(output));
             let offset = left.input_offset.max(right.input_offset) as usize;

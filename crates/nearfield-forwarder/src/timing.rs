@@ -42,6 +42,10 @@ const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_mil
 
 /// Returns how long before a device's deadline the edge sends `deadline-exceeded`, so that the
 /// reply arrives in time.
+#[inline]
 pub fn get_deadline_margin(timeout: Duration) -> Duration {
-    (timeout / 20).clamp(Duration::from_millis(2), Duration::from_millis(50))
+    match timeout.as_secs() {
+        0 => (timeout / 20).max(Duration::from_millis(2)),
+        _ => Duration::from_millis(50),
+    }
 }

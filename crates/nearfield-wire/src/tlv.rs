@@ -1,5 +1,7 @@
 //! The type-length-value encoding of NDN packet format 0.3.
 
+use std::hint::cold_path;
+
 use crate::PacketError;
 
 /// Splits a variable-length number from the front of `input`.
@@ -21,8 +23,22 @@ fn split_number(input: &[u8]) -> Option<(u64, &[u8])> {
 }
 
 /// Returns the type, the declared length and the bytes after the header, if the header is whole.
-#[inline]
+#[inline(always)]
 pub fn split_header(input: &[u8]) -> Option<(u64, usize, &[u8])> {
+    // Nearly every element has a one-byte type and a length below 65,536.
+    match *input {
+        [tlv_type @ 0..=252, length @ 0..=252, ref rest @ ..] => {
+            return Some((tlv_type.into(), length.into(), rest));
+        }
+        [tlv_type @ 0..=252, 253, high, low, ref rest @ ..] => {
+            return Some((
+                tlv_type.into(),
+                u16::from_be_bytes([high, low]).into(),
+                rest,
+            ));
+        }
+        _ => cold_path(),
+    }
     let (tlv_type, rest) = split_number(input)?;
     let (length, rest) = split_number(rest)?;
     Some((
@@ -40,7 +56,7 @@ pub fn get_frame_length(input: &[u8]) -> Option<usize> {
 }
 
 /// Removes one TLV from the front of `input` and returns its type and value.
-#[inline]
+#[inline(always)]
 pub fn read_element<'a>(input: &mut &'a [u8]) -> Result<(u64, &'a [u8]), PacketError> {
     let (tlv_type, length, rest) = split_header(input).ok_or(PacketError::Truncated)?;
     let (value, rest) = rest
@@ -66,8 +82,10 @@ const fn get_number_size(number: u64) -> usize {
     match number {
         0..=252 => 1,
         253..=0xffff => 3,
-        0x1_0000..=0xffff_ffff => 5,
-        _ => 9,
+        _ => {
+            cold_path();
+            if number <= 0xffff_ffff { 5 } else { 9 }
+        }
     }
 }
 
@@ -107,13 +125,24 @@ fn emit_number(number: u64, emit: &mut impl FnMut(&[u8])) {
 /// Passes the encoded type and length to `emit`.
 #[inline(always)]
 pub(crate) fn emit_header(tlv_type: u64, length: usize, mut emit: impl FnMut(&[u8])) {
-    emit_number(tlv_type, &mut emit);
-    emit_number(length as u64, &mut emit);
+    match (tlv_type, length) {
+        (0..=252, 0..=252) => emit(&[tlv_type as u8, length as u8]),
+        (0..=252, 253..=0xffff) => emit(&[tlv_type as u8, 253, (length >> 8) as u8, length as u8]),
+        _ => {
+            emit_number(tlv_type, &mut emit);
+            emit_number(length as u64, &mut emit);
+        }
+    }
 }
 
 #[inline(always)]
 pub fn write_header(buffer: &mut Vec<u8>, tlv_type: u64, length: usize) {
-    emit_header(tlv_type, length, |bytes| buffer.extend_from_slice(bytes));
+    emit_header(
+        tlv_type,
+        length,
+        #[inline(always)]
+        |bytes| buffer.extend_from_slice(bytes),
+    );
 }
 
 #[inline(always)]
@@ -122,13 +151,17 @@ pub fn write_element(buffer: &mut Vec<u8>, tlv_type: u64, value: &[u8]) {
     buffer.extend_from_slice(value);
 }
 
-#[inline]
+#[inline(always)]
 pub fn write_integer(buffer: &mut Vec<u8>, tlv_type: u64, integer: u64) {
-    write_element(
-        buffer,
-        tlv_type,
-        &integer.to_be_bytes()[8 - get_integer_width(integer)..],
-    );
+    // A length that is constant in its branch makes the copy one instruction.
+    match u8::try_from(integer) {
+        Ok(byte) => write_element(buffer, tlv_type, &[byte]),
+        Err(_) => write_element(
+            buffer,
+            tlv_type,
+            &integer.to_be_bytes()[8 - get_integer_width(integer)..],
+        ),
+    }
 }
 
 /// TLV type numbers. Those from 128 to 252 and from 900 are Nearfield's own.

@@ -60,7 +60,7 @@ impl<'a> Envelope<'a> {
     }
 
     /// Writes everything that precedes the `length` value bytes of a packet of type `packet_type`.
-    #[inline]
+    #[inline(always)]
     pub fn encode_headers(&self, buffer: &mut Vec<u8>, packet_type: u64, length: usize) {
         let packet_size = tlv::get_element_size(packet_type, length);
         let token = Some(self.token).filter(|token| !token.is_empty());
@@ -76,7 +76,9 @@ impl<'a> Envelope<'a> {
         buffer.reserve(tlv::get_element_size(types::LP_PACKET, fields_size));
         if headers_size > 0 {
             tlv::write_header(buffer, types::LP_PACKET, fields_size);
-            if let Some(token) = token {
+            if let Some(token) = self.token.as_array::<8>() {
+                tlv::write_element(buffer, types::PIT_TOKEN, token);
+            } else if let Some(token) = token {
                 tlv::write_element(buffer, types::PIT_TOKEN, token);
             }
             if let Some(bits) = flags {
