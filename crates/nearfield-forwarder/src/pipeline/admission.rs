@@ -113,6 +113,11 @@ impl<O: Observer> Forwarder<O> {
             self.admit_hashed_params(now, arrival, &target, params, out);
             return Ok(());
         }
+        // A native device's parameters are nearly always canonical, and checking that takes as long as
+        // the lookup's cache miss.
+        let short_hash = (native_token.is_some()
+            && interest.params.len() <= MAX_INLINE_PARAMS_BYTES)
+            .then(|| self.prepare_lookup(target.to_identity(interest.params)));
         let params = match BlobReference::decode(interest.params).filter(|_| native_token.is_some())
         {
             Some(reference) => {
@@ -134,7 +139,11 @@ impl<O: Observer> Forwarder<O> {
             true => NameDigest::Canonical(*name_digest),
             false => NameDigest::Other(*name_digest),
         };
-        self.admit_params(now, create_arrival(now, name_digest), &target, params, out);
+        let arrival = Arrival {
+            short_hash: short_hash.filter(|_| is_canonical_name),
+            ..create_arrival(now, name_digest)
+        };
+        self.admit_params(now, arrival, &target, params, out);
         Ok(())
     }
 

@@ -158,6 +158,7 @@ impl<O: Observer> Forwarder<O> {
                     waiter,
                     scope: entry.scope,
                     uploads: uploads.clone(),
+                    short_hash: None,
                     last_progress: if entry.awaits_first_route {
                         entry.last_progress
                     } else {

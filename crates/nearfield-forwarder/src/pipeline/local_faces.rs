@@ -47,7 +47,7 @@ impl<O: Observer> Forwarder<O> {
             .clone();
         self.replier.statistics.requests += 1;
         let event_count = self.replier.local_events.len();
-        let function = request.function.parse::<FunctionName>();
+        let function = self.fib.parse_function_name(request.function);
         let admission = match &function {
             Ok(function) => self.admit_local_request(now, &face, function, request, out),
             Err(error) => Err((ErrorCode::UnknownFunction, error.to_string())),

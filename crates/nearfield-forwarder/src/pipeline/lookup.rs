@@ -24,6 +24,8 @@ pub struct Arrival {
     pub uploads: Vec<(Sha256Digest, Bytes)>,
     /// The progress timeout of a new entry counts from here.
     pub last_progress: Time,
+    /// The result of [`Forwarder::prepare_lookup`], if admission has called it for this identity.
+    pub short_hash: Option<u32>,
 }
 
 impl Arrival {
@@ -34,6 +36,7 @@ impl Arrival {
             scope: InterestFlags::empty(),
             uploads: Vec::new(),
             last_progress: now,
+            short_hash: None,
         }
     }
 }
@@ -51,9 +54,11 @@ impl<O: Observer> Forwarder<O> {
             scope,
             mut uploads,
             last_progress,
+            short_hash,
         } = arrival;
         let identity = request.get_identity();
-        let short_hash = self.compute_short_hash(identity);
+        let short_hash = short_hash.unwrap_or_else(|| self.compute_short_hash(identity));
+        debug_assert_eq!(short_hash, self.compute_short_hash(identity));
         if self.fib.has_version_lease(now)
             && let Some(content) = self.content_store.find(now, short_hash, identity)
         {
@@ -97,6 +102,14 @@ impl<O: Observer> Forwarder<O> {
         if pending.is_none() {
             self.forward_new_entry(now, id, out);
         }
+    }
+
+    /// Returns the short hash of `identity`, and starts loading what its lookup will read.
+    #[inline]
+    pub(super) fn prepare_lookup(&self, identity: IdentityRef<'_>) -> u32 {
+        let short_hash = self.compute_short_hash(identity);
+        self.content_store.prefetch_bucket(short_hash);
+        short_hash
     }
 
     #[inline]

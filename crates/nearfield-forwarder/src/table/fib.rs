@@ -6,7 +6,7 @@ use std::rc::Rc;
 use hashbrown::HashMap;
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, VERSION_LEASE};
-use nearfield_wire::{FunctionName, IdentityRef, Shard, Time};
+use nearfield_wire::{FunctionName, IdentityRef, NameError, Shard, Time};
 use smallvec::SmallVec;
 
 use super::next_hop::{HopIndex, Locality, NextHop};
@@ -89,6 +89,8 @@ pub struct Fib {
     /// Routes are never removed, because pending entries refer to them by index.
     routes: Vec<Route>,
     route_indexes: HashMap<FunctionName, usize>,
+    /// The same keys as text, so that an HTTP call parses no name.
+    names: HashMap<String, FunctionName>,
     /// The next hops that replicate each shard. Empty on an edge router.
     replicas: Vec<SmallVec<[HopIndex; 4]>>,
     /// The send time of the latest completed round trip. Announcements precede replies on a link,
@@ -145,6 +147,13 @@ impl Fib {
         (0..)
             .zip(&mut self.hops)
             .filter_map(|(index, hop)| Some((HopIndex(index), hop.as_mut()?)))
+    }
+
+    #[inline]
+    pub fn parse_function_name(&self, text: &str) -> Result<FunctionName, NameError> {
+        self.names
+            .get(text)
+            .map_or_else(|| text.parse(), |name| Ok(name.clone()))
     }
 
     /// Finds the route of a function that some next hop lists.
@@ -282,6 +291,10 @@ impl Fib {
             .or_insert(self.routes.len());
         let create_target = || Target::new(index, description, &description.version);
         if index == self.routes.len() {
+            self.names.insert(
+                description.function.to_string(),
+                description.function.clone(),
+            );
             self.routes.push(Route {
                 description: description.clone(),
                 active: create_target(),
