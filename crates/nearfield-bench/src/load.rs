@@ -41,7 +41,7 @@ fn send_message(message: &LoadMessage) -> Result<()> {
 }
 
 async fn run_devices(assignment: Assignment) -> Result<()> {
-    let reactor = Reactor::new(Fleet::new(&assignment)?, build_dialer(&assignment)?)?;
+    let reactor = Reactor::new(Fleet::new(&assignment)?, build_dialer(&assignment)?);
     let connected_count = connect_devices(&reactor).await;
     send_message(&LoadMessage::Ready { connected_count })?;
 

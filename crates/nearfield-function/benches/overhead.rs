@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Parser;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_function::{Command, Event, Execution, Runner, RunnerOptions};
-use nearfield_server::{PreciseTimer, read_clock};
+use nearfield_server::{read_clock, sleep_until};
 use serde_json::json;
 
 const IDLE_PERIOD: Duration = Duration::from_millis(2);
@@ -114,11 +114,11 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
 
 /// The lower bound for a stand-in: how late the machine wakes from a sleep of the same length.
 async fn measure_timer_delay() -> Result<()> {
-    let (mut timer, mut delays) = (PreciseTimer::new()?, Vec::new());
+    let mut delays = Vec::new();
     let case_start = Instant::now();
     while case_start.elapsed() < CASE_DURATION {
         let deadline = read_clock() + STAND_IN_RUNTIME;
-        timer.sleep_until(deadline).await;
+        sleep_until(deadline).await;
         delays.push(read_clock() - deadline);
     }
     print_percentiles("Bare timer", &mut delays);

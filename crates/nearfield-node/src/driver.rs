@@ -110,4 +110,10 @@ impl Endpoint for Driver {
     fn poll_timeout(&self) -> Option<Time> {
         self.node.poll_timeout()
     }
+
+    fn count_pending_requests(&self) -> usize {
+        self.node
+            .get_executor()
+            .map_or(0, |executor| executor.count_jobs())
+    }
 }

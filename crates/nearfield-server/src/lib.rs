@@ -17,10 +17,12 @@ mod yielding_stream;
 
 pub use admin_client::{AdminClient, AdminError};
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
-pub use clock::{PreciseTimer, read_clock};
+pub use clock::read_clock;
 pub use handshake::{DeviceCredentials, connect_device};
 pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use reactor::{Dialer, Links, Reactor};
-pub use runtime::{Runtime, Task, consume_budget, create_runtime, spawn_scoped_task, spawn_task};
+pub use runtime::{
+    Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
+};
 pub use socket::{BoxedStream, Socket, Stream};
 pub use yielding_stream::{YieldingStream, grow_buffer};

@@ -3,6 +3,7 @@
 //! Each face has a task that reads it. One driver task runs after the readers that were ready
 //! together, ends the batch and writes each face once, so load turns into larger writes.
 
+mod batching;
 mod connections;
 mod framer;
 mod links;
@@ -11,7 +12,6 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -19,13 +19,15 @@ use std::task::{Context, Poll, Waker};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
 
+use batching::Batching;
 pub use connections::Dialer;
 use framer::{Framer, FramerEvent};
 pub use links::Links;
 
 use crate::authenticator::Authenticator;
+use crate::runtime::{Timer, delay_next_poll};
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{PreciseTimer, Stream, Task, read_clock, spawn_task};
+use crate::{Stream, Task, read_clock, spawn_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -44,6 +46,7 @@ struct Core<E> {
     read_buffer: Box<[u8]>,
     /// The bytes of incomplete frames, over all faces.
     partial_frame_bytes: usize,
+    batching: Batching,
     /// `None` while the driver is scheduled.
     driver: Option<Waker>,
 }
@@ -64,14 +67,15 @@ impl<E> Clone for Reactor<E> {
 
 impl<E: Endpoint + 'static> Reactor<E> {
     /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
-    pub fn new(endpoint: E, dialer: Dialer) -> io::Result<Self> {
-        let mut timer = PreciseTimer::new()?;
+    pub fn new(endpoint: E, dialer: Dialer) -> Self {
+        let mut timer = Timer::default();
         let read_buffer = vec![0; BYTES_PER_TURN].into();
         let core = Core {
             endpoint,
             links: Links::default(),
             read_buffer,
             partial_frame_bytes: 0,
+            batching: Batching::default(),
             driver: None,
         };
         let authenticator = match &dialer {
@@ -90,7 +94,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             Poll::<()>::Pending
         }));
         spawn_task(reactor.clone().announce_revocations());
-        Ok(reactor)
+        reactor
     }
 
     /// Gives the endpoint an event from another task. It must not be called from a handler.
@@ -136,7 +140,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }
     }
 
-    fn end_batch(&self, context: &mut Context<'_>, timer: &mut PreciseTimer) {
+    fn end_batch(&self, context: &mut Context<'_>, timer: &mut Timer) {
         let mut core = self.0.core.borrow_mut();
         let Core {
             endpoint,
@@ -209,6 +213,7 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
             links,
             read_buffer,
             partial_frame_bytes,
+            batching,
             ..
         } = core;
         links.register_task(face, context.waker());
@@ -225,22 +230,30 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
             }
             byte_count += input.filled().len();
             let now = read_clock();
-            framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
-                _ if links.get_open_stream(face).is_none() => {}
-                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                    reactor.handle_hello(&frame, links)
+            framer.split_frames(input.filled(), partial_frame_bytes, |event| {
+                batching.count_frame();
+                match event {
+                    _ if links.get_open_stream(face).is_none() => {}
+                    FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                        reactor.handle_hello(&frame, links)
+                    }
+                    FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                        endpoint.handle_frame(now, face, frame, links)
+                    }
+                    FramerEvent::Frame(Cow::Owned(frame)) => {
+                        endpoint.handle_owned_frame(now, face, frame, links)
+                    }
+                    FramerEvent::Refused { .. } if is_node => links.close(face),
+                    FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                        framer::encode_refusal(buffer, head, &failure)
+                    }),
                 }
-                FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                    endpoint.handle_frame(now, face, frame, links)
-                }
-                FramerEvent::Frame(Cow::Owned(frame)) => {
-                    endpoint.handle_owned_frame(now, face, frame, links)
-                }
-                FramerEvent::Refused { .. } if is_node => links.close(face),
-                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
-                    framer::encode_refusal(buffer, head, &failure)
-                }),
             });
+            if let Some(interval) =
+                batching.update_poll_interval(now, || endpoint.count_pending_requests())
+            {
+                delay_next_poll(interval);
+            }
         }
         Poll::Ready(true)
     }

@@ -6,6 +6,7 @@
 
 mod poller;
 mod queue;
+mod timers;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -14,14 +15,20 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 pub use async_task::Task;
 use async_task::{ScheduleInfo, WithInfo};
 use slab::Slab;
 
 use poller::Poller;
-pub(crate) use poller::{Direction, Registration, SourceKind};
+pub(crate) use poller::{Direction, Registration};
 use queue::RunQueue;
+pub(crate) use timers::Timer;
+use timers::TimerQueue;
+pub use timers::sleep_until;
+
+use crate::read_clock;
 
 /// The most tasks that run between two polls of the descriptors.
 const MAX_TASKS_PER_TURN: usize = 2 * poller::MAX_EVENTS;
@@ -36,10 +43,12 @@ thread_local! {
 struct EventLoop {
     poller: Poller,
     queue: Arc<RunQueue>,
+    timers: RefCell<TimerQueue>,
     /// Every unfinished task, so that the runtime can drop them.
     tasks: RefCell<Slab<Waker>>,
     /// What is left of the running task's [`TASK_BUDGET`].
     budget: Cell<u32>,
+    poll_delay: Cell<Option<Duration>>,
 }
 
 impl EventLoop {
@@ -76,16 +85,22 @@ pub struct Runtime {
 /// Creates the runtime that this crate's sockets, timers and tasks need.
 pub fn create_runtime() -> io::Result<Runtime> {
     let queue = Arc::new(RunQueue::new()?);
+    let timers = TimerQueue::new()?;
     let background = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
         .build()?;
     Ok(Runtime {
         event_loop: Rc::new(EventLoop {
-            poller: Poller::new(queue.get_wakeup_descriptor())?,
+            poller: Poller::new(&[
+                queue.get_wakeup_descriptor(),
+                timers.get_wakeup_descriptor(),
+            ])?,
             queue,
+            timers: timers.into(),
             tasks: RefCell::default(),
             budget: Cell::default(),
+            poll_delay: Cell::default(),
         }),
         background_handle: background.handle().clone(),
         background: Some(background).into(),
@@ -99,11 +114,14 @@ impl Runtime {
         let EventLoop {
             poller,
             queue,
+            timers,
             budget,
+            poll_delay,
             ..
         } = &*self.event_loop;
         let (mut future, waker) = (pin!(future), Waker::from(queue.clone()));
         waker.wake_by_ref();
+        let mut turn_start = read_clock();
         loop {
             budget.set(TASK_BUDGET);
             if queue.take_main_wakeup()
@@ -115,7 +133,17 @@ impl Runtime {
                 budget.set(TASK_BUDGET);
                 task.run();
             }
-            poller.dispatch_events(queue.try_park(), || queue.unpark());
+            let may_block = queue.try_park();
+            if let Some(interval) = poll_delay.take()
+                && may_block
+            {
+                std::thread::sleep(turn_start + interval - read_clock());
+            }
+            let may_block = may_block && timers.borrow_mut().try_arm_descriptor();
+            poller.dispatch_events(may_block, || queue.unpark());
+            turn_start = read_clock();
+            // Timers follow sockets, so that after a pause queued input precedes timeouts.
+            timers.borrow_mut().wake_expired_timers(turn_start);
             queue.resume_yielded_tasks();
         }
     }
@@ -147,6 +175,11 @@ impl Drop for Runtime {
             background.shutdown_background();
         }
     }
+}
+
+/// Lets events accumulate until `interval` after this turn began, unless a task has work left.
+pub(crate) fn delay_next_poll(interval: Duration) {
+    with_event_loop(|event_loop| event_loop.poll_delay.set(Some(interval)));
 }
 
 /// Yields now and then, so that a loop which always finds work does not starve the other tasks.

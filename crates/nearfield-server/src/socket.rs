@@ -12,7 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::runtime::{Direction, Registration, SourceKind};
+use crate::runtime::{Direction, Registration};
 
 /// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
 /// recovers from a partition sooner than TCP's exponential backoff, which could outlast a lease.
@@ -38,7 +38,7 @@ pub struct Socket(Registration);
 impl Socket {
     /// `socket` must be non-blocking.
     pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
-        Registration::new(socket.into(), SourceKind::Socket).map(Self)
+        Registration::new(socket.into()).map(Self)
     }
 }
 

@@ -1,8 +1,6 @@
 use std::time::Duration;
 
-use nearfield_server::{
-    Dialer, PreciseTimer, Reactor, Socket, create_runtime, read_clock, spawn_task,
-};
+use nearfield_server::{Dialer, Reactor, Socket, create_runtime, spawn_task};
 use nearfield_wire::{
     ChunkedData, Content, Data, Endpoint, FaceId, IdentityRef, Outbox, Peer, Signature, Time, tlv,
 };
@@ -42,7 +40,7 @@ impl Endpoint for Echo {
 
 fn run_with_reactor(test: impl AsyncFnOnce(Reactor<Echo>)) {
     create_runtime().unwrap().block_on(async {
-        let reactor = Reactor::new(Echo::default(), Dialer::Device(Box::new(|_| None))).unwrap();
+        let reactor = Reactor::new(Echo::default(), Dialer::Device(Box::new(|_| None)));
         tokio::time::timeout(Duration::from_secs(60), test(reactor))
             .await
             .unwrap();
@@ -175,20 +173,5 @@ fn input_that_arrived_during_a_pause_precedes_the_timeout() {
             reactor.inspect(|echo| echo.events.clone()),
             ["frame", "timeout"]
         );
-    });
-}
-
-#[test]
-fn timer_never_ends_early_after_a_cancelled_sleep() {
-    create_runtime().unwrap().block_on(async {
-        let mut timer = PreciseTimer::new().unwrap();
-        let start = read_clock();
-        let _ = tokio::time::timeout(
-            Duration::ZERO,
-            timer.sleep_until(start + Duration::from_millis(10)),
-        )
-        .await;
-        timer.sleep_until(start + Duration::from_millis(30)).await;
-        assert!(read_clock() - start >= Duration::from_millis(30));
     });
 }

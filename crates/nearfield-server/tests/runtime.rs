@@ -3,8 +3,11 @@ use std::future::pending;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::time::Duration;
 
-use nearfield_server::{Socket, create_runtime, spawn_scoped_task, spawn_task};
+use nearfield_server::{
+    Socket, create_runtime, read_clock, sleep_until, spawn_scoped_task, spawn_task,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -94,5 +97,25 @@ fn a_socket_that_is_always_readable_does_not_starve_another() {
         });
         assert_eq!(socket.read_u8().await.unwrap(), 1);
         assert!(read_count.get() < BYTE_COUNT / 10);
+    });
+}
+
+#[test]
+fn timers_expire_in_order_and_never_early() {
+    create_runtime().unwrap().block_on(async {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let start = read_clock() + Duration::from_secs(1);
+        let mut handles = Vec::from([30, 5, 20, 10].map(|delay_ms| {
+            let (sender, deadline) = (sender.clone(), start + Duration::from_millis(delay_ms));
+            spawn_scoped_task(async move {
+                sleep_until(deadline).await;
+                sender.send((delay_ms, read_clock() >= deadline)).unwrap();
+            })
+        }));
+        yield_now().await;
+        drop(handles.remove(1));
+        for delay_ms in [10, 20, 30] {
+            assert_eq!(receiver.recv().await, Some((delay_ms, true)));
+        }
     });
 }

@@ -48,12 +48,11 @@ pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSe
     std::thread::Builder::new()
         .name("nearfield-client".into())
         .spawn(move || {
-            let outcome = create_runtime().and_then(|runtime| {
+            let outcome = create_runtime().map(|runtime| {
                 runtime.block_on(async {
-                    let reactor = start_reactor(&config)?;
+                    let reactor = start_reactor(&config);
                     let _ = startup_sender.send(Ok(()));
                     run_instructions(reactor, instructions, config).await;
-                    Ok(())
                 })
             });
             let _ = startup_sender.send(outcome);
@@ -62,7 +61,7 @@ pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSe
     Ok(sender)
 }
 
-fn start_reactor(config: &ClientConfig) -> io::Result<Reactor<Driver>> {
+fn start_reactor(config: &ClientConfig) -> Reactor<Driver> {
     let ClientConfig {
         edges,
         credentials,
@@ -80,9 +79,9 @@ fn start_reactor(config: &ClientConfig) -> io::Result<Reactor<Driver>> {
     let reactor = Reactor::new(
         driver,
         Dialer::Device(Box::new(move |_| credentials.clone())),
-    )?;
+    );
     reactor.with(|driver, now, out| driver.device.start(now, out));
-    Ok(reactor)
+    reactor
 }
 
 async fn run_instructions(

@@ -106,6 +106,10 @@ impl<S: Storage> Executor<S> {
             .set_ready_workers(function_index, ready_count);
     }
 
+    pub fn count_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
     /// Takes time in proportion to the number of jobs.
     pub fn get_statistics(&self) -> Statistics {
         let executions = self.jobs.values().filter_map(|job| match job.phase {

@@ -302,4 +302,8 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         Some(transfer_times.into_iter().flatten().fold(time, Time::min))
             .filter(|&time| time != Time::MAX)
     }
+
+    fn count_pending_requests(&self) -> usize {
+        self.pit.get_entry_count()
+    }
 }

@@ -5,13 +5,11 @@ mod host;
 pub(crate) mod ocr;
 pub(crate) mod stack_plan;
 
-use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_server::{PreciseTimer, read_clock};
-use nearfield_wire::Time;
+use nearfield_server::{read_clock, sleep_until};
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 use sha2::{Digest, Sha256};
@@ -50,8 +48,6 @@ pub(crate) struct StandIn {
     host: Arc<StandInHost>,
     plan_execution: Planner,
     cpu_share: f64,
-    /// Reusing a timer makes a sleep cost one system call.
-    idle_timers: RefCell<Vec<PreciseTimer>>,
 }
 
 impl StandIn {
@@ -60,7 +56,6 @@ impl StandIn {
             host: Arc::new(host),
             plan_execution,
             cpu_share,
-            idle_timers: RefCell::default(),
         }
     }
 
@@ -83,36 +78,24 @@ impl StandIn {
         });
         let end_time = start_time + plan.runtime;
         while read_clock() + REPORT_INTERVAL < end_time {
-            self.sleep_until(read_clock() + REPORT_INTERVAL).await;
+            sleep_until(read_clock() + REPORT_INTERVAL).await;
             progress.report_progress(Some(
                 (read_clock() - start_time).div_duration_f32(plan.runtime),
             ));
         }
-        self.sleep_until(end_time).await;
+        sleep_until(end_time).await;
         if let Some(burner) = burner {
             let _ = progress.report_during(burner).await;
         }
 
         if !plan.stall_duration.is_zero() {
             progress.report_progress(None);
-            self.sleep_until(end_time + plan.stall_duration).await;
+            sleep_until(end_time + plan.stall_duration).await;
         }
         if plan.should_crash_node {
             raise(Signal::SIGKILL).expect("a process may signal itself");
         }
         plan.answer.map(Bytes::from)
-    }
-
-    async fn sleep_until(&self, deadline: Time) {
-        let idle_timer = self.idle_timers.borrow_mut().pop();
-        match idle_timer.map_or_else(PreciseTimer::new, Ok) {
-            Ok(mut timer) => {
-                timer.sleep_until(deadline).await;
-                self.idle_timers.borrow_mut().push(timer);
-            }
-            // A shortage of file descriptors must not become the request's saved outcome.
-            Err(_) => tokio::time::sleep(deadline - read_clock()).await,
-        }
     }
 }
 

@@ -36,7 +36,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
     /// router accepts only devices there, and any other node accepts only nodes.
     pub fn listen(context: &Rc<NodeContext>, endpoint: E) -> anyhow::Result<Self> {
         let listener = context.bind_listener(Listener::Ndn)?;
-        let reactor = Self::new(endpoint, Dialer::Node(context.clone()))?;
+        let reactor = Self::new(endpoint, Dialer::Node(context.clone()));
         let (acceptor, context) = (reactor.clone(), context.clone());
         let silence_timeout = if context.node.role == Role::Edge {
             DEVICE_SILENCE_TIMEOUT

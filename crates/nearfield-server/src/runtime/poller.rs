@@ -14,17 +14,8 @@ use super::{CURRENT, with_event_loop};
 
 /// The most events that one turn of the event loop handles.
 pub(super) const MAX_EVENTS: usize = 256;
-/// The event data of the wakeup descriptor, which has no [`Source`].
+/// The event data of wakeup descriptors, which have no [`Source`].
 const WAKEUP_INDEX: u64 = u32::MAX as u64;
-
-/// Among events that arrive together, those of sockets wake their tasks first. After a pause of the
-/// process, queued input therefore precedes timeouts.
-#[derive(Clone, Copy)]
-#[repr(u64)]
-pub(crate) enum SourceKind {
-    Socket = 0,
-    Timer = 1 << 32,
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -48,10 +39,13 @@ pub(super) struct Poller {
 }
 
 impl Poller {
-    pub fn new(wakeup: BorrowedFd<'_>) -> io::Result<Self> {
+    /// Each signal on one of `wakeups` is a new edge that ends a wait, so they need no read.
+    pub fn new(wakeups: &[BorrowedFd<'_>]) -> io::Result<Self> {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let data = EventData::new_u64(WAKEUP_INDEX);
-        epoll::add(&epoll, wakeup, data, EventFlags::IN | EventFlags::ET)?;
+        for wakeup in wakeups {
+            epoll::add(&epoll, wakeup, data, EventFlags::IN | EventFlags::ET)?;
+        }
         Ok(Self {
             epoll,
             sources: RefCell::default(),
@@ -63,16 +57,17 @@ impl Poller {
     pub fn dispatch_events(&self, may_block: bool, after_wait: impl FnOnce()) {
         let mut buffer = [MaybeUninit::uninit(); MAX_EVENTS];
         let timeout = (!may_block).then(Timespec::default);
-        let outcome = epoll::wait(&self.epoll, &mut buffer, timeout.as_ref());
-        after_wait();
-        let (events, _) = match outcome {
-            Err(Errno::INTR) => return,
-            outcome => outcome.expect("the descriptor and the buffer are valid"),
+        let (events, _) = loop {
+            match epoll::wait(&self.epoll, &mut buffer, timeout.as_ref()) {
+                // SIGCONT interrupts the wait too, and the input of the pause must precede its timeouts.
+                Err(Errno::INTR) => {}
+                outcome => break outcome.expect("the descriptor and the buffer are valid"),
+            }
         };
-        events.sort_by_key(|event| { event.data }.u64() & SourceKind::Timer as u64);
+        after_wait();
         let sources = &mut *self.sources.borrow_mut();
         for &mut epoll::Event { flags, data, .. } in events {
-            let Some(Some(source)) = sources.get_mut(data.u64() as u32 as usize) else {
+            let Some(Some(source)) = sources.get_mut(data.u64() as usize) else {
                 continue;
             };
             let failure = EventFlags::HUP | EventFlags::ERR;
@@ -97,17 +92,12 @@ impl Poller {
 pub(crate) struct Registration(OwnedFd);
 
 impl Registration {
-    pub fn new(descriptor: OwnedFd, kind: SourceKind) -> io::Result<Self> {
+    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
         let index = descriptor.as_raw_fd() as usize;
         let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
         with_event_loop(|event_loop| {
             let Poller { epoll, sources } = &event_loop.poller;
-            epoll::add(
-                epoll,
-                &descriptor,
-                EventData::new_u64(kind as u64 | index as u64),
-                flags,
-            )?;
+            epoll::add(epoll, &descriptor, EventData::new_u64(index as u64), flags)?;
             let sources = &mut *sources.borrow_mut();
             sources.resize_with(sources.len().max(index + 1), || None);
             sources[index] = Some(Source {

@@ -47,7 +47,6 @@ impl RunQueue {
         add(&mut state);
         if std::mem::take(&mut state.is_parked) {
             drop(state);
-            // Each write is a new edge for epoll, so the descriptor needs no read.
             rustix::io::write(&self.wakeup, &1_u64.to_ne_bytes()).expect("the counter has 64 bits");
         }
     }
