@@ -36,8 +36,8 @@ listing arrives, and the cursor would then pass the record.
 ## What testing it found
 
 Random faults had produced the third run once in 100,000 seeds, which is too rare to show that a fix works. The simulator's
-`attempts` suite fails two grantors just after a run starts. In its first 5,000 seeds it found a worse fault, which 130,000 ordinary
-seeds had missed: a saved result was computed again.
+`attempts` suite fails two grantors just after a run starts; without the three rules, 7 of its first 500 seeds fail. With them, one
+seed in 5,000 showed a worse fault, which 130,000 ordinary seeds had missed: a saved result was computed again.
 
 A restarted replica had merged its snapshots, the two continuing members saved a result, and both were cut off before the new
 member's first poll. Nobody reports a gap of a member that has not joined, so the observers knew of none. The rule that a member

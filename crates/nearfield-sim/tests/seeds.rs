@@ -77,12 +77,12 @@ fn deposed_leader_does_not_refuse_a_node_that_has_rejoined() {
 
 #[test]
 fn no_request_runs_a_third_time_after_its_grantors_are_lost() {
-    let reports = (0..100).into_par_iter().map(|seed| {
+    let reports = (0..300).into_par_iter().map(|seed| {
         let report = run_suite_seed(Suite::Attempts, seed, false);
         assert_eq!(report.failure, None, "seed {seed}");
         report
             .coverage
             .get_count("reconfiguration", "from a survivor")
     });
-    assert!(reports.sum::<u64>() >= 50);
+    assert!(reports.sum::<u64>() >= 150);
 }
