@@ -99,6 +99,24 @@ fn six_nodes_restart_in_turn_during_a_full_yard_plan() -> Result<()> {
 }
 
 #[test]
+fn a_zone_router_is_ready_only_once_its_edges_have_redialed() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let history = run_under_load(&cluster, || {
+        for index in 0..10 {
+            let name = format!("zone-router-{}", 2 + index % 2);
+            cluster.terminate_node(&name)?;
+            wait_for_exit(&cluster, &name, TIMEOUT)?;
+            // The neighbours' redial delay grows to its maximum.
+            std::thread::sleep(Duration::from_millis(400));
+            cluster.apply_fault(Restart, &name)?;
+            cluster.wait_until_ready(&name)?;
+        }
+        Ok(())
+    })?;
+    history.check_no_failures(&cluster)
+}
+
+#[test]
 fn a_cluster_shrinks_to_two_nodes_and_grows_again() -> Result<()> {
     let cluster = start_cluster(&["--compute-nodes", "3"])?;
     let history = run_under_load(&cluster, || {
