@@ -4,6 +4,7 @@
 mod content;
 mod http;
 mod ocr_load;
+mod pinning;
 mod transfers;
 mod worker;
 
@@ -16,7 +17,11 @@ use nearfield_client::{Client, ClientConfig};
 use nearfield_local::harness::LocalCluster;
 
 use crate::ocr_load::{Latencies, measure_ocr_during};
+use crate::pinning::CorePartition;
 use crate::transfers::{Throughput, TransferKind, TransferLoad};
+
+/// Uncounted OCR requests open the connections for this long.
+const WARM_UP_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Parser)]
 struct Arguments {
@@ -41,6 +46,9 @@ struct Arguments {
     /// Sends the OCR requests on the connection of the NDN transfers
     #[arg(long)]
     share_connection: bool,
+    /// Gives each node its own cores. Otherwise the kernel may run several on one core
+    #[arg(long)]
+    pin_nodes: bool,
     /// Runs as the cluster's worker
     #[arg(long, hide = true)]
     worker: bool,
@@ -72,6 +80,7 @@ fn start_cluster(arguments: &Arguments, functions_path: &Path) -> Result<LocalCl
 fn measure_case(arguments: &Arguments, kind: TransferKind, size: usize) -> Result<Measurement> {
     let functions_file = tempfile::NamedTempFile::new()?;
     let cluster = start_cluster(arguments, functions_file.path())?;
+    let _partition = (arguments.pin_nodes.then(|| CorePartition::apply(&cluster))).transpose()?;
     let config = ClientConfig::from_cluster(&cluster.load_config()?, 0);
     let ocr_client = Client::new(config.clone())?;
     let transfer_client = match arguments.share_connection {
@@ -83,8 +92,7 @@ fn measure_case(arguments: &Arguments, kind: TransferKind, size: usize) -> Resul
     let duration = arguments.phase_duration;
     let run_idle_phase = || measure_ocr_during(&ocr_client, || std::thread::sleep(duration));
 
-    // The first phase opens the connections, and is not counted.
-    run_idle_phase()?;
+    measure_ocr_during(&ocr_client, || std::thread::sleep(WARM_UP_DURATION))?;
     let mut measurement = Measurement::default();
     for _ in 0..arguments.rounds {
         load.prepare_calls(duration)?;
