@@ -7,7 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use nearfield_transfer::{Fetcher, send_to};
+use nearfield_transfer::{Fetcher, WorkSpawner, send_to};
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 
@@ -32,6 +32,8 @@ pub struct DeviceConfig {
     /// If not zero, a call that times out on a healthy edge gets [`Event::Overdue`] and stays pending
     /// this much longer. A checker sets it to see whether the edge's reply is late or missing.
     pub deadline_grace: Duration,
+    /// Without it, the device assembles and hashes large content itself.
+    pub work_spawner: Option<WorkSpawner>,
 }
 
 impl DeviceConfig {
@@ -42,6 +44,7 @@ impl DeviceConfig {
             edges,
             silence_timeout: Self::DEFAULT_SILENCE_TIMEOUT,
             deadline_grace: Duration::ZERO,
+            work_spawner: None,
         }
     }
 }
@@ -190,7 +193,7 @@ impl Device {
             is_routed: false,
             deadline_grace: config.deadline_grace,
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
-            fetcher: Fetcher::new(u64::MAX),
+            fetcher: Fetcher::new(u64::MAX, config.work_spawner),
             events: VecDeque::new(),
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use nearfield_claims::{Engine, OpenError, Storage, read_disk_label};
 use nearfield_config::{ComputeSettings, FunctionConfig};
 use nearfield_control::{Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor};
+use nearfield_transfer::WorkSpawner;
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time, decode_message};
 
 use crate::catalog::Catalog;
@@ -24,6 +25,8 @@ pub struct ComputeConfig {
     /// Every version of every function in the cluster.
     pub functions: Vec<FunctionConfig>,
     pub seed: u64,
+    /// Without it, the node assembles and hashes large content itself.
+    pub work_spawner: Option<WorkSpawner>,
 }
 
 impl ComputeConfig {

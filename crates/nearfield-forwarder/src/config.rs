@@ -1,5 +1,6 @@
 //! The settings of one forwarder.
 
+use nearfield_transfer::WorkSpawner;
 use nearfield_wire::Role;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub struct ForwarderConfig {
     pub neighbour_count: usize,
     pub placement: Placement,
     pub limits: Limits,
+    /// Without it, the forwarder assembles and hashes large content itself.
+    pub work_spawner: Option<WorkSpawner>,
 }
 
 impl ForwarderConfig {
@@ -34,6 +37,7 @@ impl ForwarderConfig {
             neighbour_count: 0,
             placement: Placement::default(),
             limits: Limits::default(),
+            work_spawner: None,
         }
     }
 }

@@ -11,7 +11,7 @@ use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
 use nearfield_function::{Event, Runner, RunnerOptions};
-use nearfield_server::{Links, NodeContext, Reactor, http, spawn_task};
+use nearfield_server::{Links, NodeContext, Reactor, create_work_spawner, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
 
@@ -128,6 +128,7 @@ fn create_config(
         },
         functions: cluster.functions.clone(),
         seed: rand::random(),
+        work_spawner: Some(create_work_spawner()),
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use nearfield_config::{ClusterConfig, NodeConfig};
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
 use nearfield_monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
-use nearfield_server::{NodeContext, Reactor, read_clock};
+use nearfield_server::{NodeContext, Reactor, create_work_spawner, read_clock};
 use nearfield_wire::{Failure, Outbox, Role};
 use tokio::time::sleep;
 
@@ -42,6 +42,7 @@ impl Router {
         let forwarder = Forwarder::new(
             ForwarderConfig {
                 neighbour_count: count_neighbours(config, node),
+                work_spawner: Some(create_work_spawner()),
                 ..config.router.to_forwarder_config(node, rand::random())
             },
             recorder,

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 pub use async_task::Task;
 use async_task::{ScheduleInfo, WithInfo};
+use nearfield_transfer::WorkSpawner;
 use slab::Slab;
 
 use poller::Poller;
@@ -180,6 +181,12 @@ impl Drop for Runtime {
 /// Lets events accumulate until `interval` after this turn began, unless a task has work left.
 pub(crate) fn delay_next_poll(interval: Duration) {
     with_event_loop(|event_loop| event_loop.poll_delay.set(Some(interval)));
+}
+
+/// Returns a spawner onto the blocking threads of this thread's runtime.
+pub fn create_work_spawner() -> WorkSpawner {
+    let handle = tokio::runtime::Handle::current();
+    WorkSpawner::new(move |work| drop(handle.spawn_blocking(work)))
 }
 
 /// Yields now and then, so that a loop which always finds work does not starve the other tasks.

@@ -154,6 +154,7 @@ impl Simulation {
         let (&host_lock, dead_host_locks) =
             host.host_locks.split_last().expect("the host has booted");
         let config = ComputeConfig {
+            work_spawner: None,
             descriptor: to_descriptor(&self.peers[id]),
             controllers: self
                 .list_hosts(Role::Controller)

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use nearfield_wire::link::{RangeRequest, Segment};
 use nearfield_wire::{Sha256Digest, Time};
-use sha2::{Digest as _, Sha256};
 
 use crate::WINDOW_BYTES;
+use crate::assembly::{Assembly, WorkSpawner};
 
 /// Why a fetch failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,8 +61,9 @@ pub(crate) struct Fetch<L> {
     /// Reported if the sources run out.
     pub final_error: FetchError,
     pub discard_count: u32,
-    buffer: Vec<u8>,
-    hasher: Sha256,
+    received_length: u64,
+    /// Present from the first segment.
+    assembly: Option<Assembly>,
 }
 
 impl<L: Copy> Fetch<L> {
@@ -75,13 +76,22 @@ impl<L: Copy> Fetch<L> {
             last_advance: now,
             final_error: FetchError::Missing,
             discard_count: 0,
-            buffer: Vec::new(),
-            hasher: Sha256::new(),
+            received_length: 0,
+            assembly: None,
         }
     }
 
     pub fn get_received_length(&self) -> u64 {
-        self.buffer.len() as u64
+        self.received_length
+    }
+
+    pub fn is_fully_received(&self) -> bool {
+        self.total_length == Some(self.received_length)
+    }
+
+    /// Whether the fetch waits for another thread, and not for its source.
+    pub fn is_waiting_for_assembly(&self) -> bool {
+        self.is_fully_received() || self.assembly.as_ref().is_some_and(Assembly::is_backlogged)
     }
 
     /// Returns the request that refills the window, once half of it has arrived.
@@ -118,24 +128,31 @@ impl<L: Copy> Fetch<L> {
             && (!segment.bytes.is_empty() || segment.total_length == 0)
     }
 
-    /// Hashing each segment as it arrives keeps the event loop from blocking on the whole content.
-    pub fn append_segment(&mut self, now: Time, segment: &Segment<'_>) {
-        if self.buffer.is_empty() {
-            self.buffer = Vec::with_capacity(segment.total_length as usize);
-        }
-        self.buffer.extend_from_slice(segment.bytes);
-        self.hasher.update(segment.bytes);
+    pub fn append_segment(
+        &mut self,
+        now: Time,
+        segment: &Segment<'_>,
+        spawner: Option<&WorkSpawner>,
+    ) {
+        self.assembly
+            .get_or_insert_with(|| Assembly::new(segment.total_length as usize, spawner))
+            .append_segment(segment.bytes);
+        self.received_length += segment.bytes.len() as u64;
         self.last_advance = now;
         if let Some(transfer) = &mut self.transfer {
             transfer.last_activity = now;
         }
     }
 
-    /// Empties the buffer, and returns its bytes with their SHA-256.
-    pub fn take_content(&mut self) -> (Bytes, Sha256Digest) {
-        (
-            std::mem::take(&mut self.buffer).into(),
-            self.hasher.finalize_reset().into(),
-        )
+    /// Takes the whole content and its SHA-256 once they are ready.
+    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+        if !self.is_fully_received() {
+            return None;
+        }
+        self.assembly.as_mut()?.poll_content()
+    }
+
+    pub fn discard_content(&mut self) {
+        (self.received_length, self.assembly) = (0, None);
     }
 }

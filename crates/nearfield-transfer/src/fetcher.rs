@@ -1,6 +1,7 @@
 //! The pulling side of a transfer.
 
 mod segments;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -11,8 +12,8 @@ use nearfield_wire::limits::MAX_BLOB_BYTES;
 use nearfield_wire::link::{CloseReason, TransferMessage};
 use nearfield_wire::{Sha256Digest, Time};
 
-use crate::fetch::{Fetch, FetchError, Transfer};
-use crate::{IDLE_TIMEOUT, STALL_TIMEOUT};
+use crate::fetch::{Fetch, FetchError};
+use crate::{IDLE_TIMEOUT, STALL_TIMEOUT, WorkSpawner};
 
 /// How often fetches are checked for a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
@@ -50,11 +51,13 @@ pub struct Fetcher<L, K> {
     reserved_bytes: u64,
     capacity_bytes: u64,
     next_sweep: Option<Time>,
+    spawner: Option<WorkSpawner>,
 }
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
-    /// Creates a fetcher whose incomplete fetches hold at most `capacity_bytes`.
-    pub fn new(capacity_bytes: u64) -> Self {
+    /// Creates a fetcher whose incomplete fetches hold at most `capacity_bytes`. With a `spawner`,
+    /// it assembles and hashes large content on other threads.
+    pub fn new(capacity_bytes: u64, spawner: Option<WorkSpawner>) -> Self {
         Self {
             fetches: BTreeMap::new(),
             transfers: BTreeMap::new(),
@@ -63,6 +66,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             reserved_bytes: 0,
             capacity_bytes,
             next_sweep: None,
+            spawner,
         }
     }
 
@@ -87,7 +91,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             sources.into_iter().collect(),
         );
         self.fetches.insert(id.clone(), fetch);
-        self.next_sweep.get_or_insert(now + STALL_TIMEOUT);
+        self.schedule_sweep(now + STALL_TIMEOUT);
         self.open_transfer(now, &id, send);
     }
 
@@ -135,6 +139,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             return;
         };
         match message {
+            _ if self.get_fetch(&id).is_fully_received() => {}
             TransferMessage::Segment(segment) => self.handle_segment(now, id, segment, send),
             TransferMessage::Missing { .. } => {
                 self.take_transfer(&id);
@@ -174,24 +179,28 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         }
     }
 
-    /// Moves stalled transfers and fails idle fetches. It does nothing before
-    /// [`Fetcher::poll_timeout`].
+    /// Continues fetches that waited for their assembly, moves stalled transfers and fails idle
+    /// fetches. It does nothing before [`Fetcher::poll_timeout`].
     pub fn handle_timeout(&mut self, now: Time, send: &mut impl FnMut(L, TransferMessage<'_>)) {
         if self.next_sweep.is_none_or(|time| now < time) {
             return;
         }
+        self.next_sweep = Some(now + SWEEP_INTERVAL);
         for id in self.fetches.keys().cloned().collect::<Vec<_>>() {
             let fetch = self.get_fetch(&id);
             if fetch.last_advance + IDLE_TIMEOUT <= now {
                 self.finish_fetch(id, Err(FetchError::Stalled), send);
-            } else if fetch
-                .transfer
-                .is_some_and(|transfer| transfer.last_activity + STALL_TIMEOUT <= now)
+            } else if !fetch.is_waiting_for_assembly()
+                && fetch
+                    .transfer
+                    .is_some_and(|transfer| transfer.last_activity + STALL_TIMEOUT <= now)
             {
                 self.rotate_source(now, &id, CloseReason::Stalled, send);
+            } else {
+                self.continue_fetch(now, id, send);
             }
         }
-        self.next_sweep = (!self.fetches.is_empty()).then(|| now + SWEEP_INTERVAL);
+        self.next_sweep.take_if(|_| self.fetches.is_empty());
     }
 
     /// When [`Fetcher::handle_timeout`] is due.
@@ -214,66 +223,11 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self.reserved_bytes
     }
 
-    /// Closes the current transfer and opens one to the next source, which may be the same link.
-    fn rotate_source(
-        &mut self,
-        now: Time,
-        id: &(K, Sha256Digest),
-        reason: CloseReason,
-        send: &mut impl FnMut(L, TransferMessage<'_>),
-    ) {
-        if let Some(transfer) = self.close_transfer(id, reason, send) {
-            self.get_fetch(id)
-                .sources
-                .push_back((transfer.link, transfer.token));
-        }
-        self.open_transfer(now, id, send);
-    }
-
-    fn open_transfer(
-        &mut self,
-        now: Time,
-        id: &(K, Sha256Digest),
-        send: &mut impl FnMut(L, TransferMessage<'_>),
-    ) {
-        let fetch = self.fetches.get_mut(id).expect("the fetch is running");
-        let Some((link, token)) = fetch.sources.pop_front() else {
-            return;
-        };
-        self.next_transfer_id += 1;
-        self.transfers
-            .insert((link, self.next_transfer_id), id.clone());
-        let start_offset = fetch.get_received_length();
-        fetch.transfer = Some(Transfer {
-            id: self.next_transfer_id,
-            link,
-            token,
-            start_offset,
-            requested_end: start_offset,
-            last_activity: now,
-        });
-        let (_, request) = fetch
-            .poll_request(id.1)
-            .expect("an incomplete fetch has bytes to request");
-        send(link, TransferMessage::Request(request));
-    }
-
-    fn close_transfer(
-        &mut self,
-        id: &(K, Sha256Digest),
-        reason: CloseReason,
-        send: &mut impl FnMut(L, TransferMessage<'_>),
-    ) -> Option<Transfer<L>> {
-        let closed = self.take_transfer(id)?;
-        let transfer = closed.id;
-        send(closed.link, TransferMessage::Close { transfer, reason });
-        Some(closed)
-    }
-
-    fn take_transfer(&mut self, id: &(K, Sha256Digest)) -> Option<Transfer<L>> {
-        let transfer = self.get_fetch(id).transfer.take()?;
-        self.transfers.remove(&(transfer.link, transfer.id));
-        Some(transfer)
+    fn schedule_sweep(&mut self, time: Time) {
+        self.next_sweep = Some(
+            self.next_sweep
+                .map_or(time, |scheduled| scheduled.min(time)),
+        );
     }
 
     fn finish_fetch(

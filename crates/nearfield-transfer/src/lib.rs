@@ -11,8 +11,10 @@
 //!
 //! The crate is sans-IO and depends only on `nearfield-wire`. It is generic over the link
 //! identifier, and emits messages through a closure; [`send_to`] builds that closure from an
-//! [`Outbox`].
+//! [`Outbox`]. It starts no thread, and is deterministic unless the driver supplies a
+//! [`WorkSpawner`].
 
+mod assembly;
 mod fetch;
 mod fetcher;
 mod source;
@@ -23,6 +25,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{LinkMessage, TransferMessage};
 use nearfield_wire::{FaceId, Outbox};
 
+pub use assembly::WorkSpawner;
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
 pub use source::{Offers, serve_range};

@@ -30,7 +30,7 @@ fn transfer_content(
     capacity_bytes: u64,
 ) -> Result<Bytes, FetchError> {
     let (now, digest) = (Time::ZERO, compute_sha256(content));
-    let (mut fetcher, mut offers) = (Fetcher::new(capacity_bytes), Offers::new(1 << 30));
+    let (mut fetcher, mut offers) = (Fetcher::new(capacity_bytes, None), Offers::new(1 << 30));
     let mut queue = VecDeque::new();
     assert!(offers.insert(now, (), TOKEN, digest, content));
     fetcher.start(
@@ -97,7 +97,7 @@ fn content_above_a_limit_is_refused() {
 #[test]
 fn fetch_from_a_silent_or_closed_source_ends_and_stops_its_timer() {
     for is_closed in [false, true] {
-        let mut fetcher = Fetcher::new(1000);
+        let mut fetcher = Fetcher::new(1000, None);
         fetcher.start(
             Time::ZERO,
             (),

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nearfield_server::{
-    Dialer, Reactor, connect_device, consume_budget, create_runtime, spawn_task,
+    Dialer, Reactor, connect_device, consume_budget, create_runtime, create_work_spawner,
+    spawn_task,
 };
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -69,6 +70,7 @@ fn start_reactor(config: &ClientConfig) -> Reactor<Driver> {
     } = config.clone();
     let device = Device::new(DeviceConfig {
         silence_timeout,
+        work_spawner: Some(create_work_spawner()),
         ..DeviceConfig::new(edges)
     });
     let driver = Driver {

@@ -79,7 +79,7 @@ impl<S: Storage> Executor<S> {
                 long_slots: settings.long_slots,
                 ..Announcement::default()
             },
-            fetcher: Fetcher::new(settings.input_memory_bytes),
+            fetcher: Fetcher::new(settings.input_memory_bytes, config.work_spawner.clone()),
             offers: Offers::new(settings.result_memory_bytes),
             blob_cache: create_blob_cache(settings.blob_cache_bytes),
             input_bytes: 0,

@@ -256,6 +256,7 @@ impl Host {
             |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
         let own_name = descriptor.name.clone();
         let config = ComputeConfig {
+            work_spawner: None,
             descriptor,
             controllers: vec![get_name(CONTROLLER)],
             launch: Launch::default(),

@@ -74,7 +74,10 @@ impl<O: Observer> Forwarder<O> {
             pit: Pit::default(),
             content_store: ContentStore::new(config.limits.content_store_bytes),
             replier: Replier::new(&config, observer),
-            result_fetcher: Fetcher::new(config.limits.max_transfer_bytes as u64),
+            result_fetcher: Fetcher::new(
+                config.limits.max_transfer_bytes as u64,
+                config.work_spawner.clone(),
+            ),
             relays: RelayTable::default(),
             announcer: Announcer::default(),
             has_route_change: false,

@@ -25,7 +25,7 @@ impl Download {
         source: (FaceId, u64),
         content: &[u8],
     ) -> Self {
-        let mut fetcher = Fetcher::new(u64::MAX);
+        let mut fetcher = Fetcher::new(u64::MAX, None);
         fetcher.start(
             network.now,
             (),

@@ -1,5 +1,7 @@
 //! Accepts segments, and verifies the completed content.
 
+use std::time::Duration;
+
 use nearfield_wire::link::{CloseReason, Segment, TransferMessage};
 use nearfield_wire::{Sha256Digest, Time};
 
@@ -8,6 +10,8 @@ use crate::FetchError;
 
 /// A fetch fails after this many invalid copies, even if more sources remain.
 const MAX_DISCARD_COUNT: u32 = 64;
+/// How often a fetch that waits for another thread checks it. That thread hashes 256 KiB meanwhile.
+const ASSEMBLY_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     pub(super) fn handle_segment(
@@ -43,16 +47,33 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             self.reserved_bytes += length;
             fetch.total_length = Some(length);
         }
-        fetch.append_segment(now, segment);
-        if fetch.get_received_length() < length {
-            if let Some((link, request)) = fetch.poll_request(id.1) {
-                send(link, TransferMessage::Request(request));
-            }
-            return self.events.push_back(FetchEvent::Advanced { key: id.0 });
+        fetch.append_segment(now, segment, self.spawner.as_ref());
+        if !fetch.is_fully_received() {
+            let key = id.0.clone();
+            self.events.push_back(FetchEvent::Advanced { key });
         }
-        match fetch.take_content() {
-            (content, digest) if digest == id.1 => self.finish_fetch(id, Ok(content), send),
-            _ => self.discard_content(now, id, FetchError::Corrupt, send),
+        self.continue_fetch(now, id, send);
+    }
+
+    /// Verifies complete content, or requests more unless the assembly is behind.
+    pub(super) fn continue_fetch(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.get_fetch(&id);
+        match fetch.poll_content() {
+            Some((content, digest)) if digest == id.1 => self.finish_fetch(id, Ok(content), send),
+            Some(_) => self.discard_content(now, id, FetchError::Corrupt, send),
+            None if fetch.is_waiting_for_assembly() => {
+                self.schedule_sweep(now + ASSEMBLY_POLL_INTERVAL)
+            }
+            None => {
+                if let Some((link, request)) = fetch.poll_request(id.1) {
+                    send(link, TransferMessage::Request(request));
+                }
+            }
         }
     }
 
@@ -66,7 +87,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     ) {
         let fetch = self.fetches.get_mut(&id).expect("the fetch is running");
         self.reserved_bytes -= fetch.total_length.take().unwrap_or(0);
-        fetch.take_content();
+        fetch.discard_content();
         fetch.final_error = error;
         fetch.discard_count += 1;
         if fetch.discard_count > MAX_DISCARD_COUNT {

@@ -1,0 +1,59 @@
+//! Joins a fetch's segments into one buffer, and hashes them as they arrive.
+
+mod background;
+
+use bytes::Bytes;
+use nearfield_wire::Sha256Digest;
+use sha2::{Digest as _, Sha256};
+
+use self::background::BackgroundAssembly;
+pub use self::background::WorkSpawner;
+
+/// Shorter content is assembled sooner than another thread would wake and report back.
+const MIN_BACKGROUND_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) enum Assembly {
+    Inline { buffer: Vec<u8>, hasher: Sha256 },
+    Background(BackgroundAssembly),
+}
+
+impl Assembly {
+    pub fn new(total_length: usize, spawner: Option<&WorkSpawner>) -> Self {
+        match spawner.filter(|_| total_length >= MIN_BACKGROUND_BYTES) {
+            Some(spawner) => {
+                Self::Background(BackgroundAssembly::new(total_length, spawner.clone()))
+            }
+            None => Self::Inline {
+                buffer: Vec::with_capacity(total_length),
+                hasher: Sha256::new(),
+            },
+        }
+    }
+
+    pub fn append_segment(&mut self, bytes: &[u8]) {
+        match self {
+            Self::Inline { buffer, hasher } => {
+                buffer.extend_from_slice(bytes);
+                hasher.update(bytes);
+            }
+            Self::Background(assembly) => assembly.append_segment(bytes),
+        }
+    }
+
+    /// Whether segments arrive faster than they are assembled, so that no more should be requested.
+    pub fn is_backlogged(&self) -> bool {
+        matches!(self, Self::Background(assembly) if assembly.is_backlogged())
+    }
+
+    /// Takes the content and its SHA-256 once they are ready. Every segment must be appended.
+    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+        match self {
+            Self::Inline { buffer, hasher } => Some((
+                std::mem::take(buffer).into(),
+                hasher.finalize_reset().into(),
+            )),
+            Self::Background(assembly) => assembly.poll_content(),
+        }
+    }
+}

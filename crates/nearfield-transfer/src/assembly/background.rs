@@ -1,0 +1,186 @@
+//! Assembles large content on the driver's other threads, so that the event loop neither hashes it
+//! nor faults in or frees its pages. See `journal/blob-transfer.md`.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
+use nearfield_wire::Sha256Digest;
+use sha2::{Digest as _, Sha256};
+
+use crate::WINDOW_BYTES;
+
+/// A thread is woken only for this much work, or for the last segment.
+const MIN_BATCH_BYTES: usize = 256 << 10;
+const MAX_QUEUED_BYTES: usize = 2 * WINDOW_BYTES as usize;
+
+const _: () = assert!(MIN_BATCH_BYTES < MAX_QUEUED_BYTES);
+
+type Work = Box<dyn FnOnce() + Send>;
+
+/// A driver's way to run a closure on another thread.
+#[derive(Clone)]
+pub struct WorkSpawner(Arc<dyn Fn(Work) + Send + Sync>);
+
+impl WorkSpawner {
+    /// Any thread may call `spawn`. It may drop the closure instead once the driver has stopped.
+    pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(spawn))
+    }
+
+    fn spawn_work(&self, work: impl FnOnce() + Send + 'static) {
+        (self.0)(Box::new(work));
+    }
+}
+
+impl fmt::Debug for WorkSpawner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("WorkSpawner")
+    }
+}
+
+/// Occupies a thread only while segments are queued, so a slow source occupies none.
+#[derive(Debug)]
+pub(crate) struct BackgroundAssembly {
+    shared: Arc<Shared>,
+    missing_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Shared {
+    total_length: usize,
+    spawner: WorkSpawner,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    queue: VecDeque<Vec<u8>>,
+    queued_bytes: usize,
+    is_running: bool,
+    /// `None` before the first batch, and while a thread works on it.
+    content: Option<PartialContent>,
+}
+
+#[derive(Debug)]
+struct PartialContent {
+    mapping: Mapping,
+    length: usize,
+    hasher: Sha256,
+}
+
+impl BackgroundAssembly {
+    pub fn new(total_length: usize, spawner: WorkSpawner) -> Self {
+        Self {
+            shared: Arc::new(Shared {
+                total_length,
+                spawner,
+                state: Mutex::default(),
+            }),
+            missing_bytes: total_length,
+        }
+    }
+
+    pub fn append_segment(&mut self, bytes: &[u8]) {
+        self.missing_bytes -= bytes.len();
+        let segment = bytes.to_vec();
+        let mut state = self.shared.lock_state();
+        state.queued_bytes += get_queue_cost(&segment);
+        state.queue.push_back(segment);
+        if !state.is_running && (state.queued_bytes >= MIN_BATCH_BYTES || self.missing_bytes == 0) {
+            state.is_running = true;
+            drop(state);
+            let shared = self.shared.clone();
+            self.shared.spawner.spawn_work(move || shared.drain_queue());
+        }
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.shared.lock_state().queued_bytes > MAX_QUEUED_BYTES
+    }
+
+    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+        let PartialContent {
+            mapping, hasher, ..
+        } = {
+            let mut state = self.shared.lock_state();
+            let is_complete = !state.is_running;
+            state.content.take_if(|_| is_complete)?
+        };
+        Some((Bytes::from_owner(mapping), hasher.finalize().into()))
+    }
+}
+
+/// Includes the allocation's overhead, which bounds the memory of many tiny segments.
+fn get_queue_cost(segment: &[u8]) -> usize {
+    segment.len() + 2 * size_of::<Vec<u8>>()
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    fn drain_queue(&self) {
+        let content = self.lock_state().content.take();
+        let mut content = content.unwrap_or_else(|| PartialContent {
+            mapping: Mapping::new(self.total_length, self.spawner.clone()),
+            length: 0,
+            hasher: Sha256::new(),
+        });
+        loop {
+            let mut state = self.lock_state();
+            let Some(segment) = state.queue.pop_front() else {
+                state.content = Some(content);
+                state.is_running = false;
+                return;
+            };
+            state.queued_bytes -= get_queue_cost(&segment);
+            drop(state);
+            content.hasher.update(&segment);
+            content.mapping.as_mut()[content.length..][..segment.len()].copy_from_slice(&segment);
+            content.length += segment.len();
+        }
+    }
+}
+
+/// Memory apart from the heap, which is unmapped on another thread.
+#[derive(Debug)]
+struct Mapping {
+    /// `None` only while it is dropped.
+    memory: Option<MmapMut>,
+    spawner: WorkSpawner,
+}
+
+impl Mapping {
+    fn new(length: usize, spawner: WorkSpawner) -> Self {
+        let memory = MmapMut::map_anon(length).expect("the process has memory for a fetch");
+        // Huge pages fill several times faster. A kernel without them refuses the advice.
+        let _ = memory.advise(Advice::HugePage);
+        Self {
+            memory: Some(memory),
+            spawner,
+        }
+    }
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        self.memory.as_deref().unwrap_or_default()
+    }
+}
+
+impl AsMut<[u8]> for Mapping {
+    fn as_mut(&mut self) -> &mut [u8] {
+        self.memory.as_deref_mut().unwrap_or_default()
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        let memory = self.memory.take();
+        self.spawner.spawn_work(|| drop(memory));
+    }
+}
