@@ -13,8 +13,35 @@ pub use self::background::WorkSpawner;
 const MIN_BACKGROUND_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
+pub(crate) struct HashedBuffer {
+    bytes: Vec<u8>,
+    hasher: Sha256,
+}
+
+impl HashedBuffer {
+    fn new(capacity: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(capacity),
+            hasher: Sha256::new(),
+        }
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.hasher.update(bytes);
+    }
+
+    fn take_content(&mut self) -> (Bytes, Sha256Digest) {
+        (
+            std::mem::take(&mut self.bytes).into(),
+            self.hasher.finalize_reset().into(),
+        )
+    }
+}
+
+#[derive(Debug)]
 pub(crate) enum Assembly {
-    Inline { buffer: Vec<u8>, hasher: Sha256 },
+    Inline(HashedBuffer),
     Background(BackgroundAssembly),
 }
 
@@ -24,19 +51,13 @@ impl Assembly {
             Some(spawner) => {
                 Self::Background(BackgroundAssembly::new(total_length, spawner.clone()))
             }
-            None => Self::Inline {
-                buffer: Vec::with_capacity(total_length),
-                hasher: Sha256::new(),
-            },
+            None => Self::Inline(HashedBuffer::new(total_length)),
         }
     }
 
     pub fn append_segment(&mut self, bytes: &[u8]) {
         match self {
-            Self::Inline { buffer, hasher } => {
-                buffer.extend_from_slice(bytes);
-                hasher.update(bytes);
-            }
+            Self::Inline(buffer) => buffer.append_bytes(bytes),
             Self::Background(assembly) => assembly.append_segment(bytes),
         }
     }
@@ -49,10 +70,7 @@ impl Assembly {
     /// Takes the content and its SHA-256 once they are ready. Every segment must be appended.
     pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
         match self {
-            Self::Inline { buffer, hasher } => Some((
-                std::mem::take(buffer).into(),
-                hasher.finalize_reset().into(),
-            )),
+            Self::Inline(buffer) => Some(buffer.take_content()),
             Self::Background(assembly) => assembly.poll_content(),
         }
     }

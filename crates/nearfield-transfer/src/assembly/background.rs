@@ -1,15 +1,14 @@
 //! Assembles large content on the driver's other threads, so that the event loop neither hashes it
-//! nor faults in or frees its pages. See `journal/blob-transfer.md`.
+//! nor faults in its pages. See `journal/blob-transfer.md`.
 
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use memmap2::{Advice, MmapMut};
 use nearfield_wire::Sha256Digest;
-use sha2::{Digest as _, Sha256};
 
+use super::HashedBuffer;
 use crate::WINDOW_BYTES;
 
 /// A thread is woken only for this much work, or for the last segment.
@@ -29,10 +28,6 @@ impl WorkSpawner {
     pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
         Self(Arc::new(spawn))
     }
-
-    fn spawn_work(&self, work: impl FnOnce() + Send + 'static) {
-        (self.0)(Box::new(work));
-    }
 }
 
 impl fmt::Debug for WorkSpawner {
@@ -45,13 +40,13 @@ impl fmt::Debug for WorkSpawner {
 #[derive(Debug)]
 pub(crate) struct BackgroundAssembly {
     shared: Arc<Shared>,
+    spawner: WorkSpawner,
     missing_bytes: usize,
 }
 
 #[derive(Debug)]
 struct Shared {
     total_length: usize,
-    spawner: WorkSpawner,
     state: Mutex<State>,
 }
 
@@ -61,14 +56,7 @@ struct State {
     queued_bytes: usize,
     is_running: bool,
     /// `None` before the first batch, and while a thread works on it.
-    content: Option<PartialContent>,
-}
-
-#[derive(Debug)]
-struct PartialContent {
-    mapping: Mapping,
-    length: usize,
-    hasher: Sha256,
+    content: Option<HashedBuffer>,
 }
 
 impl BackgroundAssembly {
@@ -76,9 +64,9 @@ impl BackgroundAssembly {
         Self {
             shared: Arc::new(Shared {
                 total_length,
-                spawner,
                 state: Mutex::default(),
             }),
+            spawner,
             missing_bytes: total_length,
         }
     }
@@ -93,7 +81,7 @@ impl BackgroundAssembly {
             state.is_running = true;
             drop(state);
             let shared = self.shared.clone();
-            self.shared.spawner.spawn_work(move || shared.drain_queue());
+            (self.spawner.0)(Box::new(move || shared.drain_queue()));
         }
     }
 
@@ -102,14 +90,9 @@ impl BackgroundAssembly {
     }
 
     pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
-        let PartialContent {
-            mapping, hasher, ..
-        } = {
-            let mut state = self.shared.lock_state();
-            let is_complete = !state.is_running;
-            state.content.take_if(|_| is_complete)?
-        };
-        Some((Bytes::from_owner(mapping), hasher.finalize().into()))
+        let mut state = self.shared.lock_state();
+        let is_complete = !state.is_running;
+        Some(state.content.take_if(|_| is_complete)?.take_content())
     }
 }
 
@@ -125,11 +108,7 @@ impl Shared {
 
     fn drain_queue(&self) {
         let content = self.lock_state().content.take();
-        let mut content = content.unwrap_or_else(|| PartialContent {
-            mapping: Mapping::new(self.total_length, self.spawner.clone()),
-            length: 0,
-            hasher: Sha256::new(),
-        });
+        let mut content = content.unwrap_or_else(|| HashedBuffer::new(self.total_length));
         loop {
             let mut state = self.lock_state();
             let Some(segment) = state.queue.pop_front() else {
@@ -139,48 +118,7 @@ impl Shared {
             };
             state.queued_bytes -= get_queue_cost(&segment);
             drop(state);
-            content.hasher.update(&segment);
-            content.mapping.as_mut()[content.length..][..segment.len()].copy_from_slice(&segment);
-            content.length += segment.len();
+            content.append_bytes(&segment);
         }
-    }
-}
-
-/// Memory apart from the heap, which is unmapped on another thread.
-#[derive(Debug)]
-struct Mapping {
-    /// `None` only while it is dropped.
-    memory: Option<MmapMut>,
-    spawner: WorkSpawner,
-}
-
-impl Mapping {
-    fn new(length: usize, spawner: WorkSpawner) -> Self {
-        let memory = MmapMut::map_anon(length).expect("the process has memory for a fetch");
-        // Huge pages fill several times faster. A kernel without them refuses the advice.
-        let _ = memory.advise(Advice::HugePage);
-        Self {
-            memory: Some(memory),
-            spawner,
-        }
-    }
-}
-
-impl AsRef<[u8]> for Mapping {
-    fn as_ref(&self) -> &[u8] {
-        self.memory.as_deref().unwrap_or_default()
-    }
-}
-
-impl AsMut<[u8]> for Mapping {
-    fn as_mut(&mut self) -> &mut [u8] {
-        self.memory.as_deref_mut().unwrap_or_default()
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        let memory = self.memory.take();
-        self.spawner.spawn_work(|| drop(memory));
     }
 }
