@@ -9,6 +9,7 @@ use bytes::Bytes;
 use nearfield_wire::Sha256Digest;
 
 use super::HashedBuffer;
+use super::prefault::prefault_ahead;
 use crate::WINDOW_BYTES;
 
 /// A thread is woken only for this much work, or for the last segment.
@@ -28,6 +29,10 @@ impl WorkSpawner {
     pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
         Self(Arc::new(spawn))
     }
+
+    pub(super) fn spawn_work(&self, work: impl FnOnce() + Send + 'static) {
+        (self.0)(Box::new(work));
+    }
 }
 
 impl fmt::Debug for WorkSpawner {
@@ -40,13 +45,13 @@ impl fmt::Debug for WorkSpawner {
 #[derive(Debug)]
 pub(crate) struct BackgroundAssembly {
     shared: Arc<Shared>,
-    spawner: WorkSpawner,
     missing_bytes: usize,
 }
 
 #[derive(Debug)]
 struct Shared {
     total_length: usize,
+    spawner: WorkSpawner,
     state: Mutex<State>,
 }
 
@@ -64,9 +69,9 @@ impl BackgroundAssembly {
         Self {
             shared: Arc::new(Shared {
                 total_length,
+                spawner,
                 state: Mutex::default(),
             }),
-            spawner,
             missing_bytes: total_length,
         }
     }
@@ -81,7 +86,7 @@ impl BackgroundAssembly {
             state.is_running = true;
             drop(state);
             let shared = self.shared.clone();
-            (self.spawner.0)(Box::new(move || shared.drain_queue()));
+            self.shared.spawner.spawn_work(move || shared.drain_queue());
         }
     }
 
@@ -118,6 +123,7 @@ impl Shared {
             };
             state.queued_bytes -= get_queue_cost(&segment);
             drop(state);
+            prefault_ahead(&content.bytes, segment.len(), &self.spawner);
             content.append_bytes(&segment);
         }
     }
