@@ -4,7 +4,6 @@ mod capacity;
 mod commit;
 mod disk_sync;
 mod measurement;
-mod sync_methods;
 mod workload;
 
 use std::path::PathBuf;
@@ -36,8 +35,6 @@ enum Benchmark {
     Commit(commit::Arguments),
     /// Measures lookups, memory and restart time with many stored results
     Capacity(capacity::Arguments),
-    /// Compares ways to sync a log
-    SyncMethods(sync_methods::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -47,7 +44,6 @@ fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     match arguments.benchmark {
         Benchmark::DiskSync(benchmark) => benchmark.run(directory.path()),
-        Benchmark::SyncMethods(benchmark) => benchmark.run(directory.path()),
         Benchmark::Commit(benchmark) => benchmark.run(directory.path()),
         Benchmark::Capacity(benchmark) => benchmark.run(directory.path()),
     }
