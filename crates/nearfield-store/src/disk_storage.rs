@@ -11,7 +11,7 @@ use nearfield_config::StoreSettings;
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
 use crate::DiskUsage;
-use crate::error::{PathContext, Result};
+use crate::error::{PathContext, Result, build_corruption_error};
 use crate::format::{check_format, write_format};
 use crate::key::encode_key;
 use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
@@ -52,10 +52,7 @@ impl DiskStorage {
         let directory_lock = lock_directory(directory)?;
         let (tree, files) = if check_format(directory)? {
             let tree = Tree::open(directory, &settings)?;
-            (
-                tree,
-                LogFiles::open(directory, settings.log_segment_bytes, false)?,
-            )
+            (tree, LogFiles::open(directory, settings.log_segment_bytes)?)
         } else {
             create_store(directory, &settings)?
         };
@@ -222,8 +219,15 @@ fn lock_directory(directory: &Path) -> Result<fs::File> {
 }
 
 fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
-    let mut tree = Tree::create(directory, settings)?;
-    let files = LogFiles::open(directory, settings.log_segment_bytes, true)?;
+    if Tree::exists(directory) {
+        return Err(build_corruption_error(
+            directory,
+            "the format file is missing",
+        ));
+    }
+    // The slow step comes first, while an interrupted start leaves nothing that looks corrupt.
+    let files = LogFiles::create(directory, settings.log_segment_bytes)?;
+    let mut tree = Tree::open_or_create(directory, settings)?;
     let checkpoint = Checkpoint {
         next_segment: 1,
         salt: rand::random(),

@@ -8,6 +8,7 @@ mod recovery;
 mod writer;
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -50,17 +51,23 @@ pub(crate) struct LogFiles {
 }
 
 impl LogFiles {
-    pub fn open(directory: &Path, segment_bytes: u64, should_create: bool) -> Result<Self> {
+    /// Creates the files with all their blocks written, so that even the first syncs change no extent.
+    pub fn create(directory: &Path, segment_bytes: u64) -> Result<Self> {
+        for index in 0..FILE_COUNT {
+            let path = get_file_path(directory, index);
+            let mut file = File::create(&path).with_path(&path)?;
+            io::copy(&mut io::repeat(0).take(segment_bytes), &mut file).with_path(&path)?;
+            file.sync_all().with_path(&path)?;
+        }
+        Self::open(directory, segment_bytes)
+    }
+
+    pub fn open(directory: &Path, segment_bytes: u64) -> Result<Self> {
         let mut files = Vec::new();
         for index in 0..FILE_COUNT {
-            let path = directory.join(format!("log-{index}"));
-            let file = File::options()
-                .write(true)
-                .create(should_create)
-                .truncate(should_create)
-                .open(&path)
-                .with_path(&path)?;
-            if !should_create && file.metadata().with_path(&path)?.len() == 0 {
+            let path = get_file_path(directory, index);
+            let file = File::options().write(true).open(&path).with_path(&path)?;
+            if file.metadata().with_path(&path)?.len() == 0 {
                 return Err(build_corruption_error(&path, "the file is empty"));
             }
             // Reserved blocks let running executions finish if another program fills the disk.
@@ -95,4 +102,8 @@ impl LogFiles {
     fn get_file(&self, segment: u64) -> &(File, PathBuf) {
         &self.files[(segment % FILE_COUNT) as usize]
     }
+}
+
+fn get_file_path(directory: &Path, index: u64) -> PathBuf {
+    directory.join(format!("log-{index}"))
 }

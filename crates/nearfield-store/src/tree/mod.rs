@@ -64,15 +64,8 @@ pub(crate) struct Tree {
 }
 
 impl Tree {
-    pub fn create(directory: &Path, settings: &StoreSettings) -> Result<Self> {
-        let path = directory.join(DIRECTORY_NAME);
-        if path.exists() {
-            return Err(build_corruption_error(
-                directory,
-                "the format file is missing",
-            ));
-        }
-        Self::open_or_create(path, settings)
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(DIRECTORY_NAME).exists()
     }
 
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
@@ -80,10 +73,11 @@ impl Tree {
         verify_manifest(&path)?;
         // The previous process may have died between switching to this manifest and syncing that.
         sync_path(&path)?;
-        Self::open_or_create(path, settings)
+        Self::open_or_create(directory, settings)
     }
 
-    fn open_or_create(path: PathBuf, settings: &StoreSettings) -> Result<Self> {
+    pub fn open_or_create(directory: &Path, settings: &StoreSettings) -> Result<Self> {
+        let path = directory.join(DIRECTORY_NAME);
         let sequence = SequenceNumberCounter::default();
         let is_urgent = Arc::new(AtomicBool::new(false));
         let (writer, reader) =
