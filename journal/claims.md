@@ -97,6 +97,9 @@ Not built:
 
 - Dropping stale 25 ms timers early. They are about 3% of a node's wake-ups, but the reactor never moves its timer later, and the
   deadline of the third copy falls on the same instants.
+- Reading a saved outcome on two replicas instead of three. The port's load has 0.12 such reads per new request, and on six large
+  nodes their value reads were 11% of the samples. The reader must know that the third replica has the outcome; that replica's poll
+  cursor would prove it, but only with a longer list of recent writes, and a mistake there recomputes saved results.
 - Decoding a store without allocating (1%), and encoding keys in one copy instead of byte by byte (0.4%).
 
 The kernel's share of sending, receiving and waiting is 48%, so the number of messages matters more than anything left here.
