@@ -13,7 +13,7 @@ use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use crate::DiskUsage;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::format::{check_format, write_format};
-use crate::key::encode_key;
+use crate::key::{encode_key, get_prefix};
 use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
 use crate::maintenance::Maintenance;
 use crate::space::SpaceMonitor;
@@ -145,7 +145,8 @@ impl Storage for DiskStorage {
         if start >= end {
             return Ok(());
         }
-        let (start, end) = (encode_key(table, start), encode_key(table, end));
+        // A bound may be longer than any key.
+        let [start, end] = [start, end].map(|bound| [&[get_prefix(table)], bound].concat());
         // Applying the previous buffer after its flush changes nothing.
         let entries = self.tree.scan_range(&start..&end);
         let entries = self.log.previous_buffer.apply_writes(&start..&end, entries);

@@ -1,7 +1,9 @@
 //! Stored keys. All tables share one tree, so that a flush is atomic across them.
 
+use arrayvec::ArrayVec;
 use nearfield_claims::Table;
-use smallvec::SmallVec;
+
+const MAX_STORED_KEY_BYTES: usize = 65;
 
 /// Returns the first byte of every stored key of `table`. It is part of the disk format.
 pub(crate) const fn get_prefix(table: Table) -> u8 {
@@ -15,9 +17,12 @@ pub(crate) const fn get_prefix(table: Table) -> u8 {
     }
 }
 
-pub(crate) fn encode_key(table: Table, key: &[u8]) -> SmallVec<[u8; 96]> {
-    let mut stored_key = SmallVec::new();
+#[inline]
+pub(crate) fn encode_key(table: Table, key: &[u8]) -> ArrayVec<u8, MAX_STORED_KEY_BYTES> {
+    let mut stored_key = ArrayVec::new();
     stored_key.push(get_prefix(table));
-    stored_key.extend_from_slice(key);
+    stored_key
+        .try_extend_from_slice(key)
+        .expect("keys are at most 64 bytes long");
     stored_key
 }

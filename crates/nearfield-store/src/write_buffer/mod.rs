@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::error::Result;
 use crate::key::get_prefix;
 use crate::log::{Record, decode_record};
-use order::{RecordHandle, SortedRecords};
+use order::{RecordHandle, SortedRecords, iter_newest};
 
 #[derive(Default)]
 struct TableRecords {
@@ -82,10 +82,9 @@ impl WriteBuffer {
 
     /// Returns the newest record of every key, in key order.
     pub fn sort_records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.tables.iter().flat_map(|records| {
-            let sorted = SortedRecords::default().merge(&self.segment, &records.in_write_order);
-            Arc::new(sorted).iter_from(&self.segment, &[])
-        })
+        self.tables
+            .iter()
+            .flat_map(|records| iter_newest(&self.segment, &records.in_write_order))
     }
 
     /// Returns `older_entries`, which ascend within `range`, as modified by this buffer's writes.

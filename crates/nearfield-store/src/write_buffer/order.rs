@@ -1,10 +1,16 @@
 //! Sorts the records of one table in a write buffer.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::sync::Arc;
 
 use super::read_record;
 use crate::log::Record;
+
+/// Key order is random in the segment, so records are loaded in batches whose cache misses overlap.
+const PREFETCH_RECORD_COUNT: usize = 32;
+/// The processor prefetches the rest of a longer record.
+const MAX_PREFETCH_LINES: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct RecordHandle {
@@ -42,15 +48,7 @@ pub(super) struct SortedRecords {
 impl SortedRecords {
     /// Returns these records together with `new_records`, which are the next writes.
     pub fn merge(&self, segment: &[u8], new_records: &[RecordHandle]) -> Self {
-        let mut new_handles = new_records.to_vec();
-        new_handles.sort_unstable_by_key(|handle| handle.key_prefix);
-        for group in new_handles.chunk_by_mut(|left, right| left.key_prefix == right.key_prefix) {
-            group.sort_unstable_by(|left, right| {
-                (left.compare_keys(right, segment)).then(right.offset.cmp(&left.offset))
-            });
-        }
-        new_handles.dedup_by(|older, newer| older.compare_keys(newer, segment).is_eq());
-
+        let new_handles = sort_newest(segment, new_records);
         let mut handles = Vec::with_capacity(self.handles.len() + new_handles.len());
         let mut old_handles = &self.handles[..];
         for handle in new_handles {
@@ -76,4 +74,53 @@ impl SortedRecords {
         (first_index..self.handles.len())
             .map(move |index| read_record(segment, self.handles[index].offset))
     }
+}
+
+/// Iterates over the newest record of each key, in key order.
+pub(super) fn iter_newest<'a>(
+    segment: &'a [u8],
+    records: &[RecordHandle],
+) -> impl Iterator<Item = Record<'a>> + use<'a> {
+    let handles = sort_newest(segment, records);
+    (0..handles.len()).map(move |index| {
+        if index.is_multiple_of(PREFETCH_RECORD_COUNT) {
+            let batch = handles[index..].iter().take(PREFETCH_RECORD_COUNT);
+            prefetch_bytes(batch.clone().map(|handle| &segment[handle.offset]));
+            for value in batch.filter_map(|handle| read_record(segment, handle.offset).1) {
+                prefetch_bytes(
+                    value
+                        .iter()
+                        .step_by(CACHE_LINE_BYTES)
+                        .take(MAX_PREFETCH_LINES),
+                );
+            }
+        }
+        read_record(segment, handles[index].offset)
+    })
+}
+
+fn sort_newest(segment: &[u8], records: &[RecordHandle]) -> Vec<RecordHandle> {
+    let mut handles = records.to_vec();
+    handles.sort_unstable_by_key(|handle| handle.key_prefix);
+    let mut newest = Vec::with_capacity(handles.len());
+    let mut groups = handles.chunk_by_mut(|left, right| left.key_prefix == right.key_prefix);
+    loop {
+        let batch: Vec<_> = groups.by_ref().take(PREFETCH_RECORD_COUNT).collect();
+        if batch.is_empty() {
+            return newest;
+        }
+        let tied_groups = batch.iter().filter(|group| group.len() > 1);
+        prefetch_bytes(
+            tied_groups.flat_map(|group| group.iter().map(|handle| &segment[handle.offset])),
+        );
+        for group in batch {
+            group.sort_unstable_by_key(|handle| (handle.read_key(segment), Reverse(handle.offset)));
+            let keys = group.chunk_by(|left, right| left.compare_keys(right, segment).is_eq());
+            newest.extend(keys.map(|writes| writes[0]));
+        }
+    }
+}
+
+fn prefetch_bytes<'a>(bytes: impl Iterator<Item = &'a u8>) {
+    std::hint::black_box(bytes.fold(0, |bits, byte| bits | byte));
 }
