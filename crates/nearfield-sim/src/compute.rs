@@ -91,6 +91,11 @@ impl Simulation {
         if self.get_compute_process_mut(host).has_crashed {
             return self.exit_process(host, "crashed by a request");
         }
+        let has_registered = self
+            .get_compute_process_mut(host)
+            .node
+            .get_executor()
+            .is_some();
         while let Some(action) = self.get_compute_process_mut(host).node.poll_action() {
             match action {
                 Action::StartExecution(execution) => self.start_execution(host, &execution),
@@ -100,6 +105,10 @@ impl Simulation {
                     });
                 }
                 Action::SetKillTimer(time) => self.set_kill_timer(host, time),
+                // SIGTERM has interrupted a join whose registration may still commit.
+                Action::Exit(ExitReason::Drained) if !has_registered => {
+                    return self.exit_process(host, "drained");
+                }
                 Action::Exit(ExitReason::Drained | ExitReason::Refused(_))
                     if self.is_removed(host) =>
                 {
