@@ -35,7 +35,8 @@ returned may get the other version. The command and the simulator share the code
 | None | 4 of 1,000 |
 | A silent edge router with a silent zone router is an error. The zone router's probe replies could renew the edge's version lease for ever. | 11 of 5,000 |
 | A router without a route for the function has confirmed nothing. | 5 of 5,000 |
-| A router keeps its epoch when it loses its last next hop, and the command waits for the compute nodes that answer. | 0 of 5,000 |
+| A router keeps its epoch when it loses its last next hop. | 0 of 5,000 |
+| The command waits for the compute nodes that answer, since a restarted router has no epoch. No seed needed this. | 0 of 10,000 |
 
 Expiring the caches of a zone without leases would let the command succeed in the first case. But a zone that is cut off would then lose its
 cached results, in every partition, for the sake of an activation during one.

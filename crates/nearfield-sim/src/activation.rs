@@ -76,7 +76,7 @@ impl Simulation {
         }
     }
 
-    /// Polls the map and the routers as `function activate` does.
+    /// Polls the map and the nodes as `function activate` does.
     fn advance_activation(&mut self, mut tracker: ActivationTracker) {
         let (now, version) = (self.timeline.now, self.activations.get_version());
         let active_versions = self.consensus.get_map().get_active_versions();
@@ -129,6 +129,14 @@ impl Simulation {
                     .into_iter()
                     .find(|route| route.function.to_string() == VERSIONED_FUNCTION)
                     .map(|route| route.version),
+                Some(Process::Compute(process)) if is_reachable => {
+                    let function = VERSIONED_FUNCTION.parse().expect("the name is valid");
+                    process
+                        .node
+                        .get_executor()
+                        .and_then(|executor| executor.get_active_version(&function))
+                        .map(String::from)
+                }
                 _ => None,
             },
         }

@@ -130,6 +130,9 @@ impl ControllerClient {
                         .into_iter()
                         .find(|route| route.function == *function)
                         .map(|route| route.version),
+                    Ok(RoleStatus::Compute(mut status)) => {
+                        status.active_versions.remove(&function.to_string())
+                    }
                     _ => None,
                 },
             })

@@ -105,6 +105,24 @@ fn an_edge_that_missed_the_activation_does_not_serve_its_cache() -> Result<()> {
 }
 
 #[test]
+fn activation_waits_for_a_compute_node_that_has_missed_it() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    // Isolation leaves the node's status reachable.
+    cluster.apply_fault(Isolate, "compute-0")?;
+    std::thread::scope(|scope| {
+        let command =
+            scope.spawn(|| cluster.run_command(&["function", "activate", FUNCTION, "new"]));
+        wait_for_map(&cluster, "the version commits", |map| {
+            map.get_active_versions().contains_key(FUNCTION)
+        })?;
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!command.is_finished());
+        cluster.apply_fault(Heal, "compute-0")?;
+        command.join().unwrap().map(drop)
+    })
+}
+
+#[test]
 fn reset_clears_a_saved_failure_but_never_a_result() -> Result<()> {
     let (directory, cluster) = start_versioned_cluster()?;
     let reset = ["reset", FUNCTION, "--params", "{}"];
