@@ -27,7 +27,7 @@ pub use links::Links;
 use crate::authenticator::Authenticator;
 use crate::runtime::{Timer, delay_next_poll};
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{Stream, Task, read_clock, spawn_task};
+use crate::{Stream, Task, read_clock, spawn_scoped_task, spawn_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -122,7 +122,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         stream: Box<dyn Stream>,
         peer: &Peer,
         node_preamble: Option<Vec<u8>>,
-    ) -> FaceReader<'_, E> {
+    ) -> FaceReader<E> {
         let is_node = node_preamble.is_some();
         let face = self.with(|endpoint, now, links| {
             let face = links.insert(stream, is_node);
@@ -133,7 +133,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             face
         });
         FaceReader {
-            reactor: self,
+            reactor: self.clone(),
             face,
             is_node,
             framer: Framer::default(),
@@ -184,24 +184,28 @@ impl<E: Endpoint + 'static> Reactor<E> {
 }
 
 /// The reading side of one face. Dropping it closes the face.
-struct FaceReader<'a, E: Endpoint + 'static> {
-    reactor: &'a Reactor<E>,
+struct FaceReader<E: Endpoint + 'static> {
+    reactor: Reactor<E>,
     face: FaceId,
     is_node: bool,
     framer: Framer,
 }
 
-impl<E: Endpoint + 'static> FaceReader<'_, E> {
+impl<E: Endpoint + 'static> FaceReader<E> {
+    /// Reads in a task of its own, so that a frame does not poll whatever else the caller awaits.
     async fn read_until_closed(mut self) {
-        while poll_fn(|context| self.poll_input(context)).await {
-            tokio::task::yield_now().await;
-        }
+        spawn_scoped_task(async move {
+            while poll_fn(|context| self.poll_input(context)).await {
+                tokio::task::yield_now().await;
+            }
+        })
+        .await;
     }
 
     /// Becomes ready with `false` when the face has closed, or `true` when it has read its share.
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<bool> {
         let Self {
-            reactor,
+            ref reactor,
             face,
             is_node,
             ref mut framer,
@@ -259,7 +263,7 @@ impl<E: Endpoint + 'static> FaceReader<'_, E> {
     }
 }
 
-impl<E: Endpoint + 'static> Drop for FaceReader<'_, E> {
+impl<E: Endpoint + 'static> Drop for FaceReader<E> {
     fn drop(&mut self) {
         self.reactor.0.core.borrow_mut().partial_frame_bytes -= self.framer.get_partial_bytes();
         self.reactor.with(|endpoint, now, links| {

@@ -40,10 +40,9 @@ impl StandInHost {
         plan_execution: Planner,
     ) -> Result<ExecutionPlan, String> {
         let unix_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
-        let digest = Sha256::digest(params).into();
+        let digest = Sha256::digest(params);
         let shared_members = format!(
-            r#""params_sha256":"{}","execution_id":"{:032x}""#,
-            hex::encode(digest),
+            r#""params_sha256":"{digest:x}","execution_id":"{:032x}""#,
             rand::random::<u128>()
         );
         let Self {
@@ -61,7 +60,7 @@ impl StandInHost {
             tracing::warn!(%error, "cannot append to the execution log");
         }
 
-        let mut plan = plan_execution(params, &digest)?;
+        let mut plan = plan_execution(params, &digest.into())?;
         if plan.runtime + plan.stall_duration > *max_runtime {
             return Err(format!(
                 "the input needs more than the max_runtime of {max_runtime:?}"
