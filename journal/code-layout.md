@@ -1,0 +1,37 @@
+# Code layout
+
+## Problem
+
+With hundreds of processes on a host, every function on the path took 0.2 to 0.5% of the profile, whatever it did. That
+points to misses on the code itself, and on each process's private page tables and relocated tables.
+
+Earlier I had dismissed fat LTO and huge pages as noise, from runs one after another. Running two clusters at once
+([method](event-loop.md)) resolves 3%.
+
+## Options
+
+Compute nodes' CPU with TLS, against thin LTO and a position-independent executable. One run each; edge routers moved alike.
+
+| Build | CPU | Cost |
+|---|---|---|
+| One codegen unit | +2% | |
+| Fat LTO, one codegen unit | -8% | Minutes of single-threaded linking |
+| Code in huge pages (one codegen unit) | -7%; -3% in three runs without TLS | 3 MB of padding |
+| Fat LTO and huge pages | -9% | |
+| Fixed address (one codegen unit) | -10% | No address randomization for the executable |
+| Fixed address and huge pages (one codegen unit) | -14% | |
+| Fat LTO, fixed address and huge pages | -16% | |
+| Profile-guided | -17% | Two builds, a training run and `llvm-profdata` |
+| Profile-guided and fixed address | -18% | |
+
+The gains overlap, which suggests one cause. My guess is the global offset table: Rust calls across codegen units through it,
+and in a position-independent executable each process has a private, cold copy.
+
+## Choice
+
+- Huge pages are the default on a crowded `up`: they cost nothing.
+- A fixed address is the feature `fixed-address`, and off. A node on its own machine has warm caches, so production would
+  lose a protection and gain nothing.
+- Profile-guided optimization is `deploy/build-profiled.sh`. A committed profile would go stale with every change of the
+  code or the compiler.
+- Fat LTO is not used.
