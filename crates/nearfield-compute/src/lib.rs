@@ -21,6 +21,7 @@ mod executor;
 mod inputs;
 mod job;
 mod node;
+mod overload;
 mod peers;
 mod rerun_gate;
 mod scheduler;

@@ -11,6 +11,9 @@ pub const SUSPECTED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A next hop that sends no reply for this long after a probe is suspected.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(80);
 
+/// A next hop that keeps taking longer than this to read its Interests is congested.
+pub const MAX_LINK_DELAY: Duration = Duration::from_millis(100);
+
 /// A timer this late means that the router itself was not running.
 pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
 /// How long the router then reads its sockets before it treats a neighbour as silent.

@@ -102,6 +102,7 @@ impl<S: Storage> Executor<S> {
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
         let max_jobs = self.settings.max_pending_identities;
         let has_table_space = self.jobs.len() <= max_jobs - max_jobs / 4;
+        let is_overloaded = self.overload.is_overloaded(now, self.jobs.len());
         let job = get_job(&mut self.jobs, key);
         match job.function_index {
             Some(index) if refusal.is_none() && self.catalog.get_start_error(index).is_none() => {
@@ -140,6 +141,9 @@ impl<S: Storage> Executor<S> {
                 .function_index
                 .is_some_and(|index| self.catalog.get_start_error(index).is_none());
         if lookup == Lookup::Needed && !has_later_attempt {
+            if is_overloaded && job.slot.is_none() && job.advanced_at.is_none() {
+                return self.finish_job(now, key, Reply::Busy(Refusal::Overloaded), out);
+            }
             job.set_phase(now, Phase::LookingUp);
             let has_started = self.engine.start_lookup(now, key, job.identity.clone());
             return assert!(has_started, "a job has one operation at a time");

@@ -10,7 +10,7 @@ mod tasks;
 
 use std::collections::VecDeque;
 
-use nearfield_claims::{Engine, Storage, SyncId};
+use nearfield_claims::{Engine, Event, Storage, SyncId};
 use nearfield_config::{ComputeSettings, FunctionClass};
 use nearfield_control::Step;
 use nearfield_transfer::{Fetcher, Offers, send_to};
@@ -21,6 +21,7 @@ use self::admission::Lookup;
 use crate::catalog::Catalog;
 use crate::inputs::{BlobCache, create_blob_cache};
 use crate::job::{Job, Phase};
+use crate::overload::OverloadDetector;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
 use crate::{Action, ComputeConfig, Counters, HashMap, RunningExecution, Statistics};
@@ -35,6 +36,7 @@ pub struct Executor<S> {
     name: String,
     settings: ComputeSettings,
     scheduler: Scheduler,
+    overload: OverloadDetector,
     rerun_gate: RerunGate,
     jobs: HashMap<Key, Job>,
     /// The job of each running execution.
@@ -68,6 +70,7 @@ impl<S: Storage> Executor<S> {
             name: config.descriptor.name.clone(),
             catalog,
             scheduler: Scheduler::new(&settings, limits),
+            overload: OverloadDetector::default(),
             rerun_gate: RerunGate::default(),
             jobs: HashMap::default(),
             executions: HashMap::default(),
@@ -171,6 +174,12 @@ impl<S: Storage> Executor<S> {
                 get_job(&mut self.jobs, key).slot = Some(slot);
                 self.resume_queued_job(now, key, out);
             } else if let Some(event) = self.engine.poll_event() {
+                if let Event::NotFound { key } | Event::Saved { key, .. } = &event
+                    && let job = &self.jobs[key]
+                    && job.phase == Phase::LookingUp
+                {
+                    self.overload.record_lookup(now, job.phase_started_at);
+                }
                 self.handle_engine_event(now, event, out);
             } else if let Some(event) = self.fetcher.poll_event() {
                 self.handle_fetch_event(now, event, out);

@@ -30,6 +30,8 @@ pub(super) enum Refusal {
     NoSlot,
     #[error("compute.max_pending_identities requests are pending")]
     TooManyJobs,
+    #[error("the compute node or its replicas are out of CPU time")]
+    Overloaded,
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,
     #[error("other results hold all of compute.result_memory_bytes")]

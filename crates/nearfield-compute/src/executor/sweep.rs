@@ -24,6 +24,9 @@ const SLOT_RESERVATION: Duration = Duration::from_millis(500);
 /// The most fetches that continue without a slot. Further slow ones keep theirs.
 const MAX_UNRESERVED_FETCHES: usize = 256;
 
+/// Repeated lookups of thousands of queued jobs would take the CPU time that their claims need.
+const MAX_LOOKUPS_PER_SWEEP: usize = 128;
+
 const _: () = assert!(
     WAITER_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis() + PROGRESS_INTERVAL.as_millis()
 );
@@ -121,10 +124,18 @@ impl<S: Storage> Executor<S> {
 
     /// Another node may start or save a queued identity, which then needs no slot here.
     fn look_up_queued_jobs(&mut self, now: Time) {
-        for (key, job) in &self.jobs {
-            if job.phase == Phase::Queued && now - job.phase_started_at >= PROGRESS_INTERVAL {
-                self.engine.start_lookup(now, *key, job.identity.clone());
-            }
+        let queued_jobs = self.jobs.iter().filter(|(_, job)| {
+            job.phase == Phase::Queued && now - job.phase_started_at >= PROGRESS_INTERVAL
+        });
+        // Each sweep takes a different share of a long queue.
+        let stride = queued_jobs
+            .clone()
+            .count()
+            .div_ceil(MAX_LOOKUPS_PER_SWEEP)
+            .max(1);
+        let sweep_index = (u128::from(now.as_millis()) / PROGRESS_INTERVAL.as_millis()) as usize;
+        for (key, job) in queued_jobs.skip(sweep_index % stride).step_by(stride) {
+            self.engine.start_lookup(now, *key, job.identity.clone());
         }
     }
 

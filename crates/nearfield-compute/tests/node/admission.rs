@@ -84,7 +84,7 @@ fn queue_is_bounded_and_runs_when_a_slot_is_free() {
 
 #[test]
 fn queued_jobs_leave_table_space_for_saved_results() {
-    let mut cluster = Cluster::with_queue_per_slot(100);
+    let mut cluster = Cluster::with_limits(100, 4);
     let saved = create_plain_identity(0);
     cluster.send_interest(0, &saved);
     cluster.finish_execution(0, Ok(b"saved"));
@@ -96,6 +96,46 @@ fn queued_jobs_leave_table_space_for_saved_results() {
         cluster.get_reply(token),
         Some(Reply::Result(b"saved".into()))
     );
+}
+
+#[test]
+fn only_a_lasting_backlog_of_many_lookups_is_refused() {
+    for (batch_count, batch_size, is_overloaded) in
+        [(2, 600, true), (1, 1200, false), (3, 100, false)]
+    {
+        let mut cluster = Cluster::with_limits(2000, 4000);
+        let send_request = |cluster: &mut Cluster, number| {
+            cluster.send_flagged_interest(
+                0,
+                &create_plain_identity(number),
+                InterestFlags::MAY_QUEUE,
+            )
+        };
+        send_request(&mut cluster, 0);
+        cluster.finish_execution(0, Ok(b"saved"));
+        for batch in 0..batch_count {
+            cluster.hosts[1..]
+                .iter_mut()
+                .for_each(|host| host.is_paused = true);
+            for index in 1..=batch_size {
+                send_request(&mut cluster, batch * batch_size + index);
+            }
+            cluster.advance_time(110);
+            cluster.hosts[1..]
+                .iter_mut()
+                .for_each(|host| host.is_paused = false);
+            cluster.advance_time(0);
+        }
+        let saved = Some(Reply::Result(b"saved".into()));
+        let token = send_request(&mut cluster, 0);
+        assert_eq!(
+            &cluster.get_reply(token),
+            if is_overloaded { &BUSY } else { &saved }
+        );
+        cluster.advance_time(510);
+        let token = send_request(&mut cluster, 0);
+        assert_eq!(cluster.get_reply(token), saved);
+    }
 }
 
 #[test]

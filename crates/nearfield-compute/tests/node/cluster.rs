@@ -90,10 +90,16 @@ pub fn create_plain_identity(number: u32) -> Identity {
 impl Cluster {
     /// Each node has one short slot and one queue position.
     pub fn new() -> Self {
-        Self::with_queue_per_slot(1)
+        Self::with_limits(1, 4)
     }
 
-    pub fn with_queue_per_slot(queue_per_slot: u32) -> Self {
+    pub fn with_limits(queue_per_slot: u32, max_pending_identities: usize) -> Self {
+        let settings = ComputeSettings {
+            slots: 1,
+            queue_per_slot,
+            max_pending_identities,
+            ..ComputeSettings::default()
+        };
         let descriptors =
             Vec::from_iter((0..NODE_COUNT).map(get_name).map(|name| NodeDescriptor {
                 zone: name.clone(),
@@ -104,7 +110,7 @@ impl Cluster {
         let now = Time::from_millis(100_000);
         let hosts = descriptors
             .into_iter()
-            .map(|descriptor| Host::new(now, descriptor, &map, queue_per_slot))
+            .map(|descriptor| Host::new(now, descriptor, &map, settings.clone()))
             .collect();
         let mut cluster = Self {
             now,
@@ -250,7 +256,7 @@ impl Host {
         now: Time,
         descriptor: NodeDescriptor,
         map: &Arc<ClusterMap>,
-        queue_per_slot: u32,
+        settings: ComputeSettings,
     ) -> Self {
         let declare =
             |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
@@ -261,12 +267,7 @@ impl Host {
             controllers: vec![get_name(CONTROLLER)],
             launch: Launch::default(),
             dead_host_locks: Vec::new(),
-            settings: ComputeSettings {
-                slots: 1,
-                queue_per_slot,
-                max_pending_identities: 4,
-                ..ComputeSettings::default()
-            },
+            settings,
             functions: vec![
                 declare(PLAIN),
                 FunctionConfig {

@@ -205,6 +205,7 @@ impl<O: Observer> Forwarder<O> {
             hop,
             first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at),
         );
+        self.fib.get_hop_mut(hop).congestion.record_reply(now);
         if let Some(free_slots) = load {
             self.fib
                 .get_hop_mut(hop)

@@ -1,6 +1,7 @@
 //! Sends an entry's Interests, and moves the entry when its next hop refuses, closes or falls
 //! silent.
 
+use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{
     ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Sha256Digest, Time,
 };
@@ -189,6 +190,10 @@ impl<O: Observer> Forwarder<O> {
             lifetime_ms: None,
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
+        let hop = self.fib.get_hop_mut(choice.hop);
+        if hop.congestion.record_interest(now) {
+            LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
+        }
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
     }
@@ -253,14 +258,8 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let digest = &entry.compute_digest();
         match select_next_hop(now, &self.config, &self.fib, entry, digest, worst_health) {
-            Some(choice)
-                if out.get_queued_bytes(self.fib.get_hop(choice.hop).face)
-                    > MAX_LINK_QUEUE_BYTES =>
-            {
-                let message = format!(
-                    "the send queue to {} is full",
-                    self.get_hop_name(choice.hop)
-                );
+            Some(choice) if self.is_overloaded(id, choice.hop, out) => {
+                let message = format!("{} is overloaded", self.get_hop_name(choice.hop));
                 self.pit.get_mut(id).ensure_extension().last_refusal =
                     Some(self.replier.create_failure(ErrorCode::Busy, message));
                 self.resume_attempt(now, id, worst_health)
@@ -272,6 +271,14 @@ impl<O: Observer> Forwarder<O> {
             }
             None => self.resume_attempt(now, id, worst_health),
         }
+    }
+
+    /// Work that has begun may still move to a congested next hop, because refusing it saves little.
+    #[inline]
+    fn is_overloaded(&self, id: EntryId, hop: HopIndex, out: &impl Outbox) -> bool {
+        let hop = self.fib.get_hop(hop);
+        (hop.get_health() == Health::Congested && !self.pit.get(id).has_progress)
+            || out.get_queued_bytes(hop.face) > MAX_LINK_QUEUE_BYTES
     }
 
     /// Makes an outstanding attempt the current one again.

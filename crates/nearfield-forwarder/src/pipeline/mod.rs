@@ -194,7 +194,12 @@ impl<O: Observer> Forwarder<O> {
         match (message, face.hop) {
             (LinkMessage::Probe(value), _) => LinkMessage::ProbeReply(value).send(id, out),
             (LinkMessage::ProbeReply(value), Some(hop)) => {
-                self.record_reply(now, hop, Time::from_nanos(value).min(now))
+                let sent_at = Time::from_nanos(value).min(now);
+                self.fib
+                    .get_hop_mut(hop)
+                    .congestion
+                    .record_probe_reply(now, sent_at);
+                self.record_reply(now, hop, sent_at)
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.fib.set_announcement(hop, announcement);

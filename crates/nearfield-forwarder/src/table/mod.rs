@@ -1,5 +1,6 @@
 //! The forwarder's state. Tables send no packets.
 
+mod congestion;
 pub mod content_store;
 pub mod entry;
 pub mod face;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use nearfield_wire::link::{Announcement, FunctionClass};
 use nearfield_wire::{FaceId, Peer, Time, compute_sha256};
 
+use super::congestion::CongestionDetector;
 use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT, SUSPECTED_PROBE_INTERVAL};
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
@@ -26,6 +27,7 @@ pub enum Locality {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Healthy,
+    Congested,
     Draining,
     Suspected,
 }
@@ -51,6 +53,7 @@ pub struct NextHop {
     pub unanswered_probe: Option<Time>,
     /// The last reply, or the Interest that ended an idle period.
     pub silent_since: Time,
+    pub congestion: CongestionDetector,
     loads: [Load; 2],
 }
 
@@ -65,6 +68,7 @@ impl NextHop {
             is_suspected: false,
             unanswered_probe: None,
             silent_since: Time::ZERO,
+            congestion: CongestionDetector::default(),
             loads: Default::default(),
         }
     }
@@ -85,7 +89,8 @@ impl NextHop {
         match (self.is_suspected, self.announcement.draining) {
             (true, _) => Health::Suspected,
             (false, true) => Health::Draining,
-            (false, false) => Health::Healthy,
+            _ if self.congestion.is_congested => Health::Congested,
+            _ => Health::Healthy,
         }
     }
 

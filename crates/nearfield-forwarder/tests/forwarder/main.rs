@@ -2,6 +2,7 @@
 
 mod blobs;
 mod bounds;
+mod congestion;
 mod failover;
 mod identity;
 mod large_results;
