@@ -56,7 +56,10 @@ on all grantors. In two, the power loss came seconds later, but the processes ha
 Closing that needs a sync before or at the start of every short run, which is what `sync_grants_first` is for.
 
 The exception for an undetected rollback stays: one copy is on a missing disk, the other was restored from a backup of the same
-incarnation, and no third replica had it. Only refusing to recover from two disks would prevent it.
+incarnation, and no third replica had it. Only refusing to recover from two disks would prevent it. Doubting every unfinished
+claim in such a recovery would catch some cases, but after a site power loss with one dead machine all running plans would need an operator.
+In one seed a router's cache answered for the erased result, so it showed as missing copies instead of a second run; the exception now
+counts that form too.
 
 One check was wrong. It required two process exits before `attempts-exhausted`. In one seed the second holder was cut off with its
 grant and declared dead, and exited only after the partition healed. The check now requires two incarnations that are dead in the map.

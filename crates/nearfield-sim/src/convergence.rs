@@ -84,6 +84,7 @@ impl Simulation {
                 .check_idle()
                 .and_then(|()| simulation.check_membership())
         });
+        self.exclude_erased_outcomes();
         self.wait_until("every outcome is replicated", Self::check_replication);
 
         self.check_promises();

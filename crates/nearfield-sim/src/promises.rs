@@ -182,6 +182,29 @@ impl Simulation {
         }
     }
 
+    /// Stops requiring copies of outcomes that such a recovery has lost, and that were not computed
+    /// again because a router still had them.
+    pub fn exclude_erased_outcomes(&mut self) {
+        for index in 0..self.workload.subjects.len() {
+            let subject = &self.workload.subjects[index];
+            let mut replicas = self.list_replicas(subject.key.get_shard()).into_iter();
+            if subject.is_saved
+                && subject.final_reply == Some(Ok(()))
+                && self
+                    .recorder
+                    .exceptions
+                    .erasable_identities
+                    .contains(&subject.identity)
+                && !replicas.any(|host| self.hosts[host].disk.has_outcome(&subject.key))
+            {
+                self.workload.subjects[index].is_saved = false;
+                self.recorder
+                    .coverage
+                    .increment("exception", "undetected rollback");
+            }
+        }
+    }
+
     /// In a cluster so small that nodes witness their own leases, two lost nodes could be renewing
     /// each other's. Only an operator can declare them dead.
     pub fn confirm_unprovable_deaths(&mut self) {

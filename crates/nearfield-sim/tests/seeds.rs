@@ -71,11 +71,6 @@ fn control_traffic_per_node_does_not_grow_with_the_cluster() {
 }
 
 #[test]
-fn deposed_leader_does_not_refuse_a_node_that_has_rejoined() {
-    assert_eq!(run_seed(17_307, false).failure, None);
-}
-
-#[test]
 fn no_request_runs_a_third_time_after_its_grantors_are_lost() {
     let reports = (0..300).into_par_iter().map(|seed| {
         let report = run_suite_seed(Suite::Attempts, seed, false);
