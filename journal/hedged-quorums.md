@@ -22,6 +22,7 @@ check already covers. The hedge has no exact timer: it is checked after every ba
 
 It has a price: if the executor and its one grantor are both lost, the survivor has not counted that attempt. An execution
 that outlasts 50 ms therefore sends the omitted claim after all, which limits the gap to executions under 75 ms old.
+[unknown-attempts.md](unknown-attempts.md) keeps such an attempt from causing a third run.
 
 ## Measurements
 

@@ -29,7 +29,7 @@ pub const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
 /// only a quorum waits for it until it sends a message again.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A short execution that lasts this long sends its claim to the replica that it omitted, so that
-/// the attempt is still counted if the other two are lost.
+/// the attempt is still counted if the other two replicas' disks are destroyed.
 pub const MAX_CLAIM_OMISSION: Duration = Duration::from_millis(50);
 pub const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// An attached coordinator that hears nothing from the holder for this long asks the replicas again.
@@ -46,7 +46,7 @@ pub const OUTAGE_PROBE_TIMEOUT: Duration = Duration::from_millis(5);
 pub const MAX_DOWNLOAD_RETRIES: u32 = 4;
 
 /// A write that nothing waits for, such as the grant of a short function, is synced with the next
-/// store or after this long. That bounds the attempts that a power loss on all replicas can forget.
+/// store or after this long. That bounds the attempts that a power loss can erase.
 pub const MAX_SYNC_DELAY: Duration = Duration::from_millis(50);
 /// The period of change log polls, stale grant queries and expiry.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);

@@ -41,7 +41,7 @@ impl Operation {
     }
 
     /// Repeats a running execution's claim to the replicas that have not granted it, so that its
-    /// attempt is still counted if the others are lost.
+    /// attempt is still counted if the others' disks are destroyed.
     pub fn repeat_held_claim(&self, context: &mut Context) {
         if let (Phase::Running, Some(HeldClaim { ballot, attempt })) =
             (&self.phase, self.held_claim)
