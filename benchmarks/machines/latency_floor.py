@@ -13,6 +13,7 @@ from contextlib import ExitStack
 
 MESSAGE_BYTES = 300
 RECORD_BYTES = 600
+LOG_BYTES = 2000 * RECORD_BYTES
 ROUND_TRIP_COUNT = 5
 SOCKET_TIMEOUT_S = 10
 
@@ -43,13 +44,13 @@ def parse_arguments() -> argparse.Namespace:
     measure = commands.add_parser("measure", help="print each sample as a JSON object")
     measure.add_argument("peers", type=parse_address, nargs="+", metavar="HOST:PORT")
     measure.add_argument("--directory", default=".", help="selects the disk")
-    measure.add_argument("--sample-count", type=int, default=500)
-    measure.add_argument("--mean-interval", type=float, default=0.01, help="seconds")
+    measure.add_argument("--duration", type=float, default=15, help="seconds")
+    measure.add_argument("--mean-interval", type=float, default=0.05, help="seconds")
     return parser.parse_args()
 
 
 def measure_sample(connections: list[socket.socket], log_fd: int, offset: int) -> dict[str, float]:
-    start_time = time.perf_counter()
+    unix_s, start_time = time.time(), time.perf_counter()
     for index in range(ROUND_TRIP_COUNT):
         connection = connections[index % len(connections)]
         connection.sendall(bytes(MESSAGE_BYTES))
@@ -64,6 +65,7 @@ def measure_sample(connections: list[socket.socket], log_fd: int, offset: int) -
     os.fdatasync(log_fd)
     end_time = time.perf_counter()
     return {
+        "unix_s": unix_s,
         "round_trips_ms": (sync_start_time - start_time) * 1000,
         "sync_ms": (end_time - sync_start_time) * 1000,
         "total_ms": (end_time - start_time) * 1000,
@@ -80,11 +82,14 @@ def print_samples(arguments: argparse.Namespace) -> None:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Like the store's log, the file is overwritten, so that no sync allocates blocks.
         log_fd = stack.enter_context(tempfile.TemporaryFile(dir=arguments.directory)).fileno()
-        os.write(log_fd, bytes(arguments.sample_count * RECORD_BYTES))
+        os.write(log_fd, bytes(LOG_BYTES))
         os.fsync(log_fd)
-        for index in range(arguments.sample_count):
+        end_time = time.monotonic() + arguments.duration
+        offset = 0
+        while time.monotonic() < end_time:
             time.sleep(random.uniform(0, 2 * arguments.mean_interval))
-            print(json.dumps(measure_sample(connections, log_fd, index * RECORD_BYTES)))
+            print(json.dumps(measure_sample(connections, log_fd, offset)))
+            offset = (offset + RECORD_BYTES) % LOG_BYTES
 
 
 def main() -> None:
