@@ -87,3 +87,5 @@ page cache emptied it was 4.6, 1.6 and 1.4 ms in successive rounds, a miss: a st
 value from the disk, and the event loop waits for both. Absent keys, which every new request looks up, stayed under 0.7 ms.
 Moving reads of stored keys off the event loop would protect other requests, but needs an asynchronous `Storage::get`.
 That run preceded the change to recovery above, so its restart times include a flush.
+
+[outcome-index.md](outcome-index.md) later replaced the `BTreeMap` and this lookup path.
