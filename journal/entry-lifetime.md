@@ -45,3 +45,16 @@ exists. A progress report only writes a timestamp; the timer is set again when i
 - **Nodes fall silent together.** Probing only next hops with entries made one request spend 210 ms on
   each silent node in turn, which reaches the 3 s after 14 nodes. A suspicion now probes all idle
   next hops; with 20 silent nodes the request leaves the zone after 340 ms of virtual time.
+
+## Suspecting after 160 ms
+
+A silent next hop was first suspected after 80 + 130 ms, or 500 + 130 ms if it had only long entries. The
+bound on a request's delay is 300 ms. The long case missed it outright, and at port load the slowest
+request behind a paused zone router took 313 ms. The likely reason is that all edges move 210 ms of
+requests at one instant, which then queue for slots.
+
+| Option | Cost in the healthy case | Outcome |
+|---|---|---|
+| Probe after 40 ms | At 37 Interests a second on a link, 23% of gaps reach that, against 5% (calculated) | Rejected |
+| Drop the 500 ms interval | None at port load, where every link has recent Interests. Otherwise 12 probes a second on a link that has only plans. | Built |
+| Wait 80 ms for the probe's reply | No message. A node stalled for 160 to 210 ms now has its Interests duplicated. | Built |

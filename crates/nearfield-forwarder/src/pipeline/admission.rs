@@ -7,19 +7,20 @@ use std::time::Duration;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, Failure, FunctionName, Interest, InterestFlags, Nack, Outbox, Packet,
-    PacketError, Role, Signature, Time, compute_sha256, format_name,
+    BlobReference, ErrorCode, FunctionName, Interest, InterestFlags, Outbox, Role, Time,
+    compute_sha256, format_name,
 };
 
 use super::Forwarder;
 use super::lookup::Arrival;
+use super::refusal::{refuse_unknown_function, send_refusal};
 use crate::Observer;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
 use crate::replier::Request;
 use crate::table::face::Face;
-use crate::table::fib::Target;
+use crate::table::target::Target;
 use crate::table::waiter::{NameDigest, Waiter};
 
 impl<O: Observer> Forwarder<O> {
@@ -50,31 +51,6 @@ impl<O: Observer> Forwarder<O> {
         if let Err(refusal) = admission {
             let failure = self.record_refusal(now, face, interest.prefix, refusal);
             send_refusal(face, interest.token, interest.name, &failure, out);
-        }
-    }
-
-    pub(super) fn handle_malformed_frame(
-        &mut self,
-        now: Time,
-        face: &Face,
-        frame: &[u8],
-        error: PacketError,
-        out: &mut impl Outbox,
-    ) {
-        self.replier.statistics.invalid_frames += 1;
-        if face.is_device() {
-            self.replier.statistics.requests += 1;
-            let (token, name) = Packet::recover_token_and_name(frame);
-            let failure = self.record_refusal(
-                now,
-                face,
-                name,
-                (
-                    ErrorCode::InvalidParams,
-                    format!("malformed packet: {error}"),
-                ),
-            );
-            send_refusal(face, token, name, &failure, out);
         }
     }
 
@@ -307,36 +283,4 @@ impl<O: Observer> Forwarder<O> {
             out,
         );
     }
-
-    #[cold]
-    pub(super) fn record_refusal(
-        &mut self,
-        now: Time,
-        face: &Face,
-        function: &[u8],
-        (code, message): Refusal,
-    ) -> Failure {
-        let failure = self.replier.create_failure(code, message);
-        let target = self.fib.find_route(function).map(|route| &*route.active);
-        self.replier
-            .record_refusal(now, face, function, target, &failure);
-        failure
-    }
-}
-
-pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
-    let message = format!("no function is named {}", format_name(function));
-    (ErrorCode::UnknownFunction, message)
-}
-
-fn send_refusal(face: &Face, token: &[u8], name: &[u8], failure: &Failure, out: &mut impl Outbox) {
-    let nack = Nack {
-        token,
-        load: None,
-        name,
-        body: &failure.to_json(),
-    };
-    out.send(face.id.expect("frames arrive on connections"), |buffer| {
-        nack.encode(buffer, Signature::DigestSha256)
-    });
 }

@@ -1,5 +1,4 @@
-//! Sends an entry's Interests, and moves the entry when its next hop refuses, closes or falls
-//! silent.
+//! Sends an entry's Interests, and tries another next hop after a refusal.
 
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{
@@ -7,7 +6,6 @@ use nearfield_wire::{
 };
 
 use super::Forwarder;
-use super::admission::refuse_unknown_function;
 use crate::Observer;
 use crate::strategy::{Choice, select_next_hop};
 use crate::table::entry::{Attempt, AttemptState};
@@ -95,58 +93,6 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Moves the entries of a closed next hop. One without an alternative waits for a route until
-    /// its progress timeout, which lets it outlast a restart.
-    pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {
-        self.fib.remove_hop(hop);
-        self.record_route_change(now);
-        for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
-            self.pit.set_hop(id, None);
-            self.reroute_entry(now, id, Health::Suspected, out);
-        }
-    }
-
-    /// Tries to move the entries that have no next hop, a suspected one, or a zone router that has
-    /// withdrawn their route. Without an alternative they stay, so a false suspicion fails no
-    /// request.
-    pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        for id in self.pit.list_entries(None).into_iter().rev() {
-            if self.pit.get(id).target.has_version() {
-                self.reroute_entry(now, id, Health::Suspected, out);
-            } else if self.fib.has_functions() {
-                // If the function exists, `finish_entry` admits the waiters under its version.
-                let (code, message) =
-                    refuse_unknown_function(self.pit.get(id).target.function.as_bytes());
-                let failure = self.replier.create_failure(code, message);
-                self.finish_entry(now, id, Err(&failure), out);
-            }
-        }
-        let is_edge = self.config.role == Role::Edge;
-        // The scan of millions of entries is wasted if none can move.
-        let has_alternative = |blocked| {
-            self.fib
-                .iter_hops()
-                .any(|(index, hop)| index != blocked && !hop.is_suspected)
-        };
-        let blocked_hops: Vec<_> = self
-            .fib
-            .iter_hops()
-            .filter(|&(index, hop)| match is_edge {
-                true => (hop.is_suspected || self.fib.lacks_route(index)) && has_alternative(index),
-                false => hop.is_suspected,
-            })
-            .map(|(index, hop)| (index, hop.is_suspected))
-            .collect();
-        for (hop, is_suspected) in blocked_hops {
-            for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
-                let route = self.fib.get_route(&self.pit.get(id).target);
-                if is_suspected || route.and_then(|route| route.get_cost(hop)).is_none() {
-                    self.reroute_entry(now, id, Health::Draining, out);
-                }
-            }
-        }
-    }
-
     /// Whether `hop` has an Interest of the entry that it has not answered.
     #[inline]
     pub(super) fn is_awaiting(&self, id: EntryId, hop: HopIndex) -> bool {
@@ -221,24 +167,10 @@ impl<O: Observer> Forwarder<O> {
         self.finish_entry(now, id, Err(&failure), out);
     }
 
-    fn reroute_entry(
-        &mut self,
-        now: Time,
-        id: EntryId,
-        worst_health: Health,
-        out: &mut impl Outbox,
-    ) {
-        if self.assign_next_hop(now, id, worst_health, out) {
-            self.replier.statistics.failovers += 1;
-        } else if self.pit.get(id).is_speculative() {
-            self.fail_unroutable_entry(now, id, out);
-        }
-    }
-
     /// Prefers a responsive next hop that already has the Interest, then a new one, then a
     /// suspected one.
     #[inline]
-    fn assign_next_hop(
+    pub(super) fn assign_next_hop(
         &mut self,
         now: Time,
         id: EntryId,

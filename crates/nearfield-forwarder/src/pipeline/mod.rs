@@ -4,11 +4,13 @@ mod admission;
 mod blob_relay;
 mod completion;
 mod expiry;
+mod failover;
 mod forwarding;
 mod liveness;
 mod local_faces;
 mod lookup;
 mod progress;
+mod refusal;
 mod result_fetch;
 mod routing;
 

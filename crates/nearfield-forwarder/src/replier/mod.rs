@@ -16,7 +16,7 @@ use nearfield_wire::{
 use self::paced::PacedReplies;
 use crate::table::content_store::ResultContent;
 use crate::table::face::Face;
-use crate::table::fib::Target;
+use crate::table::target::Target;
 use crate::table::waiter::Waiter;
 use crate::timing::RETRY_AFTER_MS;
 use crate::{ForwarderConfig, LocalEvent, LocalResult, Observer, ReplyRecord, Statistics};

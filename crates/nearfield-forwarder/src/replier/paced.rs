@@ -14,7 +14,7 @@ use nearfield_wire::{FaceId, Failure, Outbox, Sha256Digest, Time};
 use super::{Replier, Request};
 use crate::Observer;
 use crate::table::content_store::ResultContent;
-use crate::table::fib::Target;
+use crate::table::target::Target;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
 const PACING_INTERVAL: Duration = Duration::from_micros(500);

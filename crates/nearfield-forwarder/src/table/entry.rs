@@ -9,8 +9,8 @@ use nearfield_wire::{
 };
 
 use super::face::{Face, Usage};
-use super::fib::Target;
 use super::next_hop::Locality;
+use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
 
 /// What each merged waiter is charged.

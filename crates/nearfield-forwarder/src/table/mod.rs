@@ -10,5 +10,6 @@ pub mod next_hop;
 pub mod pit;
 mod prefetch;
 mod slots;
+pub mod target;
 mod timer_wheel;
 pub mod waiter;

@@ -193,3 +193,25 @@ fn orphaned_entries_are_all_freed() {
     network.send_result(&job);
     network.assert_result(zone.devices[1], 1);
 }
+
+#[test]
+fn failure_matches_the_entry_after_a_waiter_with_a_wrong_digest_has_left() {
+    let (mut network, zone) = create_zone(1, 1);
+    let mut frame = Call {
+        lifetime_ms: 100,
+        ..Call::new(1)
+    }
+    .encode();
+    let digest = nearfield_wire::compute_parameters_digest(&encode_params(1));
+    let offset = frame.windows(32).position(|bytes| bytes == digest).unwrap();
+    frame[offset] ^= 1;
+    network.send_frame(network.list_faces(zone.devices[0])[0], |buffer| {
+        buffer.extend(frame)
+    });
+    let job = expect_one(network.take_jobs(&zone.computes));
+    network.advance_ms(100);
+    network.assert_failure(zone.devices[0], ErrorCode::DeadlineExceeded);
+    network.send_call(zone.devices[0], &Call::new(1));
+    network.send_failure(&job, ErrorCode::FunctionError);
+    network.assert_failure(zone.devices[0], ErrorCode::FunctionError);
+}

@@ -1,0 +1,75 @@
+//! Refuses a request that has no canonical identity, and so no waiter.
+
+use nearfield_wire::{
+    ErrorCode, Failure, Nack, Outbox, Packet, PacketError, Signature, Time, format_name,
+};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::params::Refusal;
+use crate::table::face::Face;
+
+impl<O: Observer> Forwarder<O> {
+    pub(super) fn handle_malformed_frame(
+        &mut self,
+        now: Time,
+        face: &Face,
+        frame: &[u8],
+        error: PacketError,
+        out: &mut impl Outbox,
+    ) {
+        self.replier.statistics.invalid_frames += 1;
+        if face.is_device() {
+            self.replier.statistics.requests += 1;
+            let (token, name) = Packet::recover_token_and_name(frame);
+            let failure = self.record_refusal(
+                now,
+                face,
+                name,
+                (
+                    ErrorCode::InvalidParams,
+                    format!("malformed packet: {error}"),
+                ),
+            );
+            send_refusal(face, token, name, &failure, out);
+        }
+    }
+
+    #[cold]
+    pub(super) fn record_refusal(
+        &mut self,
+        now: Time,
+        face: &Face,
+        function: &[u8],
+        (code, message): Refusal,
+    ) -> Failure {
+        let failure = self.replier.create_failure(code, message);
+        let target = self.fib.find_route(function).map(|route| &*route.active);
+        self.replier
+            .record_refusal(now, face, function, target, &failure);
+        failure
+    }
+}
+
+pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
+    let message = format!("no function is named {}", format_name(function));
+    (ErrorCode::UnknownFunction, message)
+}
+
+pub(super) fn send_refusal(
+    face: &Face,
+    token: &[u8],
+    name: &[u8],
+    failure: &Failure,
+    out: &mut impl Outbox,
+) {
+    let nack = Nack {
+        token,
+        load: None,
+        name,
+        body: &failure.to_json(),
+    };
+    out.send(face.id.expect("frames arrive on connections"), |buffer| {
+        nack.encode(buffer, Signature::DigestSha256)
+    });
+}

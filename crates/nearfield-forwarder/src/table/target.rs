@@ -1,0 +1,59 @@
+//! The function and version that a request names.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use nearfield_wire::link::{FunctionClass, FunctionRoute};
+use nearfield_wire::{FunctionName, IdentityRef, Time};
+
+/// One version of one function, shared by its PIT entries.
+#[derive(Debug)]
+pub struct Target {
+    pub function: FunctionName,
+    pub function_text: String,
+    pub version: Rc<str>,
+    pub class: FunctionClass,
+    /// Once another version is active: the time after which its activation may have been reported
+    /// as complete.
+    pub superseded_at: Cell<Time>,
+    /// `None` for a target without a version.
+    pub(super) route_index: Option<usize>,
+}
+
+impl Target {
+    pub(super) fn new(route_index: usize, route: &FunctionRoute, version: &str) -> Rc<Self> {
+        Rc::new(Self {
+            function: route.function.clone(),
+            function_text: route.function.to_string(),
+            version: version.into(),
+            class: route.class,
+            superseded_at: Cell::new(Time::MAX),
+            route_index: Some(route_index),
+        })
+    }
+
+    /// Creates the target of a request that waits until the router learns its functions.
+    pub fn without_version(function: FunctionName) -> Rc<Self> {
+        Rc::new(Self {
+            function_text: function.to_string(),
+            function,
+            version: "".into(),
+            class: FunctionClass::default(),
+            superseded_at: Cell::new(Time::MAX),
+            route_index: None,
+        })
+    }
+
+    pub fn has_version(&self) -> bool {
+        self.route_index.is_some()
+    }
+
+    #[inline]
+    pub fn to_identity<'a>(&'a self, params: &'a [u8]) -> IdentityRef<'a> {
+        IdentityRef {
+            function: self.function.as_bytes(),
+            version: self.version.as_bytes(),
+            params,
+        }
+    }
+}
