@@ -8,15 +8,12 @@ use super::Forwarder;
 use crate::Observer;
 use crate::replier::Request;
 use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
-use crate::table::pit::EntryId;
+use crate::table::pit::{EntryId, PRELOAD_COUNT};
 use crate::table::waiter::Waiter;
 use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
 
 /// The most timers that one event handles, so that a mass expiry interleaves with other traffic.
 const MAX_TIMERS_PER_EVENT: usize = 4096;
-/// In a table of millions each removal misses the TLB, and only prefetches that directly follow
-/// each other walk the page tables in parallel.
-const PREFETCH_COUNT: usize = 64;
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -29,42 +26,32 @@ impl<O: Observer> Forwarder<O> {
     }
 
     pub(super) fn expire_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        let ids = Vec::from_iter(
-            std::iter::from_fn(|| self.pit.pop_expired(now)).take(MAX_TIMERS_PER_EVENT),
-        );
-        // Shared by the entries of one event, which may be thousands.
-        let mut timeout_failure = None;
-        for batch in ids.chunks(PREFETCH_COUNT) {
-            batch.iter().for_each(|&id| self.pit.prefetch_entry(id));
-            batch
-                .iter()
-                .filter(|&&id| self.get_progress_deadline(self.pit.get(id)) <= now)
-                .for_each(|&id| self.pit.prefetch_removal(id));
-            for &id in batch {
-                self.handle_entry_timer(now, id, &mut timeout_failure, out);
+        let mut stalled_ids = Vec::new();
+        for _ in 0..MAX_TIMERS_PER_EVENT {
+            let Some(id) = self.pit.pop_expired(now) else {
+                break;
+            };
+            let entry = self.pit.get(id);
+            if self.get_progress_deadline(entry) <= now {
+                stalled_ids.push(id);
+                continue;
+            }
+            if entry.get_earliest_deadline() <= now {
+                self.expire_waiters(now, id, out);
+            }
+            self.schedule_expiry(now, id);
+        }
+        if stalled_ids.is_empty() {
+            return;
+        }
+        let message = format!("no progress for {} s", PROGRESS_TIMEOUT.as_secs());
+        let mut failure = Failure::new(ErrorCode::ProgressTimeout, message);
+        for ids in stalled_ids.chunks(PRELOAD_COUNT) {
+            self.pit.preload_entries(ids);
+            for &id in ids {
+                self.fail_stalled_entry(now, id, &mut failure, out);
             }
         }
-    }
-
-    fn handle_entry_timer(
-        &mut self,
-        now: Time,
-        id: EntryId,
-        timeout_failure: &mut Option<Failure>,
-        out: &mut impl Outbox,
-    ) {
-        let entry = self.pit.get(id);
-        if self.get_progress_deadline(entry) <= now {
-            let failure = timeout_failure.get_or_insert_with(|| {
-                let message = format!("no progress for {} s", PROGRESS_TIMEOUT.as_secs());
-                Failure::new(ErrorCode::ProgressTimeout, message)
-            });
-            return self.fail_stalled_entry(now, id, failure, out);
-        }
-        if entry.get_earliest_deadline() <= now {
-            self.expire_waiters(now, id, out);
-        }
-        self.schedule_expiry(now, id);
     }
 
     #[inline]

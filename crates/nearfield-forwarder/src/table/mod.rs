@@ -5,7 +5,6 @@ pub mod content_store;
 pub mod entry;
 pub mod face;
 pub mod fib;
-mod hash_index;
 mod lists;
 pub mod next_hop;
 pub mod pit;

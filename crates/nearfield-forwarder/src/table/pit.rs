@@ -1,9 +1,9 @@
 //! The pending Interest table, indexed by identity, PIT token, next hop and time.
 
+use hashbrown::HashTable;
 use nearfield_wire::{IdentityRef, InterestFlags, Time};
 
 use super::entry::Entry;
-use super::hash_index::HashIndex;
 use super::lists::Lists;
 use super::next_hop::HopIndex;
 use super::prefetch::prefetch_value;
@@ -12,6 +12,9 @@ use super::timer_wheel::TimerWheel;
 
 /// A table that has grown beyond this many slots returns its memory when it empties.
 const RETAINED_SLOT_COUNT: usize = 1 << 16;
+
+/// The most entries that [`Pit::preload_entries`] takes.
+pub const PRELOAD_COUNT: usize = 64;
 
 /// Names one entry. It is also the PIT token of the entry's Interests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,9 +36,16 @@ pub struct Pit {
     generations: Vec<u32>,
     free_indexes: Vec<u32>,
     last_generation: u32,
-    by_identity: HashIndex,
+    /// Each entry's short hash and index. With the hash here, growing the table reads no entry.
+    by_identity: HashTable<(u32, u32)>,
     by_hop: Lists,
     timers: TimerWheel,
+}
+
+/// Spreads a short hash over the 64 bits that the hash table uses.
+#[inline]
+fn widen_hash(short_hash: u32) -> u64 {
+    u64::from(short_hash) << 32 | u64::from(short_hash)
 }
 
 /// List 0 holds the entries that have no next hop.
@@ -53,7 +63,7 @@ fn get_occupied(slots: &Slots<Entry>, index: u32) -> &Entry {
 
 impl Pit {
     pub fn get_entry_count(&self) -> usize {
-        self.by_identity.get_count()
+        self.by_identity.len()
     }
 
     /// The short hash only locates candidates; every byte of the identity decides.
@@ -64,11 +74,15 @@ impl Pit {
         identity: IdentityRef<'_>,
         scope: InterestFlags,
     ) -> Option<EntryId> {
-        let index = self.by_identity.find_value(short_hash, |index| {
-            let entry = get_occupied(&self.slots, index);
-            entry.scope == scope && entry.get_identity() == identity
-        })?;
-        Some(self.get_id(index))
+        let (_, index) = self
+            .by_identity
+            .find(widen_hash(short_hash), |&(hash, index)| {
+                hash == short_hash && {
+                    let entry = get_occupied(&self.slots, index);
+                    entry.scope == scope && entry.get_identity() == identity
+                }
+            })?;
+        Some(self.get_id(*index))
     }
 
     #[inline]
@@ -89,10 +103,14 @@ impl Pit {
         if let Some(&next_index) = self.free_indexes.last() {
             prefetch_value(&self.slots[next_index as usize]);
         }
-        self.by_identity.insert(entry.short_hash, index);
+        let hash = entry.short_hash;
         self.last_generation = self.last_generation.wrapping_add(1);
         self.generations[index as usize] = self.last_generation;
         self.slots[index as usize] = Some(entry);
+        self.by_identity
+            .insert_unique(widen_hash(hash), (hash, index), |&(hash, _)| {
+                widen_hash(hash)
+            });
         self.get_id(index)
     }
 
@@ -102,11 +120,16 @@ impl Pit {
         let entry = self.slots[id.index as usize]
             .take()
             .expect("the entry is pending");
-        self.by_identity.remove(entry.short_hash, id.index);
+        self.by_identity
+            .find_entry(widen_hash(entry.short_hash), |&(_, index)| {
+                index == id.index
+            })
+            .expect("a pending entry is indexed")
+            .remove();
         self.by_hop.remove(id.index);
         self.timers.remove(id.index);
         self.free_indexes.push(id.index);
-        if self.get_entry_count() == 0 && self.generations.len() > RETAINED_SLOT_COUNT {
+        if self.by_identity.is_empty() && self.generations.len() > RETAINED_SLOT_COUNT {
             self.release_memory();
         }
         entry
@@ -152,18 +175,20 @@ impl Pit {
         Some(entry.short_hash)
     }
 
-    /// Starts loading what the removal of `id` will touch.
-    #[inline]
-    pub fn prefetch_removal(&self, id: EntryId) {
-        let entry = self.get(id);
-        self.by_identity.prefetch_bucket(entry.short_hash);
-        // Freeing the parameters writes to their start.
-        prefetch_value(&entry.params[..entry.params.len().min(1)]);
-    }
-
-    #[inline]
-    pub fn prefetch_entry(&self, id: EntryId) {
-        prefetch_value(&self.slots[id.index as usize]);
+    /// Loads what removing `ids` will read. In a table of millions of entries each removal misses the
+    /// cache twice, and only in a loop this short do the misses of several overlap.
+    pub fn preload_entries(&self, ids: &[EntryId]) {
+        let mut hashes = [0; PRELOAD_COUNT];
+        for (hash, &id) in hashes.iter_mut().zip(ids) {
+            let entry = self.get(id);
+            *hash = widen_hash(entry.short_hash);
+            // Freeing the parameters writes to their start.
+            prefetch_value(&entry.params[..entry.params.len().min(1)]);
+        }
+        hashes[..ids.len()]
+            .iter()
+            .filter_map(|&hash| self.by_identity.iter_hash(hash).next())
+            .for_each(prefetch_value);
     }
 
     pub fn list_entries(&self, hop: Option<HopIndex>) -> Vec<EntryId> {

@@ -6,10 +6,10 @@ const CACHE_LINE_BYTES: usize = 64;
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
-    // The count is a constant for a sized value, so the loop is unrolled.
-    let last_offset = size_of_val(value).saturating_sub(align_of_val(value));
-    for line in 0..last_offset.div_ceil(CACHE_LINE_BYTES) + 1 {
-        let _address = start.wrapping_add(last_offset.min(line * CACHE_LINE_BYTES));
+    for offset in
+        (0..size_of_val(value) + start.addr() % CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES)
+    {
+        let _address = start.wrapping_add(offset);
         // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
         #[cfg(target_arch = "x86_64")]
         unsafe {
