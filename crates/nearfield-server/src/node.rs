@@ -132,6 +132,7 @@ pub fn run_node(
     init_logging();
     reserve_descriptor_table(raise_file_limit()?)?;
     let context = NodeContext::load(arguments, roles)?;
+    crate::request_short_time_slice();
     create_runtime()?.block_on(main(context))
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use nearfield_server::{
     Dialer, Reactor, connect_device, consume_budget, create_runtime, create_work_spawner,
-    spawn_task,
+    request_short_time_slice, spawn_task,
 };
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -49,6 +49,7 @@ pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSe
     std::thread::Builder::new()
         .name("nearfield-client".into())
         .spawn(move || {
+            request_short_time_slice();
             let outcome = create_runtime().map(|runtime| {
                 runtime.block_on(async {
                     let reactor = start_reactor(&config);

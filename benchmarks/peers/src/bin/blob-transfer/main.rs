@@ -109,6 +109,8 @@ fn main() -> Result<()> {
     if arguments.worker {
         return worker::serve_requests();
     }
+    // This thread reads the clock when each OCR result arrives.
+    nearfield_server::request_short_time_slice();
     if arguments.kinds.is_empty() {
         arguments.kinds = TransferKind::value_variants().into();
     }
