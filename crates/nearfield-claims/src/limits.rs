@@ -12,8 +12,11 @@ pub const MAX_ATTEMPTS: u8 = 2;
 /// Larger outcomes are stored and transferred in segments.
 pub const MAX_INLINE_BYTES: usize = 32 << 10;
 pub const SEGMENT_BYTES: usize = 64 << 10;
-/// The number of segments that one download may have in flight.
-pub const SEGMENT_WINDOW: u32 = 8;
+/// The most segments that one request is answered with.
+pub const MAX_REQUESTED_SEGMENTS: u32 = 8;
+/// The number of segments that one download has in flight. Both ends copy and log them on their
+/// event loops, ahead of small requests.
+pub const SEGMENT_WINDOW: u32 = 2;
 /// The total size of the large outcomes that a node reads into memory at once. Others wait.
 pub const MAX_DELIVERY_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// Messages for a face with more queued bytes are dropped, and retransmitted later.

@@ -10,7 +10,10 @@ use nearfield_wire::{Key, Time};
 use super::Engine;
 use super::links::Links;
 use crate::database::StorageResult;
-use crate::limits::{BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, SEGMENT_WINDOW};
+use crate::limits::{
+    BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, MAX_REQUESTED_SEGMENTS,
+    SEGMENT_WINDOW,
+};
 use crate::message::{Message, Request, SegmentMessage};
 use crate::operation::{LocatedOutcome, Operation};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
@@ -194,8 +197,8 @@ impl<S: Storage> Engine<S> {
             .operations
             .get(&key)
             .and_then(|entry| entry.get_content(body));
-        for index in
-            (indexes.start..indexes.end.min(body.count_segments())).take(SEGMENT_WINDOW as usize)
+        for index in (indexes.start..indexes.end.min(body.count_segments()))
+            .take(MAX_REQUESTED_SEGMENTS as usize)
         {
             let segment = match own_content {
                 Some(content) => Some(content.slice(body.get_segment_range(index))),
