@@ -63,9 +63,12 @@ impl Assembly {
         }
     }
 
-    /// Whether segments arrive faster than they are assembled, so that no more should be requested.
-    pub fn is_backlogged(&self) -> bool {
-        matches!(self, Self::Background(assembly) if assembly.is_backlogged())
+    /// The memory of the segments that await another thread.
+    pub fn get_queued_bytes(&self) -> usize {
+        match self {
+            Self::Inline(_) => 0,
+            Self::Background(assembly) => assembly.get_queued_bytes(),
+        }
     }
 
     /// Takes the content and its SHA-256 once they are ready. Every segment must be appended.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use nearfield_wire::link::{RangeRequest, Segment};
 use nearfield_wire::{Sha256Digest, Time};
 
-use crate::WINDOW_BYTES;
 use crate::assembly::{Assembly, WorkSpawner};
+use crate::{REFILL_BYTES, WINDOW_BYTES};
 
 /// Why a fetch failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +46,7 @@ pub(crate) struct Transfer<L> {
     /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
     pub start_offset: u64,
     pub requested_end: u64,
+    pub window_bytes: u32,
     pub last_activity: Time,
 }
 
@@ -91,16 +92,25 @@ impl<L: Copy> Fetch<L> {
 
     /// Whether the fetch waits for another thread, and not for its source.
     pub fn is_waiting_for_assembly(&self) -> bool {
-        self.is_fully_received() || self.assembly.as_ref().is_some_and(Assembly::is_backlogged)
+        self.is_fully_received() || self.get_room_bytes() < REFILL_BYTES
     }
 
-    /// Returns the request that refills the window, once half of it has arrived.
+    /// The room in the window, of which segments that await their assembly take their part.
+    fn get_room_bytes(&self) -> u32 {
+        let queued_bytes = self.assembly.as_ref().map_or(0, Assembly::get_queued_bytes);
+        (WINDOW_BYTES as usize).saturating_sub(queued_bytes) as u32
+    }
+
+    /// Returns the request that refills the window. There is one if none is outstanding.
     pub fn poll_request(&mut self, digest: Sha256Digest) -> Option<(L, RangeRequest)> {
-        let received = self.get_received_length();
+        let room_bytes = self.get_room_bytes();
         let transfer = self.transfer.as_mut()?;
         let offset = transfer.requested_end;
-        let end = (received + u64::from(WINDOW_BYTES)).min(self.total_length.unwrap_or(u64::MAX));
-        if end <= offset || offset - received > u64::from(WINDOW_BYTES / 2) {
+        let window_bytes = u64::from(room_bytes.clamp(REFILL_BYTES, transfer.window_bytes));
+        let free_bytes = (self.received_length + window_bytes).saturating_sub(offset);
+        let end = (offset + free_bytes - free_bytes % u64::from(REFILL_BYTES))
+            .min(self.total_length.unwrap_or(u64::MAX));
+        if end <= offset {
             return None;
         }
         transfer.requested_end = end;
@@ -141,6 +151,9 @@ impl<L: Copy> Fetch<L> {
         self.last_advance = now;
         if let Some(transfer) = &mut self.transfer {
             transfer.last_activity = now;
+            if segment.allows_wide_window {
+                transfer.window_bytes = WINDOW_BYTES;
+            }
         }
     }
 

@@ -35,7 +35,13 @@ pub const SEGMENT_BYTES: usize = 64 << 10;
 
 /// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
 /// relaying routers.
-pub const WINDOW_BYTES: u32 = 512 << 10;
+pub const WINDOW_BYTES: u32 = 2 << 20;
+
+/// The window until a segment allows a wide one.
+pub const INITIAL_WINDOW_BYTES: u32 = 512 << 10;
+
+/// The window is refilled once it has room for this much.
+const REFILL_BYTES: u32 = 256 << 10;
 
 /// A transfer that receives no segment for this long moves to another source.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,7 +52,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 const _: () = assert!(2 * STALL_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(IDLE_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis());
-const _: () = assert!(WINDOW_BYTES as usize >= 4 * SEGMENT_BYTES);
+const _: () = assert!(REFILL_BYTES as usize >= SEGMENT_BYTES);
+const _: () = assert!(2 * REFILL_BYTES <= INITIAL_WINDOW_BYTES);
 
 /// Returns the `send` argument of this crate's functions for an endpoint's outbox.
 pub fn send_to(out: &mut impl Outbox) -> impl FnMut(FaceId, TransferMessage<'_>) {

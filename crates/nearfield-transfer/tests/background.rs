@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, channel};
 
 use bytes::Bytes;
-use nearfield_transfer::{FetchError, FetchEvent, Fetcher, WorkSpawner, serve_range};
+use nearfield_transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, WorkSpawner, serve_range};
 use nearfield_wire::link::{RangeRequest, TransferMessage};
 use nearfield_wire::{Time, compute_sha256};
 
@@ -96,7 +96,7 @@ impl Fixture {
 fn fetch_requests_no_more_while_its_assembly_is_behind() {
     let mut fixture = Fixture::start(vec![create_content()]);
     fixture.serve_requests();
-    assert!(fixture.served_bytes <= 2 << 20);
+    assert!(fixture.served_bytes <= WINDOW_BYTES as usize);
     assert!(fixture.finish_fetch().unwrap() == create_content());
     assert_eq!(fixture.served_bytes, CONTENT_BYTES);
     assert!(fixture.now < Time::from_millis(5));

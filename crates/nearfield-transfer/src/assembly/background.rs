@@ -10,13 +10,12 @@ use nearfield_wire::Sha256Digest;
 
 use super::HashedBuffer;
 use super::prefault::prefault_ahead;
-use crate::WINDOW_BYTES;
+use crate::{REFILL_BYTES, WINDOW_BYTES};
 
 /// A thread is woken only for this much work, or for the last segment.
 const MIN_BATCH_BYTES: usize = 256 << 10;
-const MAX_QUEUED_BYTES: usize = 2 * WINDOW_BYTES as usize;
 
-const _: () = assert!(MIN_BATCH_BYTES < MAX_QUEUED_BYTES);
+const _: () = assert!(MIN_BATCH_BYTES < (WINDOW_BYTES - REFILL_BYTES) as usize);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -90,8 +89,8 @@ impl BackgroundAssembly {
         }
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.shared.lock_state().queued_bytes > MAX_QUEUED_BYTES
+    pub fn get_queued_bytes(&self) -> usize {
+        self.shared.lock_state().queued_bytes
     }
 
     pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
