@@ -63,7 +63,7 @@ struct Measurement {
 
 fn start_cluster(arguments: &Arguments, functions_path: &Path) -> Result<LocalCluster> {
     let executable = std::env::current_exe()?;
-    std::fs::write(functions_path, worker::declare_function(&executable))?;
+    std::fs::write(functions_path, worker::declare_functions(&executable))?;
     LocalCluster::start(
         (arguments.binary.clone()).unwrap_or_else(|| executable.with_file_name("nearfield")),
         &[

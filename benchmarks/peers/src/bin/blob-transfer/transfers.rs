@@ -14,7 +14,7 @@ use tokio::runtime::Builder;
 
 use crate::content::{get_content, update_checksum};
 use crate::http::HttpConnection;
-use crate::worker::{FUNCTION, describe_inputs};
+use crate::worker::{BUILT_IN_FUNCTION, FUNCTION, describe_inputs};
 
 const PREPARATION_THREAD_COUNT: usize = 8;
 const MANIFEST_ROW: &str =
@@ -22,6 +22,8 @@ const MANIFEST_ROW: &str =
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum TransferKind {
+    /// A blob that reaches the compute node. Every other kind also passes through a worker
+    NdnUpload,
     NdnBlob,
     HttpBlob,
     NdnParams,
@@ -155,16 +157,33 @@ impl TransferLoad {
                 byte_count: self.size,
                 duration: start.elapsed(),
             };
-            ensure!(result == call.expected_result, "wrong {} result", self.kind);
+            let is_expected = match self.kind {
+                // The rest of a built-in function's result is random.
+                TransferKind::NdnUpload => result.starts_with(&call.expected_result),
+                _ => result == call.expected_result,
+            };
+            ensure!(is_expected, "wrong {} result", self.kind);
         }
         Ok(throughput)
     }
+}
+
+fn prepare_upload(content: &'static [u8]) -> Result<PreparedCall> {
+    let blob = Blob::new(content)?;
+    let params = json!({"image": blob.to_hex_digest()});
+    let request = Request::new(BUILT_IN_FUNCTION, params.to_string())?.with_blob(blob)?;
+    let digest = hex::encode(request.get_params_sha256());
+    Ok(PreparedCall {
+        request: PreparedRequest::Ndn(request),
+        expected_result: format!(r#"{{"params_sha256":"{digest}""#).into(),
+    })
 }
 
 fn prepare_call(kind: TransferKind, size: usize, index: usize) -> Result<PreparedCall> {
     use TransferKind::*;
     let content = get_content(index, size);
     let (params, blob, expected_result) = match kind {
+        NdnUpload => return prepare_upload(content),
         NdnBlob | HttpBlob => {
             let blob = Blob::new(content)?;
             let params = json!({"index": index, "image": blob.to_hex_digest()});
@@ -182,7 +201,7 @@ fn prepare_call(kind: TransferKind, size: usize, index: usize) -> Result<Prepare
         }
     };
     let request = match kind {
-        NdnBlob | NdnParams | NdnResult => {
+        NdnUpload | NdnBlob | NdnParams | NdnResult => {
             let request = Request::new(FUNCTION, params)?;
             PreparedRequest::Ndn(blob.into_iter().try_fold(request, Request::with_blob)?)
         }

@@ -13,6 +13,8 @@ use serde_json::json;
 use crate::content::{get_content, update_checksum};
 
 pub const FUNCTION: &str = "/bench/transfer";
+/// It returns as soon as its node has verified the blob.
+pub const BUILT_IN_FUNCTION: &str = "/bench/upload";
 
 #[derive(Deserialize)]
 struct WorkerRequest {
@@ -35,7 +37,7 @@ struct Params {
 }
 
 /// Returns a functions file in which `executable` is the worker.
-pub fn declare_function(executable: &Path) -> String {
+pub fn declare_functions(executable: &Path) -> String {
     format!(
         r#"
         [[function]]
@@ -43,6 +45,12 @@ pub fn declare_function(executable: &Path) -> String {
         version = "1"
         kind = "worker"
         command = [{executable:?}, "--worker"]
+        blobs = ["image"]
+
+        [[function]]
+        name = "{BUILT_IN_FUNCTION}"
+        version = "1"
+        kind = "fault"
         blobs = ["image"]
         "#
     )
