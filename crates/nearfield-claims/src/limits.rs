@@ -16,7 +16,7 @@ pub const SEGMENT_BYTES: usize = 64 << 10;
 pub const MAX_REQUESTED_SEGMENTS: u32 = 8;
 /// The number of segments that one download has in flight. Both ends copy and log them on their
 /// event loops, ahead of small requests.
-pub const SEGMENT_WINDOW: u32 = 2;
+pub const SEGMENT_WINDOW: u32 = 4;
 /// The total size of the large outcomes that a node reads into memory at once. Others wait.
 pub const MAX_DELIVERY_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// Messages for a face with more queued bytes are dropped, and retransmitted later.
