@@ -1,7 +1,6 @@
 //! Joins a fetch's segments into one buffer, and hashes them as they arrive.
 
 mod background;
-mod prefault;
 
 use bytes::Bytes;
 use nearfield_wire::Sha256Digest;

@@ -7,7 +7,7 @@ use nearfield_wire::link::{RangeRequest, Segment};
 use nearfield_wire::{Sha256Digest, Time};
 
 use crate::assembly::{Assembly, WorkSpawner};
-use crate::{REFILL_BYTES, WINDOW_BYTES};
+use crate::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES, WINDOW_BYTES};
 
 /// Why a fetch failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,21 +92,21 @@ impl<L: Copy> Fetch<L> {
 
     /// Whether the fetch waits for another thread, and not for its source.
     pub fn is_waiting_for_assembly(&self) -> bool {
-        self.is_fully_received() || self.get_room_bytes() < REFILL_BYTES
+        self.is_fully_received() || self.get_credit_bytes() < REFILL_BYTES
     }
 
-    /// The room in the window, of which segments that await their assembly take their part.
-    fn get_room_bytes(&self) -> u32 {
+    /// How many bytes may be in flight, given the segments that await their assembly.
+    fn get_credit_bytes(&self) -> u32 {
         let queued_bytes = self.assembly.as_ref().map_or(0, Assembly::get_queued_bytes);
-        (WINDOW_BYTES as usize).saturating_sub(queued_bytes) as u32
+        (MAX_UNASSEMBLED_BYTES as usize).saturating_sub(queued_bytes) as u32
     }
 
     /// Returns the request that refills the window. There is one if none is outstanding.
     pub fn poll_request(&mut self, digest: Sha256Digest) -> Option<(L, RangeRequest)> {
-        let room_bytes = self.get_room_bytes();
+        let credit_bytes = self.get_credit_bytes();
         let transfer = self.transfer.as_mut()?;
         let offset = transfer.requested_end;
-        let window_bytes = u64::from(room_bytes.clamp(REFILL_BYTES, transfer.window_bytes));
+        let window_bytes = u64::from(credit_bytes.clamp(REFILL_BYTES, transfer.window_bytes));
         let free_bytes = (self.received_length + window_bytes).saturating_sub(offset);
         let end = (offset + free_bytes - free_bytes % u64::from(REFILL_BYTES))
             .min(self.total_length.unwrap_or(u64::MAX));

@@ -35,7 +35,10 @@ pub const SEGMENT_BYTES: usize = 64 << 10;
 
 /// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
 /// relaying routers.
-pub const WINDOW_BYTES: u32 = 2 << 20;
+pub const WINDOW_BYTES: u32 = 1 << 20;
+
+/// The most bytes of one fetch that are requested and not yet assembled.
+const MAX_UNASSEMBLED_BYTES: u32 = 2 * WINDOW_BYTES;
 
 /// The window until a segment allows a wide one.
 pub const INITIAL_WINDOW_BYTES: u32 = 512 << 10;

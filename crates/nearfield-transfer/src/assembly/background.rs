@@ -9,13 +9,12 @@ use bytes::Bytes;
 use nearfield_wire::Sha256Digest;
 
 use super::HashedBuffer;
-use super::prefault::prefault_ahead;
-use crate::{REFILL_BYTES, WINDOW_BYTES};
+use crate::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES};
 
 /// A thread is woken only for this much work, or for the last segment.
 const MIN_BATCH_BYTES: usize = 256 << 10;
 
-const _: () = assert!(MIN_BATCH_BYTES < (WINDOW_BYTES - REFILL_BYTES) as usize);
+const _: () = assert!(MIN_BATCH_BYTES < (MAX_UNASSEMBLED_BYTES - REFILL_BYTES) as usize);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -27,10 +26,6 @@ impl WorkSpawner {
     /// Any thread may call `spawn`. It may drop the closure instead once the driver has stopped.
     pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
         Self(Arc::new(spawn))
-    }
-
-    pub(super) fn spawn_work(&self, work: impl FnOnce() + Send + 'static) {
-        (self.0)(Box::new(work));
     }
 }
 
@@ -44,13 +39,13 @@ impl fmt::Debug for WorkSpawner {
 #[derive(Debug)]
 pub(crate) struct BackgroundAssembly {
     shared: Arc<Shared>,
+    spawner: WorkSpawner,
     missing_bytes: usize,
 }
 
 #[derive(Debug)]
 struct Shared {
     total_length: usize,
-    spawner: WorkSpawner,
     state: Mutex<State>,
 }
 
@@ -68,9 +63,9 @@ impl BackgroundAssembly {
         Self {
             shared: Arc::new(Shared {
                 total_length,
-                spawner,
                 state: Mutex::default(),
             }),
+            spawner,
             missing_bytes: total_length,
         }
     }
@@ -85,7 +80,7 @@ impl BackgroundAssembly {
             state.is_running = true;
             drop(state);
             let shared = self.shared.clone();
-            self.shared.spawner.spawn_work(move || shared.drain_queue());
+            (self.spawner.0)(Box::new(move || shared.drain_queue()));
         }
     }
 
@@ -122,7 +117,6 @@ impl Shared {
             };
             state.queued_bytes -= get_queue_cost(&segment);
             drop(state);
-            prefault_ahead(&content.bytes, segment.len(), &self.spawner);
             content.append_bytes(&segment);
         }
     }
