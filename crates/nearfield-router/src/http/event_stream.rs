@@ -14,6 +14,7 @@ use nearfield_forwarder::{LocalEvent, LocalReply, LocalResult};
 use nearfield_server::http::{Response, create_response};
 use serde_json::json;
 
+use super::offload::offload_if_large;
 use crate::call::Call;
 
 pub(super) const EVENT_STREAM_TYPE: &str = "text/event-stream";
@@ -34,11 +35,17 @@ pub(super) fn create_event_stream(
             None => call.receive_event().await,
         };
         let state = matches!(event, LocalEvent::Progress { .. }).then_some((call, None));
-        Some((event, state))
+        let is_text = match &event {
+            LocalEvent::Reply {
+                reply: Ok(result), ..
+            } => is_utf8(result.content.clone()).await,
+            _ => true,
+        };
+        Some(((event, is_text), state))
     });
     let function = function.to_owned();
     let frames = events
-        .flat_map(move |event| stream::iter(encode_event(&function, event)))
+        .flat_map(move |(event, is_text)| stream::iter(encode_event(&function, event, is_text)))
         .map(move |text| {
             let _held_by_stream = &drain_guard;
             Ok(Frame::data(Bytes::from(text)))
@@ -51,8 +58,16 @@ pub(super) fn create_event_stream(
     response
 }
 
+async fn is_utf8(content: Bytes) -> bool {
+    offload_if_large(content.len(), move || str::from_utf8(&content).is_ok()).await
+}
+
 /// The data of each event is one line of JSON, so no content can start another event.
-fn encode_event(function: &str, event: LocalEvent) -> Box<dyn Iterator<Item = String>> {
+fn encode_event(
+    function: &str,
+    event: LocalEvent,
+    is_text: bool,
+) -> Box<dyn Iterator<Item = String>> {
     let (name, data) = match event {
         LocalEvent::Progress { fraction, .. } => {
             let fraction = serde_json::to_string(&fraction).expect("a number is valid JSON");
@@ -64,15 +79,18 @@ fn encode_event(function: &str, event: LocalEvent) -> Box<dyn Iterator<Item = St
         } => ("error", String::from_utf8_lossy(&failure.to_json()).into()),
         LocalEvent::Reply {
             reply: Ok(result), ..
-        } => return Box::new(encode_result(function, result)),
+        } => return Box::new(encode_result(function, result, is_text)),
     };
     Box::new(once(format!("event: {name}\ndata: {data}\n\n")))
 }
 
 /// Encodes one chunk at a time, so that the readers of a large result share one copy of it.
-fn encode_result(function: &str, result: LocalResult) -> impl Iterator<Item = String> + use<> {
+fn encode_result(
+    function: &str,
+    result: LocalResult,
+    is_text: bool,
+) -> impl Iterator<Item = String> + use<> {
     let mut content = result.content;
-    let is_text = str::from_utf8(&content).is_ok();
     let head = format!(
         "event: result\ndata: {{\"function\":{},\"version\":{},\"params_sha256\":\"{}\",\"{}\":\"",
         json!(function),
@@ -100,12 +118,13 @@ mod tests {
     use super::*;
 
     fn encode_and_parse(content: Vec<u8>) -> serde_json::Value {
+        let is_text = str::from_utf8(&content).is_ok();
         let result = LocalResult {
             version: "1".into(),
             params_sha256: [0; 32],
             content: content.into(),
         };
-        let event = String::from_iter(encode_result("/f", result));
+        let event = String::from_iter(encode_result("/f", result, is_text));
         assert_eq!(event.matches(['\n', '\r']).count(), 3);
         serde_json::from_str(event.strip_prefix("event: result\ndata: ").unwrap()).unwrap()
     }

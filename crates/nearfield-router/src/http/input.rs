@@ -13,7 +13,7 @@ use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::{check_size, read_body};
 use super::budget::Reservation;
-use super::offload::offload_work;
+use super::offload::offload_if_large;
 
 const PARAMS_PART_NAME: &str = "params";
 const MAX_BLOB_PARTS: usize = 4096;
@@ -75,11 +75,7 @@ pub(super) async fn read_input(
             blobs: Vec::new(),
         }),
     };
-    if byte_count <= MAX_EVENT_LOOP_BYTES {
-        parse_content()
-    } else {
-        offload_work(byte_count, parse_content).await
-    }
+    offload_if_large(byte_count, parse_content).await
 }
 
 fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {

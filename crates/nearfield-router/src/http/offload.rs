@@ -22,3 +22,15 @@ pub(crate) async fn offload_work<T: Send + 'static>(
     });
     task.await.expect("a panic aborts the process")
 }
+
+/// Runs `work` on the event loop if `byte_count` is small, and otherwise on another thread.
+pub(super) async fn offload_if_large<T: Send + 'static>(
+    byte_count: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if byte_count <= super::MAX_EVENT_LOOP_BYTES {
+        work()
+    } else {
+        offload_work(byte_count, work).await
+    }
+}
