@@ -18,6 +18,7 @@ This module imports only the standard library, so a copy of it works without the
 
 from __future__ import annotations
 
+import inspect
 import json
 import os
 import socket
@@ -90,6 +91,8 @@ def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
     The handler returns ``bytes`` (sent unchanged), ``str`` (sent as UTF-8) or any other value that
     ``json.dumps`` accepts. An exception becomes the request's saved ``function-error``.
     """
+    if inspect.iscoroutinefunction(handler):
+        raise TypeError("the handler must not be `async def`; call asyncio.run in a plain function")
     return Function(handler)
 
 

@@ -110,3 +110,11 @@ def test_running_outside_a_node_explains_deployment() -> None:
     process = subprocess.run(command, input="", capture_output=True, text=True)
     assert process.returncode == 1
     assert "nearfield up --functions" in process.stderr
+
+
+def test_async_handler_is_refused_before_it_can_save_an_error() -> None:
+    async def handle_request(request: worker.Request) -> object:
+        return request.params
+
+    with pytest.raises(TypeError, match="async def"):
+        worker.function(handle_request)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nearfield_wire::FunctionName;
 use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_VERSION_BYTES};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{ClusterConfig, ConfigError, InvalidKey, load_document, require};
 
@@ -109,10 +109,16 @@ pub struct FunctionConfig {
     pub concurrency: Option<u32>,
     #[serde(default)]
     pub class: FunctionClass,
-    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    #[serde(
+        default = "get_default_timeout",
+        deserialize_with = "deserialize_duration"
+    )]
     pub max_runtime: Duration,
     /// How long a worker may take to become ready.
-    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    #[serde(
+        default = "get_default_timeout",
+        deserialize_with = "deserialize_duration"
+    )]
     pub startup_timeout: Duration,
     #[serde(default)]
     pub progress: ProgressMode,
@@ -123,8 +129,19 @@ pub struct FunctionConfig {
     #[serde(default)]
     pub blobs: Vec<String>,
     /// How long outcomes are stored, or `None` for ever.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, deserialize_with = "deserialize_duration")]
     pub retention: Option<Duration>,
+}
+
+fn deserialize_duration<'de, D: Deserializer<'de>, T>(deserializer: D) -> Result<T, D::Error>
+where
+    humantime_serde::Serde<T>: Deserialize<'de>,
+{
+    humantime_serde::deserialize(deserializer).map_err(|_| {
+        serde::de::Error::custom(
+            r#"must be a duration with a unit, such as "500ms", "90s" or "30d""#,
+        )
+    })
 }
 
 fn get_default_timeout() -> Duration {

@@ -36,7 +36,10 @@ fn errors_name_the_line_and_the_key() {
     let directory = tempfile::tempdir().unwrap();
     for (text, expected_text) in [
         (append("concurrency = 0"), ":6: function[0].concurrency"),
-        (append("max_runtime = 30"), ":6: function[0].max_runtime"),
+        (
+            append("max_runtime = 30"),
+            ":6: function[0].max_runtime: must be a duration with a unit",
+        ),
         (append("retention = '0s'"), ":6: function[0].retention"),
         (append("nodes = ['compute-9']"), ":6: function[0].nodes[0]"),
         (append("blobs = ['a', 'b[*]']"), ":6: function[0].blobs[1]"),

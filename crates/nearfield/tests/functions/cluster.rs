@@ -53,6 +53,11 @@ impl Deployment {
         self.cluster.call(edge, "/test/worker", "{}")
     }
 
+    fn repair_worker(&self) -> Result<()> {
+        let script = build_worker_script("", "send_result repaired");
+        Ok(fs::write(self.get_path("worker.sh"), script)?)
+    }
+
     fn wait_for_result(&self) -> Result<String> {
         wait_for_value("the worker's result arrives", TIMEOUT, || {
             let reply = self.call_worker("edge-0")?;
@@ -168,10 +173,7 @@ fn a_broken_deployment_saves_no_failure() -> Result<()> {
     let error = &deployment.call_worker("edge-0")?.parse_json()?["error"];
     assert_eq!(error["retryable"], true, "{error}");
     assert!(error.to_string().contains("No module named cv2"), "{error}");
-    fs::write(
-        deployment.get_path("worker.sh"),
-        build_worker_script("", "send_result repaired"),
-    )?;
+    deployment.repair_worker()?;
     assert_eq!(deployment.wait_for_result()?, "repaired");
     Ok(())
 }
@@ -183,10 +185,7 @@ fn a_startup_failure_after_the_claim_is_not_saved() -> Result<()> {
     deployment.start_execution()?;
     fs::write(deployment.get_path("released"), "")?;
     deployment.wait_until_unavailable()?;
-    fs::write(
-        deployment.get_path("worker.sh"),
-        build_worker_script("", "send_result repaired"),
-    )?;
+    deployment.repair_worker()?;
     assert_eq!(deployment.wait_for_result()?, "repaired");
     Ok(())
 }
