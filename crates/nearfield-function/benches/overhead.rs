@@ -40,6 +40,7 @@ fn main() -> Result<std::process::ExitCode> {
     if let Some(reaper) = Arguments::parse().reaper {
         return reaper.run();
     }
+    nearfield_server::request_short_time_slice();
     let run_case = |kind, command: &[&str], blob_bytes| {
         nearfield_server::create_runtime()?.block_on(measure_overhead(kind, command, blob_bytes))
     };

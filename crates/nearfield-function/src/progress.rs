@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use nearfield_config::{FunctionConfig, ProgressMode};
-use tokio::time::timeout;
+use nearfield_server::{read_clock, sleep_until};
 
 use crate::runner::{Event, EventCallback};
 use crate::{FunctionResult, StartError};
@@ -88,8 +88,11 @@ async fn limit_runtime<T>(
     let mut future = pin!(future);
     let mut remaining_runtime = max_runtime;
     while !remaining_runtime.is_zero() {
-        if let Ok(output) = timeout(tick.min(remaining_runtime), &mut future).await {
-            return Some(output);
+        // A tokio timer would wake the runtime's background thread for every execution.
+        tokio::select! {
+            biased;
+            output = &mut future => return Some(output),
+            () = sleep_until(read_clock() + tick.min(remaining_runtime)) => {}
         }
         remaining_runtime = remaining_runtime.saturating_sub(tick);
         on_tick();
