@@ -35,3 +35,12 @@ A plan's rerun begins about 300 ms later; it began 61 ms after the crash before.
 
 A request that takes longer than 300 ms to crash its node still takes the reruns beside it along. Functions run in worker
 processes, whose crash is an ordinary saved failure, so this needs something like exhausting the host's memory.
+
+## Workers that delay the registration
+
+The independent check saw plans rerun 1.35 s after a crash, against the 1 s promised. The restarted node took 0.2 to 1.0 s to
+register, which is what proves its predecessor dead. The first guess, a slow search for the leading controller, was wrong: a
+dozen Python workers were starting on the machine's two cores. Workers now start 150 ms after the node. With one node confined
+to two cores, the time from restart to registration went from 0.57–0.67 s to 0.11–0.21 s (four crashes each).
+
+A lower priority for workers would also work, but would slow every function on a host that runs other software.

@@ -12,6 +12,9 @@ use super::{Launcher, convert_params_to_json};
 use crate::progress::ProgressReporter;
 use crate::{Execution, FunctionResult, StartError};
 
+/// Starting workers can occupy every core. A restarted node registers first, because the reruns of
+/// its predecessor's work wait for that.
+const FIRST_START_DELAY: Duration = Duration::from_millis(150);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
 
@@ -96,6 +99,7 @@ impl WorkerPool {
 impl PoolState {
     /// Keeps one worker running, for ever.
     async fn maintain_worker(self: Rc<Self>) {
+        tokio::time::sleep(FIRST_START_DELAY).await;
         let mut restart_delay = MIN_RESTART_DELAY;
         loop {
             match Worker::start(&self.launcher).await {
