@@ -59,3 +59,50 @@ SHA-256 passes (their digest, the canonical digest, the Data signature) and a JS
   copy from the event loop.
 - An unmodified client's waiter also keeps its own name digest, 48 bytes, which puts it at 268 against
   the aim of 256.
+
+## Second pass
+
+### Instructions
+
+On a shared host, time could not resolve changes under 20%, so these are user-space instructions per
+request under cachegrind. It lacks the SHA extensions, so hashing is subtracted from the JSON row.
+
+| Change | Client | Before | After |
+|---|---|---|---|
+| Check ASCII text in 8-byte words | native | 7,591 | 7,582; replaced by the next but one |
+| Fast paths for two- and four-byte TLV headers and 8-byte tokens | native | 7,582 | 7,233 |
+| Check ASCII in overlapping words of up to 16 bytes; no division for the deadline margin | native | 7,233 | 7,001 |
+| Those, and JSON strings scanned by words, plain integers, keys compared by length first | JSON | 15,511 | 12,654 |
+
+I expected the first row to save 700, and it saved nothing: the loop's exit test cost what the wider loads
+gained. What remains is flat, with no function above 900 instructions.
+
+The content store's bucket was one cache miss worth 5% of the time. Hashing a native request before its
+canonical check, and prefetching meanwhile, cut the lookup's share of the profile from 7% to 4.4%. The kernel
+is 35% to 40%, at about 150 requests per write. An HTTP cache hit is one `recv` and one `sendmsg`, and two
+thirds kernel.
+
+### Entry size
+
+The canonical digest is needed a second time only after a refusal or a failover. An entry now keeps just its
+first waiter's digest and recomputes the other, which took JSON clients from 268 to about 220 bytes.
+
+That exposed a fault. With millions of entries the probe reply queues behind progress reports, so the only
+next hop was suspected again and again. Each suspicion scanned every entry for an alternative, now with a
+SHA-256 each, and a million live entries timed out. An edge without another zone router now skips the scan.
+The false suspicions at that size remain.
+
+### Mass expiry
+
+Removing an entry from the identity index was 40% of the time per failure notice: two dependent misses, each
+with a nested page walk. Seconds until 3,600,000 JSON requests are freed, one run each on the shared host:
+
+| Design | Seconds |
+|---|---|
+| One removal at a time | 7.0 |
+| Touch the buckets of 64 entries in one tight loop first; one wall-clock reading per batch; a notice that fits three SHA-256 blocks | 5.6 |
+| A linear-probing index with one miss, prefetched eight entries ahead | 5.9 |
+| The same, prefetched 64 at a time (commit cb17cf3, reverted) | 6.0 |
+
+The third row was a wrong guess. A prefetch that misses the TLB stalled for its page walk, 30% of the profile
+on one instruction; only misses that directly follow each other overlapped.
