@@ -8,12 +8,14 @@ use super::Forwarder;
 use crate::Observer;
 use crate::replier::Request;
 use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
-use crate::table::pit::{EntryId, PRELOAD_COUNT};
+use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
 use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
 
 /// The most timers that one event handles, so that a mass expiry interleaves with other traffic.
 const MAX_TIMERS_PER_EVENT: usize = 4096;
+/// Only prefetches that directly follow each other walk the page tables in parallel.
+const PREFETCH_COUNT: usize = 64;
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -46,12 +48,14 @@ impl<O: Observer> Forwarder<O> {
         }
         let message = format!("no progress for {} s", PROGRESS_TIMEOUT.as_secs());
         let mut failure = Failure::new(ErrorCode::ProgressTimeout, message);
-        for ids in stalled_ids.chunks(PRELOAD_COUNT) {
-            self.pit.preload_entries(ids);
+        self.pit.defers_key_removal = true;
+        for ids in stalled_ids.chunks(PREFETCH_COUNT) {
+            ids.iter().for_each(|&id| self.pit.prefetch_removal(id));
             for &id in ids {
                 self.fail_stalled_entry(now, id, &mut failure, out);
             }
         }
+        self.pit.defers_key_removal = false;
     }
 
     #[inline]

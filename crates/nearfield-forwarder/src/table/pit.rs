@@ -13,9 +13,6 @@ use super::timer_wheel::TimerWheel;
 /// A table that has grown beyond this many slots returns its memory when it empties.
 const RETAINED_SLOT_COUNT: usize = 1 << 16;
 
-/// The most entries that [`Pit::preload_entries`] takes.
-pub const PRELOAD_COUNT: usize = 64;
-
 /// Names one entry. It is also the PIT token of the entry's Interests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
@@ -38,6 +35,11 @@ pub struct Pit {
     last_generation: u32,
     /// Each entry's short hash and index. With the hash here, growing the table reads no entry.
     by_identity: HashTable<(u32, u32)>,
+    /// Elements of `by_identity` whose entries have ended. Each insertion removes one.
+    stale_keys: Vec<(u32, u32)>,
+    /// Whether a removal leaves its key in `by_identity`. In a table of millions, removing the key
+    /// misses the cache twice, which would delay every later notice of a mass expiry.
+    pub defers_key_removal: bool,
     by_hop: Lists,
     timers: TimerWheel,
 }
@@ -63,7 +65,7 @@ fn get_occupied(slots: &Slots<Entry>, index: u32) -> &Entry {
 
 impl Pit {
     pub fn get_entry_count(&self) -> usize {
-        self.by_identity.len()
+        self.by_identity.len() - self.stale_keys.len()
     }
 
     /// The short hash only locates candidates; every byte of the identity decides.
@@ -77,10 +79,10 @@ impl Pit {
         let (_, index) = self
             .by_identity
             .find(widen_hash(short_hash), |&(hash, index)| {
-                hash == short_hash && {
-                    let entry = get_occupied(&self.slots, index);
-                    entry.scope == scope && entry.get_identity() == identity
-                }
+                hash == short_hash
+                    && self.slots[index as usize].as_ref().is_some_and(|entry| {
+                        entry.scope == scope && entry.get_identity() == identity
+                    })
             })?;
         Some(self.get_id(*index))
     }
@@ -103,6 +105,9 @@ impl Pit {
         if let Some(&next_index) = self.free_indexes.last() {
             prefetch_value(&self.slots[next_index as usize]);
         }
+        if let Some(key) = self.stale_keys.pop() {
+            self.remove_key(key);
+        }
         let hash = entry.short_hash;
         self.last_generation = self.last_generation.wrapping_add(1);
         self.generations[index as usize] = self.last_generation;
@@ -120,16 +125,15 @@ impl Pit {
         let entry = self.slots[id.index as usize]
             .take()
             .expect("the entry is pending");
-        self.by_identity
-            .find_entry(widen_hash(entry.short_hash), |&(_, index)| {
-                index == id.index
-            })
-            .expect("a pending entry is indexed")
-            .remove();
+        let key = (entry.short_hash, id.index);
+        match self.defers_key_removal {
+            true => self.stale_keys.push(key),
+            false => self.remove_key(key),
+        }
         self.by_hop.remove(id.index);
         self.timers.remove(id.index);
         self.free_indexes.push(id.index);
-        if self.by_identity.is_empty() && self.generations.len() > RETAINED_SLOT_COUNT {
+        if self.get_entry_count() == 0 && self.generations.len() > RETAINED_SLOT_COUNT {
             self.release_memory();
         }
         entry
@@ -175,20 +179,12 @@ impl Pit {
         Some(entry.short_hash)
     }
 
-    /// Loads what removing `ids` will read. In a table of millions of entries each removal misses the
-    /// cache twice, and only in a loop this short do the misses of several overlap.
-    pub fn preload_entries(&self, ids: &[EntryId]) {
-        let mut hashes = [0; PRELOAD_COUNT];
-        for (hash, &id) in hashes.iter_mut().zip(ids) {
-            let entry = self.get(id);
-            *hash = widen_hash(entry.short_hash);
-            // Freeing the parameters writes to their start.
-            prefetch_value(&entry.params[..entry.params.len().min(1)]);
+    /// Starts loading the entry's parameters, because freeing them writes to their start.
+    #[inline]
+    pub fn prefetch_removal(&self, id: EntryId) {
+        if let Some(byte) = self.get(id).params.first() {
+            prefetch_value(byte);
         }
-        hashes[..ids.len()]
-            .iter()
-            .filter_map(|&hash| self.by_identity.iter_hash(hash).next())
-            .for_each(prefetch_value);
     }
 
     pub fn list_entries(&self, hop: Option<HopIndex>) -> Vec<EntryId> {
@@ -218,6 +214,14 @@ impl Pit {
             index,
             generation: self.generations[index as usize],
         }
+    }
+
+    #[inline]
+    fn remove_key(&mut self, key: (u32, u32)) {
+        self.by_identity
+            .find_entry(widen_hash(key.0), |&other| other == key)
+            .expect("the key is indexed")
+            .remove();
     }
 
     #[cold]

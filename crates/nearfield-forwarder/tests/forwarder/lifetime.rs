@@ -215,3 +215,24 @@ fn failure_matches_the_entry_after_a_waiter_with_a_wrong_digest_has_left() {
     network.send_failure(&job, ErrorCode::FunctionError);
     network.assert_failure(zone.devices[0], ErrorCode::FunctionError);
 }
+
+#[test]
+fn identities_merge_again_after_their_entries_have_expired() {
+    let (mut network, zone) = create_zone(1, 1);
+    for _ in 0..3 {
+        for id in (0..100).chain(0..100) {
+            network.send_call(zone.devices[0], &Call::new(id));
+        }
+        assert_eq!(network.take_jobs(&zone.computes).len(), 100);
+        assert_eq!(network.get_statistics(zone.edges[0]).pit_entries, 100);
+        network.set_paused(zone.routers[0], true);
+        network.advance_ms(3100);
+        network.set_paused(zone.routers[0], false);
+        network.advance_ms(100);
+        assert_eq!(
+            network.take_replies(zone.devices[0]),
+            vec![Err(ErrorCode::ProgressTimeout); 200]
+        );
+        network.assert_tables_empty();
+    }
+}
