@@ -145,7 +145,11 @@ impl Runtime {
             let may_block = may_block && timers.borrow_mut().try_arm_descriptor();
             poller.dispatch_events(may_block, || queue.unpark());
             turn_start = read_clock();
-            // Timers follow sockets, so that after a pause queued input precedes timeouts.
+            // Timers follow sockets, so that after a pause queued input precedes timeouts. A pause
+            // may have begun after the poll, so an overdue timer costs another.
+            if timers.borrow().has_overdue_timer(turn_start) {
+                poller.dispatch_events(false, || {});
+            }
             timers.borrow_mut().wake_expired_timers(turn_start);
             queue.resume_yielded_tasks();
         }

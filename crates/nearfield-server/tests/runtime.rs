@@ -2,7 +2,10 @@ use std::cell::Cell;
 use std::future::pending;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
+use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use nearfield_server::{
@@ -116,6 +119,35 @@ fn timers_expire_in_order_and_never_early() {
         drop(handles.remove(1));
         for delay_ms in [10, 20, 30] {
             assert_eq!(receiver.recv().await, Some((delay_ms, true)));
+        }
+    });
+}
+
+/// Pauses the event loop just after it has polled its sockets, and sends input meanwhile.
+struct PausingWaker(UnixStream);
+
+impl Wake for PausingWaker {
+    fn wake(self: Arc<Self>) {
+        (&self.0).write_all(&[1]).unwrap();
+        std::thread::sleep(Duration::from_millis(600));
+    }
+}
+
+#[test]
+fn input_of_a_pause_between_the_poll_and_the_timers_precedes_the_timeout() {
+    create_runtime().unwrap().block_on(async {
+        let (mut socket, remote) = create_socket_pair();
+        let (mut trigger_socket, mut trigger_remote) = create_socket_pair();
+        let waker = Waker::from(Arc::new(PausingWaker(remote)));
+        let read = pin!(trigger_socket.read_u8());
+        assert!(read.poll(&mut Context::from_waker(&waker)).is_pending());
+        trigger_remote.write_all(&[1]).unwrap();
+        tokio::select! {
+            biased;
+            byte = socket.read_u8() => assert_eq!(byte.unwrap(), 1),
+            () = sleep_until(read_clock() + Duration::from_millis(500)) => {
+                panic!("the timeout preceded the input")
+            }
         }
     });
 }

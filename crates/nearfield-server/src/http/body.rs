@@ -1,6 +1,5 @@
 //! Builds responses and reads request bodies.
 
-use crate::spawn_task;
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::time::Duration;
@@ -86,6 +85,6 @@ pub async fn read_json<T: DeserializeOwned>(request: Request) -> Result<T, Failu
 pub fn discard_body(mut body: Incoming) {
     if !body.is_end_stream() {
         let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-        spawn_task(tokio::time::timeout(DISCARD_TIMEOUT, discard));
+        crate::spawn_task(tokio::time::timeout(DISCARD_TIMEOUT, discard));
     }
 }

@@ -16,6 +16,9 @@ use rustix::time::{
 use super::{CURRENT, with_event_loop};
 use crate::read_clock;
 
+/// A timer this late shows that the thread was paused.
+const OVERDUE_THRESHOLD: Duration = Duration::from_millis(10);
+
 /// A deadline, and a number that makes it unique.
 type TimerKey = (Time, u64);
 
@@ -64,6 +67,11 @@ impl TimerQueue {
             self.descriptor_deadline = self.next_deadline;
         }
         true
+    }
+
+    #[inline]
+    pub fn has_overdue_timer(&self, now: Time) -> bool {
+        self.next_deadline + OVERDUE_THRESHOLD <= now
     }
 
     #[inline]
@@ -130,5 +138,30 @@ pub async fn sleep_until(deadline: Time) {
     let mut timer = Timer::default();
     if read_clock() < deadline {
         poll_fn(|context| timer.poll_expiry(context, deadline)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reused_timer_follows_its_latest_deadline() {
+        crate::create_runtime().unwrap().block_on(async {
+            let mut timer = Timer::default();
+            for cancelled_delay in [Duration::from_millis(10), Duration::MAX] {
+                let start = read_clock();
+                let deadline = start + Duration::from_millis(30);
+                let cancelled_wait = poll_fn(|context| {
+                    Poll::Ready(timer.poll_expiry(context, start + cancelled_delay))
+                });
+                assert!(cancelled_wait.await.is_pending());
+                let expiry = poll_fn(|context| timer.poll_expiry(context, deadline));
+                tokio::time::timeout(Duration::from_secs(60), expiry)
+                    .await
+                    .unwrap();
+                assert!(read_clock() >= deadline);
+            }
+        });
     }
 }
