@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from argparse import ArgumentParser, Namespace
+from dataclasses import fields
 from pathlib import Path
 
 from audit.administration import Administrator
@@ -46,10 +47,13 @@ def build_parser() -> ArgumentParser:
     mark = add_command("mark", "Record the start of a phase", history, version)
     mark.add_argument("name", help="the phase's name in the report")
     mark.add_argument("--healthy", action="store_true", help="no request may fail or run again")
-    mark.add_argument("--stops-edges", action="store_true", help="connections may fail")
+    mark.add_argument("--stopped-edges", nargs="+", default=(), help="HTTP addresses that may fail")
+    mark.add_argument("--no-reruns", action="store_true", help="every executor keeps its lease")
+    mark.add_argument("--rerun-within", type=float, help="seconds until lost work must run again")
+    mark.add_argument("--available-after", type=float, help="seconds until `unavailable` must end")
     add_command("crash", "Send two requests that kill their executors", history, target)
     add_command("replay", "Repeat every recorded request", history, target, processes, version)
-    probe = add_command("probe", "Record refusals and the idle state", history, target, binary)
+    probe = add_command("probe", "Probe the idle cluster; revoke an edge", history, target, binary)
     probe.add_argument("--config", type=Path, required=True, help="the operator's cluster file")
     add_command("check", "Check the records of all machines", history)
     return parser
@@ -65,7 +69,7 @@ def run_command(arguments: Namespace) -> bool:
     if arguments.command == "local":
         audit = LocalAudit(arguments.binary, arguments.output_directory)
         audit.record_history()
-        return report_history(load_history(audit.history_directory))
+        return report_history(load_history(audit.history_directory, is_shared_host=True))
     directory = arguments.history
     match arguments.command:
         case "functions":
@@ -80,11 +84,9 @@ def run_command(arguments: Namespace) -> bool:
             )
             run_load(options, arguments.processes)
         case "mark":
-            now = Clock(directory).get_time()
-            phase = Phase(
-                arguments.name, now, arguments.healthy, arguments.stops_edges, arguments.version
-            )
-            Recorder(directory).append_record(phase)
+            arguments.time = Clock(directory).get_time()
+            values = {field.name: getattr(arguments, field.name) for field in fields(Phase)}
+            Recorder(directory).append_record(Phase(**values))
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))
         case "replay":

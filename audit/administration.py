@@ -1,5 +1,6 @@
 """The `nearfield` commands that an operator runs against a cluster."""
 
+import contextlib
 import json
 import subprocess
 from dataclasses import dataclass
@@ -20,6 +21,11 @@ class Administrator:
 
     def issue_tokens(self, *arguments: str) -> list[str]:
         return parse_tokens(self.run_command("credentials", "issue", *arguments))
+
+    def reset_request(self, function: str, params: str) -> None:
+        """Ignores a refusal, which is the documented reply for a saved result."""
+        with contextlib.suppress(subprocess.CalledProcessError):
+            self.run_command("reset", function, "--params", params)
 
     def get_status(self) -> dict[str, Any]:
         return dict(json.loads(self.run_command("status", "--json", "--timeout", "10s")))

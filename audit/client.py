@@ -56,7 +56,7 @@ class Client:
             call.streamed = self._random.random() < 0.5
             call.omitted_blob = bool(request.blob) and attempt == 0 and self._random.random() < 0.3
             await self._perform_call(request, call)
-            call.ended_at = self.clock.get_time()
+            call.ended_at = call.ended_at or self.clock.get_time()
             # A lag that has just ended is measured only when its timer has run.
             await asyncio.sleep(0.001)
             call.client_lag = self._sum_lags(max(call.sent_at, call.ended_at - LAG_WINDOW))
@@ -102,6 +102,7 @@ class Client:
         path = f"/v1/call{request.function}?deadline_ms={round(call.deadline * 1000)}"
         call.sent_at = self.clock.get_time()
         connection.send_request("POST", path, headers, body)
+        call.write_delay = self.clock.get_time() - call.sent_at
 
     async def _acquire_connection(self, edge: str) -> tuple[Connection, str]:
         """Returns a connection and the token of the device that owns it."""

@@ -23,4 +23,7 @@ class Clock:
         self._offset = float(offset_path.read_text())
 
     def get_time(self) -> float:
-        return self._offset + time.clock_gettime(time.CLOCK_BOOTTIME)
+        return self.convert_boot_time(time.clock_gettime(time.CLOCK_BOOTTIME))
+
+    def convert_boot_time(self, seconds_since_boot: float) -> float:
+        return self._offset + seconds_since_boot

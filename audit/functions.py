@@ -1,4 +1,4 @@
-"""The functions file that deploys the audit's worker."""
+"""The functions file that deploys the audit's worker and program."""
 
 import json
 from pathlib import Path
@@ -8,6 +8,11 @@ SHORT_FUNCTION = "/audit/read"
 SIBLING_FUNCTION = "/audit/read-seal"
 BLOB_FUNCTION = "/audit/photo"
 LONG_FUNCTION = "/audit/plan"
+PROGRAM_FUNCTION = "/audit/program"
+EXPIRING_FUNCTION = "/audit/expiring"
+# In seconds.
+PROGRAM_MAX_RUNTIME = 4
+RETENTION = 3
 
 
 def format_functions_file(history_directory: Path, concurrency: int = 4) -> str:
@@ -25,14 +30,17 @@ def format_functions_file(history_directory: Path, concurrency: int = 4) -> str:
             "progress": "reported",
         },
     ]
-    lines = []
     for declaration in declarations:
         arguments = [str(history_directory.resolve()), declaration["name"], declaration["version"]]
-        table = declaration | {
-            "kind": "worker",
-            "command": ["python3", "-m", "audit.worker", *arguments],
-            "directory": str(Path(__file__).resolve().parent.parent),
-        }
+        declaration.update(kind="worker", command=["python3", "-m", "audit.worker", *arguments])
+    program = {"version": "1", "kind": "program", "command": ["python3", "-m", "audit.program"]}
+    declarations += [
+        {"name": PROGRAM_FUNCTION, **program, "max_runtime": f"{PROGRAM_MAX_RUNTIME}s"},
+        {"name": EXPIRING_FUNCTION, **program, "retention": f"{RETENTION}s"},
+    ]
+    lines = []
+    for declaration in declarations:
+        table = declaration | {"directory": str(Path(__file__).resolve().parent.parent)}
         lines.append("[[function]]")
         lines.extend(f"{key} = {json.dumps(value)}" for key, value in table.items())
         lines.append("")

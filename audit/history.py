@@ -18,6 +18,8 @@ class History:
     heartbeats: list[Heartbeat]
     phases: list[Phase]
     probes: list[Probe]
+    # The clients and nodes competed for CPU time, so timing checks are coarse or skipped.
+    is_shared_host: bool = False
 
     @cached_property
     def start_by_id(self) -> dict[str, Start]:
@@ -40,6 +42,13 @@ class History:
         groups = defaultdict(list)
         for start in self.starts:
             groups[start.identity.split()[-1]].append(start)
+        return dict(groups)
+
+    @cached_property
+    def calls_by_key(self) -> dict[str, list[Call]]:
+        groups = defaultdict(list)
+        for call in sorted(self.calls, key=lambda call: call.sent_at):
+            groups[call.key].append(call)
         return dict(groups)
 
     @cached_property
@@ -69,14 +78,14 @@ class History:
         times, phases = self._timeline
         return phases[bisect_right(times, start_time) - 1 : bisect_right(times, end_time)]
 
-    def get_phase_name(self, time: float) -> str:
-        return self.get_phases(time, time)[0].name
+    def get_phase(self, time: float) -> Phase:
+        return self.get_phases(time, time)[0]
 
     def is_healthy(self, start_time: float, end_time: float) -> bool:
         return all(phase.healthy for phase in self.get_phases(start_time, end_time))
 
 
-def load_history(directory: Path) -> History:
+def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
     return History(
         calls=list(read_records(directory, Call)),
         starts=list(read_records(directory, Start)),
@@ -85,4 +94,5 @@ def load_history(directory: Path) -> History:
         heartbeats=list(read_records(directory, Heartbeat)),
         phases=list(read_records(directory, Phase)),
         probes=list(read_records(directory, Probe)),
+        is_shared_host=is_shared_host,
     )

@@ -2,10 +2,14 @@
 
 import asyncio
 import json
+import os
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 from audit.administration import Administrator
 from audit.clock import Clock
@@ -20,6 +24,12 @@ RECOVERY_TIMEOUT = 60
 PROCESS_COUNT = 2
 # The workers of all six nodes start at once, on as few as two cores.
 WORKER_CONCURRENCY = 2
+
+
+def corrupt_files(directory: Path) -> None:
+    for path in directory.rglob("*"):
+        if path.is_file():
+            path.write_bytes(os.urandom(path.stat().st_size))
 
 
 class LocalAudit:
@@ -65,7 +75,7 @@ class LocalAudit:
             finally:
                 (self.history_directory / STOP_FILE).touch()
             load.result()
-        self._mark_phase("router restart", stops_edges=True)
+        self._mark_phase("router restart", stopped_edges=target.edges)
         routers = [node["name"] for node in nodes if node["role"] in ("edge", "zone-router")]
         self._inject_fault("kill", *routers)
         self._inject_fault("restart", *routers)
@@ -85,7 +95,7 @@ class LocalAudit:
         asyncio.run(send_crash_requests(target, self.history_directory))
         self._wait_until_recovered()
 
-        self._mark_phase("pause within the lease")
+        self._mark_phase("pause within the lease", no_reruns=True)
         self._inject_fault("pause", "compute-0")
         time.sleep(4)
         self._inject_fault("resume", "compute-0")
@@ -98,8 +108,10 @@ class LocalAudit:
         self._inject_fault("heal", "compute-4")
         self._wait_until_recovered()
 
-        self._mark_phase("empty disk and router kills", stops_edges=True)
-        self._inject_fault("restart-empty", "compute-2")
+        self._mark_phase("old, corrupt and empty disk", available_after=0)
+        self._replace_disks("compute-2")
+
+        self._mark_phase("router kills", stopped_edges=[target.edges[1]])
         self._inject_fault("restart", "zone-router-0", "edge-1")
         self._wait_until_recovered()
 
@@ -109,15 +121,36 @@ class LocalAudit:
         self._inject_fault("restart", *compute_nodes)
         self._wait_until_recovered()
 
+    def _replace_disks(self, node: str) -> None:
+        store_directory = self._data_directory / "nodes" / node / "store"
+        backup_directory = self._data_directory / "store-backup"
+
+        def restore_backup() -> None:
+            shutil.rmtree(store_directory)
+            backup_directory.rename(store_directory)
+
+        for change_disk in (
+            partial(shutil.copytree, store_directory, backup_directory),
+            restore_backup,
+            partial(corrupt_files, store_directory / "tree"),
+        ):
+            self._inject_fault("kill", node)
+            change_disk()
+            self._inject_fault("restart", node)
+            self._wait_until_recovered()
+            time.sleep(1)
+        self._inject_fault("restart-empty", node)
+        self._wait_until_recovered()
+
     def _activate_version(self, version: str, phase_name: str) -> None:
         self._recorder.append_record(Phase(phase_name, self._clock.get_time(), healthy=True))
         self._administrator.run_command("function", "activate", SHORT_FUNCTION, version)
         phase = Phase(phase_name, self._clock.get_time(), healthy=True, version=version)
         self._recorder.append_record(phase)
 
-    def _mark_phase(self, name: str, *, stops_edges: bool = False) -> None:
+    def _mark_phase(self, name: str, **expectations: Any) -> None:
         print(f"Phase: {name}", flush=True)
-        phase = Phase(name, self._clock.get_time(), stops_edges=stops_edges, version="1")
+        phase = Phase(name, self._clock.get_time(), version="1", **expectations)
         self._recorder.append_record(phase)
 
     def _inject_fault(self, action: str, *nodes: str) -> None:

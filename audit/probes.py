@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import json
 import secrets
 import ssl
 from contextlib import closing
@@ -9,12 +10,14 @@ from pathlib import Path
 
 from audit.administration import Administrator
 from audit.functions import SHORT_FUNCTION, SIBLING_FUNCTION
+from audit.lifecycle import LifecycleProber
 from audit.records import Probe, Recorder
 from audit.transport import CONNECTION_ERRORS, Target, open_connection
 
 CALL = f"POST /v1/call{SHORT_FUNCTION}"
 CLOSED = "closed"
 REVOCATION_DELAY = 1
+FAILURE_LOG_DELAY = 0.5
 WEBSOCKET_HEADERS = {
     "Connection": "Upgrade",
     "Upgrade": "websocket",
@@ -43,7 +46,18 @@ class RefusalProber:
         await self._probe_authorization()
         await self._probe_transport()
         await self._probe_validation()
+        await self._probe_failure_log()
         await self._probe_revocation()
+
+    async def probe_node_revocation(self) -> None:
+        """Leaves the edge router without a valid certificate."""
+        await self._probe_request("before the node's revocation", 200, CALL, self._token)
+        await self._probe_request("not a map", 400, CALL, self._token, body=b"[1]")
+        [failure] = await self._read_failure_log()
+        self._administrator.run_command("credentials", "revoke-node", failure["edge"])
+        await asyncio.sleep(REVOCATION_DELAY)
+        body = self._body.replace(b"audit-", b"revoked-")
+        await self._probe_request("revoked node", 503, CALL, self._token, body=body)
 
     async def _probe_authentication(self) -> None:
         header, claims, signature = self._token.split(".")
@@ -86,6 +100,16 @@ class RefusalProber:
         await self._probe_request("unknown function", 404, f"{CALL}/absent", token)
         await self._probe_request("wrong method", 405, CALL.replace("POST", "GET"), token)
         await self._probe_request("17 MiB", 413, CALL, token, {"Content-Length": str(17 << 20)})
+
+    async def _probe_failure_log(self) -> None:
+        codes = {failure["code"] for failure in await self._read_failure_log()}
+        for code in ("forbidden", "invalid-params", "unknown-function"):
+            self._record_probe("failure log", code, code if code in codes else "missing")
+
+    async def _read_failure_log(self) -> list[dict[str, str]]:
+        await asyncio.sleep(FAILURE_LOG_DELAY)
+        arguments = ("failures", "--device", self._device, "--json", "--timeout", "10s")
+        return list(json.loads(self._administrator.run_command(*arguments)))
 
     async def _probe_revocation(self) -> None:
         self._administrator.run_command("credentials", "revoke", self._device)
@@ -135,3 +159,6 @@ def run_probes(target: Target, history_directory: Path, administrator: Administr
         recorder.append_record(Probe("idle", name, "0", str(status[name])))
     for edge in target.edges:
         asyncio.run(RefusalProber(target, edge, administrator, recorder).probe_refusals())
+    asyncio.run(LifecycleProber(target, administrator, recorder).probe_outcomes())
+    prober = RefusalProber(target, target.edges[-1], administrator, recorder)
+    asyncio.run(prober.probe_node_revocation())

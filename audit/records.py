@@ -4,7 +4,7 @@ import gzip
 import hashlib
 import json
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import TypeVar
@@ -23,7 +23,9 @@ class Call:
     replayed: bool = False
     omitted_blob: bool = False
     sent_at: float = 0
+    write_delay: float = 0  # From `sent_at` until the kernel had the request.
     ended_at: float = 0
+    read_delay: float = 0  # How long the reply had been in the kernel at `ended_at`.
     # How long the client's own event loop was blocked in the call's last `client.LAG_WINDOW`.
     client_lag: float = 0
     # "result", a documented error code, or one of the client's codes below.
@@ -40,6 +42,10 @@ class Call:
     # The last fraction that exceeded its predecessor, and when it arrived.
     fraction: float = 0
     advanced_at: float = 0
+
+    def get_latency(self) -> float:
+        """Returns the time from the request's write to the reply's arrival in the kernel."""
+        return self.ended_at - self.read_delay - self.sent_at - self.write_delay
 
 
 NOT_CONNECTED = "not-connected"
@@ -81,6 +87,7 @@ class Heartbeat:
     executor: str
     alive_at: float
     orphaned_for: float = 0
+    spawned_at: float = 0  # When the executor's process started.
 
 
 @dataclass(slots=True)
@@ -90,8 +97,12 @@ class Phase:
     name: str
     time: float
     healthy: bool = False  # No fault is active or being recovered from; drains are allowed.
-    stops_edges: bool = False
+    stopped_edges: Sequence[str] = ()  # The edge routers that may be draining or down.
     version: str = ""  # The short function's active version, or "" during a switch.
+    # The documented effects of the phase's fault. Times are in seconds after `time`.
+    no_reruns: bool = False
+    rerun_within: float | None = None
+    available_after: float | None = None
 
 
 @dataclass(slots=True)

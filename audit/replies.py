@@ -18,6 +18,8 @@ async def read_reply(connection: Connection, call: Call, clock: Clock) -> None:
         set_result(call, identity, await connection.read_body(headers))
     else:
         set_error(call, await connection.read_body(headers))
+    call.ended_at = clock.get_time()
+    call.read_delay = connection.get_read_delay()
 
 
 async def read_events(
@@ -30,8 +32,9 @@ async def read_events(
         *events, buffer = (buffer + chunk).split(b"\n\n")
         for event in events:
             now = clock.get_time()
-            call.longest_silence = max(call.longest_silence, now - previous_time)
-            previous_time = now
+            arrival_time = now - connection.get_read_delay()
+            call.longest_silence = max(call.longest_silence, arrival_time - previous_time)
+            previous_time = arrival_time
             name, _, data = event.partition(b"\ndata: ")
             if name == b"event: error":
                 set_error(call, data)

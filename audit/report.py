@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from audit.checks import CHECKS
+from audit.checks import CHECKS, TIMED_CHECKS
 from audit.history import History
 
 EXAMPLES_PER_PHASE = 3
@@ -19,7 +19,7 @@ def print_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> None
 def print_phase_table(history: History, violations: Counter[str]) -> None:
     codes: dict[str, Counter[str]] = defaultdict(Counter)
     for call in sorted(history.calls, key=lambda call: call.ended_at):
-        codes[history.get_phase_name(call.ended_at)][call.code] += 1
+        codes[history.get_phase(call.ended_at).name][call.code] += 1
     rows = []
     for name, counts in codes.items():
         replies = ", ".join(f"{count:,} {code}" for code, count in counts.most_common())
@@ -32,12 +32,14 @@ def report_history(history: History) -> bool:
     rows = []
     phase_violations: Counter[str] = Counter()
     for promise, check in CHECKS.items():
+        if history.is_shared_host and check in TIMED_CHECKS:
+            continue
         checked_count = 0
         violations: Counter[str] = Counter()
         for verdict in check(history):
             checked_count += 1
             if verdict.violation:
-                phase = history.get_phase_name(verdict.time)
+                phase = history.get_phase(verdict.time).name
                 violations[phase] += 1
                 if violations[phase] <= EXAMPLES_PER_PHASE:
                     print(f"VIOLATION of {promise} ({phase}): {verdict.violation}")

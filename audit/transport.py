@@ -1,13 +1,17 @@
 """A minimal asynchronous HTTPS client that never retries by itself."""
 
 import asyncio
+import socket
 import ssl
+import struct
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
 CONNECT_TIMEOUT = 3
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
+# Linux's `struct tcp_info`, up to `tcpi_last_data_recv`.
+TCP_INFO = struct.Struct("52xI")
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,16 @@ class Connection:
 
     async def read_body(self, headers: dict[str, str]) -> bytes:
         return b"".join([chunk async for chunk in self.read_chunks(headers)])
+
+    def get_read_delay(self) -> float:
+        """Returns the seconds since the kernel last received data, or 0 after a close."""
+        if not self.is_open():
+            return 0
+        tcp_socket = self.writer.get_extra_info("socket")
+        if tcp_socket is None or tcp_socket.fileno() < 0:
+            return 0
+        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+        return int(TCP_INFO.unpack(info)[0]) / 1000
 
     def is_open(self) -> bool:
         return not (self.reader.at_eof() or self.writer.is_closing())

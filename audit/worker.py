@@ -34,6 +34,7 @@ class Executor:
         self.pid = int(read_process_status(os.getppid())[1])
         self._start_ticks = read_process_status(self.pid)[19]
         self.name = f"{socket.gethostname()}:{self.pid}:{self._start_ticks}"
+        self.start_seconds = int(self._start_ticks) / os.sysconf("SC_CLK_TCK")
 
     def is_alive(self) -> bool:
         try:
@@ -97,7 +98,8 @@ class Worker:
         self._socket.sendall(json.dumps(message).encode() + b"\n" + body)
 
     def _record_heartbeats(self) -> None:
-        heartbeat = Heartbeat(self._executor.name, 0)
+        spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
+        heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
         while True:
             # Reading the time first keeps `alive_at` a lower bound if this process is paused.
             now = self._clock.get_time()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import delivery, execution, identity, observations, progress, storage
+from audit.checks import delivery, execution, identity, observations, progress, recovery, storage
 from audit.checks.verdict import Verdict
 from audit.history import History
 
@@ -27,4 +27,10 @@ CHECKS: dict[str, Check] = {
     "5c notice after a 3 s stall": progress.check_stall_notice,
     "6 no state left pending": observations.check_idle_state,
     "7 documented refusals": observations.check_refusals,
+    "8a no rerun within the lease": recovery.check_no_rerun,
+    "8b rerun in the documented time": recovery.check_rerun_time,
+    "8c available with two replicas": recovery.check_availability,
+    "9 reset, retention and max_runtime": observations.check_outcome_lifecycle,
 }
+# The checks of speed, which a shared host does not exercise.
+TIMED_CHECKS = {recovery.check_rerun_time}

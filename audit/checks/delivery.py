@@ -2,7 +2,12 @@
 
 from collections.abc import Iterator
 
-from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict
+from audit.checks.verdict import (
+    CLOCK_TOLERANCE,
+    SHARED_HOST_DELIVERY_TOLERANCE,
+    Verdict,
+    get_delivery_tolerance,
+)
 from audit.history import History
 from audit.records import DISCONNECTED, NOT_CONNECTED, Call
 from audit.workload import get_kind
@@ -26,14 +31,16 @@ SHUTDOWN_MESSAGE = "this edge router is shutting down"
 
 def check_one_reply(history: History) -> Iterator[Verdict]:
     for call in history.calls:
-        if call.code in (NOT_CONNECTED, DISCONNECTED):
-            phases = history.get_phases(call.ended_at - CLOCK_TOLERANCE, call.ended_at)
-            if any(phase.stops_edges for phase in phases):
-                continue
-        yield Verdict(call.ended_at, call, find_reply_violation(call))
+        if call.code not in (NOT_CONNECTED, DISCONNECTED) or not is_edge_stopped(history, call):
+            yield Verdict(call.ended_at, call, find_reply_violation(history, call))
 
 
-def find_reply_violation(call: Call) -> str:
+def is_edge_stopped(history: History, call: Call) -> bool:
+    phases = history.get_phases(call.ended_at - CLOCK_TOLERANCE, call.ended_at)
+    return any(call.edge in phase.stopped_edges for phase in phases)
+
+
+def find_reply_violation(history: History, call: Call) -> str:
     if call.reply_count != 1:
         return f"{call.reply_count} replies"
     if call.code not in DOCUMENTED_REPLIES:
@@ -43,11 +50,12 @@ def find_reply_violation(call: Call) -> str:
         return f"expected status {status} and retryable={retryable}"
     if call.code == "function-error" and not call.execution_id:
         return "a function error that the function did not report"
-    lateness = call.ended_at - call.sent_at - call.deadline
-    if lateness > DELIVERY_TOLERANCE + call.client_lag:
+    lateness = call.get_latency() - call.deadline
+    if lateness > get_delivery_tolerance(history, call):
         return f"the reply came {lateness:.3f} s after the deadline"
-    if call.code == "deadline-exceeded" and -lateness > MAX_DEADLINE_ADVANCE + TIMER_RESOLUTION:
-        return f"deadline-exceeded came {-lateness:.3f} s before the deadline"
+    advance = call.sent_at + call.deadline - call.ended_at
+    if call.code == "deadline-exceeded" and advance > MAX_DEADLINE_ADVANCE + TIMER_RESOLUTION:
+        return f"deadline-exceeded came {advance:.3f} s before the deadline"
     return ""
 
 
@@ -55,14 +63,15 @@ def check_no_failure_when_healthy(history: History) -> Iterator[Verdict]:
     """Without a fault, and during drains, only a request's own properties make it fail."""
     for call in history.calls:
         if history.is_healthy(call.sent_at, call.ended_at + CLOCK_TOLERANCE):
-            violation = "" if is_expected_when_healthy(call) else f"{call.code} without a fault"
+            is_expected = is_expected_when_healthy(history, call)
+            violation = "" if is_expected else f"{call.code} without a fault"
             yield Verdict(call.ended_at, call, violation)
     for first, *reruns in history.starts_by_identity.values():
         if reruns and history.is_healthy(first.time, reruns[0].time + CLOCK_TOLERANCE):
             yield Verdict(reruns[0].time, (first, reruns), "a rerun without a fault")
 
 
-def is_expected_when_healthy(call: Call) -> bool:
+def is_expected_when_healthy(history: History, call: Call) -> bool:
     match call.code:
         case "progress-timeout":
             return get_kind(call.key) == "stall"
@@ -73,6 +82,9 @@ def is_expected_when_healthy(call: Call) -> bool:
     if call.code in ("unavailable", DISCONNECTED):
         # A draining edge router may refuse a new call at once, but not drop an accepted one.
         is_refusal = call.status == 0 or (call.status == 503 and SHUTDOWN_MESSAGE in call.message)
-        duration = call.ended_at - call.sent_at
-        return is_refusal and duration < DELIVERY_TOLERANCE + call.client_lag
+        is_immediate = call.get_latency() < get_delivery_tolerance(history, call)
+        if call.code == DISCONNECTED:
+            # A closed socket has no arrival time.
+            is_immediate = call.get_latency() < SHARED_HOST_DELIVERY_TOLERANCE + call.client_lag
+        return is_refusal and is_immediate and is_edge_stopped(history, call)
     return True

@@ -1,8 +1,7 @@
 """An identity runs once while its executor lives, and at most once more after a crash."""
 
-from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from audit.checks.verdict import CLOCK_TOLERANCE, Verdict
 from audit.history import History
@@ -11,6 +10,10 @@ from audit.records import Call
 MAX_RUN_COUNT = 2
 # The running time, in seconds, in which the reaper must kill a dead node's worker.
 REAPER_TIMEOUT = 1
+# The longest time from a request's last waiter to the death of a silent holder, in seconds.
+MAX_SILENT_CLAIM = 15
+# Executors whose last heartbeats are closer than this, in seconds, may have died together.
+SIMULTANEITY_WINDOW = 0.5
 
 
 def check_single_run(history: History) -> Iterator[Verdict]:
@@ -33,24 +36,23 @@ def check_rerun_limit(history: History) -> Iterator[Verdict]:
 
 
 def check_exhaustion(history: History) -> Iterator[Verdict]:
-    keys = {call.key for call in history.calls if call.code == "attempts-exhausted"}
-    calls_by_key = defaultdict(list)
-    for call in history.calls:
-        if call.key in keys:
-            calls_by_key[call.key].append(call)
-    for calls in calls_by_key.values():
-        notices = (call for call in calls if call.code == "attempts-exhausted")
-        notice = min(notices, key=lambda call: call.ended_at)
-        holders = find_crashed_holders(history, notice, min(call.sent_at for call in calls))
-        violation = f"{len(holders)} crashed holders" if len(holders) < MAX_RUN_COUNT else ""
-        yield Verdict(notice.ended_at, (notice, holders), violation)
+    for calls in history.calls_by_key.values():
+        if notices := [call for call in calls if call.code == "attempts-exhausted"]:
+            notice = min(notices, key=lambda call: call.ended_at)
+            holders = find_crashed_holders(history, notice)
+            is_justified = any(
+                can_hold_in_turn(history, earlier, later, holders)
+                for earlier, later in combinations(holders, MAX_RUN_COUNT)
+            )
+            violation = "" if is_justified else "no two holders crashed in turn"
+            yield Verdict(notice.ended_at, (notice, holders), violation)
 
 
-def find_crashed_holders(history: History, notice: Call, first_sent_at: float) -> set[str]:
-    """Returns the executors that died before `notice` and can have held its request's claim.
+def find_crashed_holders(history: History, notice: Call) -> dict[str, bool]:
+    """Maps each possible holder that died before `notice`, oldest first, to whether it ran it.
 
     A claim precedes the function's start, so a crash between them uses an attempt without a Start
-    record. That is possible only while no recorded execution holds the claim.
+    record. That is possible only while the request is pending and no recorded execution holds it.
     """
     alive_at = history.executor_alive_at
     starts = [
@@ -59,13 +61,34 @@ def find_crashed_holders(history: History, notice: Call, first_sent_at: float) -
         if start.identity.split()[0] == notice.function
     ]
     claims = [(start.time, alive_at[start.executor] - CLOCK_TOLERANCE) for start in starts]
-    holders = {start.executor for start in starts} | {
-        executor
-        for executor, time in alive_at.items()
-        if time > first_sent_at - CLOCK_TOLERANCE
-        and not any(start_time < time < end_time for start_time, end_time in claims)
+    waits = [
+        (call.sent_at - CLOCK_TOLERANCE, call.ended_at + MAX_SILENT_CLAIM)
+        for call in history.calls_by_key[notice.key]
+    ]
+    recorded = {start.executor for start in starts}
+    return {
+        executor: executor in recorded
+        for executor, time in sorted(alive_at.items(), key=lambda item: item[1])
+        if time < notice.ended_at + CLOCK_TOLERANCE
+        and (executor in recorded or (is_within(time, waits) and not is_within(time, claims)))
     }
-    return {holder for holder in holders if alive_at[holder] < notice.ended_at + CLOCK_TOLERANCE}
+
+
+def is_within(time: float, intervals: list[tuple[float, float]]) -> bool:
+    return any(start_time < time < end_time for start_time, end_time in intervals)
+
+
+def can_hold_in_turn(history: History, earlier: str, later: str, has_run: dict[str, bool]) -> bool:
+    """A second attempt needs proof of the first holder's death: a restart or an expired lease."""
+    first_death, second_death = (history.executor_alive_at[name] for name in (earlier, later))
+    return (
+        (has_run[earlier] and has_run[later])
+        or second_death - first_death > SIMULTANEITY_WINDOW
+        or any(
+            first_death < heartbeat.spawned_at < second_death + SIMULTANEITY_WINDOW
+            for heartbeat in history.heartbeats
+        )
+    )
 
 
 def check_no_orphan(history: History) -> Iterator[Verdict]:

@@ -14,6 +14,10 @@ def check_idle_state(history: History) -> Iterator[Verdict]:
     return compare_probes(history, "idle")
 
 
+def check_outcome_lifecycle(history: History) -> Iterator[Verdict]:
+    return compare_probes(history, "lifecycle")
+
+
 def compare_probes(history: History, topic: str) -> Iterator[Verdict]:
     for probe in history.probes:
         if probe.topic == topic:

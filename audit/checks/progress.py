@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 
-from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict
+from audit.checks.verdict import CLOCK_TOLERANCE, Verdict, get_host_lag
 from audit.history import History
 from audit.records import Call
 from audit.workload import build_request
 
 PROGRESS_TIMEOUT = 3
+# docs/guarantees.md: the notice is at most 0.2 s late.
+NOTICE_LIMIT = PROGRESS_TIMEOUT + 0.2
 
 
 def check_pending_while_progressing(history: History) -> Iterator[Verdict]:
@@ -33,7 +35,7 @@ def compute_report_time(history: History, call: Call) -> float:
 def check_silence_limit(history: History) -> Iterator[Verdict]:
     for call in history.calls:
         if call.streamed and call.reply_count:
-            is_late = call.longest_silence > PROGRESS_TIMEOUT + DELIVERY_TOLERANCE + call.client_lag
+            is_late = call.longest_silence > NOTICE_LIMIT + get_host_lag(history, call)
             violation = f"no event for {call.longest_silence:.3f} s" if is_late else ""
             yield Verdict(call.ended_at, call, violation)
 
@@ -46,8 +48,9 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
         # After a crash, a call may be waiting for the rerun instead.
         if len(starts) != 1 or (stall := stalls.get(starts[0].execution_id)) is None:
             continue
-        waited = min(call.ended_at, stall.time + stall.duration) - max(call.sent_at, stall.time)
+        end_time = min(call.ended_at - call.read_delay, stall.time + stall.duration)
+        waited = end_time - max(call.sent_at, stall.time)
         if waited > 0:
-            limit = PROGRESS_TIMEOUT + CLOCK_TOLERANCE + DELIVERY_TOLERANCE + call.client_lag
+            limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call)
             violation = f"pending for {waited:.3f} s of a stall" if waited > limit else ""
             yield Verdict(call.ended_at, (call, stall), violation)

@@ -2,10 +2,14 @@
 
 from typing import NamedTuple
 
+from audit.history import History
+from audit.records import Call
+
 # The largest assumed difference between two machines' clocks, in seconds.
 CLOCK_TOLERANCE = 0.1
-# The time allowed between an edge router's timer and the client's socket, in seconds.
-DELIVERY_TOLERANCE = 0.2
+# The kernel's timestamp resolution and the scheduling of an edge router, in seconds.
+DELIVERY_TOLERANCE = 0.02
+SHARED_HOST_DELIVERY_TOLERANCE = 0.2
 
 
 class Verdict(NamedTuple):
@@ -14,3 +18,13 @@ class Verdict(NamedTuple):
     time: float
     evidence: object
     violation: str = ""
+
+
+def get_host_lag(history: History, call: Call) -> float:
+    """On a shared host, the edge router may have lacked CPU time for as long as the client."""
+    return call.client_lag if history.is_shared_host else 0
+
+
+def get_delivery_tolerance(history: History, call: Call) -> float:
+    tolerance = SHARED_HOST_DELIVERY_TOLERANCE if history.is_shared_host else DELIVERY_TOLERANCE
+    return tolerance + get_host_lag(history, call)

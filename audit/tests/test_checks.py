@@ -71,8 +71,15 @@ def build_history() -> History:
         stalls=[Stall("stall", 21, 5)],
         finishes=[Finish("read", "body", 11), Finish("stall", "body", 26)],
         heartbeats=[Heartbeat("first", 51), Heartbeat("second", 53), Heartbeat("survivor", 99)],
-        phases=[Phase("no fault", 1, healthy=True, version="1"), Phase("crashes", 40, version="1")],
-        probes=[Probe("refusal", "no token", "401", "401"), Probe("idle", "pending", "0", "0")],
+        phases=[
+            Phase("no fault", 1, healthy=True, version="1", no_reruns=True, available_after=0),
+            Phase("crashes", 40, version="1", rerun_within=15, available_after=15),
+        ],
+        probes=[
+            Probe("refusal", "no token", "401", "401"),
+            Probe("idle", "pending", "0", "0"),
+            Probe("lifecycle", "reset", "new", "new"),
+        ],
     )
 
 
@@ -100,6 +107,33 @@ def make_crash_unrelated(history: History) -> None:
     history.heartbeats[1].alive_at = 50.5
 
 
+def make_crashes_simultaneous(history: History) -> None:
+    history.starts.pop()
+    history.heartbeats[1].alive_at = 51.05
+
+
+def make_crash_follow_the_request(history: History) -> None:
+    """The second executor dies long after the last waiter has left."""
+    history.starts.pop()
+    history.heartbeats[1].alive_at = 75
+    history.calls.append(replace(history.calls[EXHAUSTED], sent_at=80, ended_at=81))
+    history.calls[EXHAUSTED].code = "progress-timeout"
+
+
+def refuse_call(stopped_edge: str, latency: float) -> Mutation:
+    def mutate_history(history: History) -> None:
+        history.phases[0].stopped_edges = [stopped_edge]
+        call = build_call("read", 12, 12 + latency, code="unavailable", message=SHUTDOWN_MESSAGE)
+        history.calls.append(replace(call, status=503, retryable=True))
+
+    return mutate_history
+
+
+def add_unavailable(sent_at: float) -> Mutation:
+    call = build_call("new", sent_at, sent_at + 2, code="unavailable", retryable=True)
+    return lambda history: history.calls.append(call)
+
+
 # The check's number, the defect, and the mutation that introduces it.
 DEFECTS: list[tuple[str, str, Mutation]] = [
     ("1a", "other parameters", change_record("calls", RESULT, execution_id="stall")),
@@ -111,18 +145,16 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("2a", "no reply", change_record("calls", RESULT, code=NO_REPLY, reply_count=0)),
     ("2a", "disconnection", change_record("calls", RESULT, code=DISCONNECTED, reply_count=0)),
     ("2a", "two replies", change_record("calls", RESULT, reply_count=2)),
-    ("2a", "late reply", change_record("calls", RESULT, ended_at=20.3)),
+    ("2a", "late reply", change_record("calls", RESULT, ended_at=20.03)),
+    ("2a", "late at a slow client", change_record("calls", RESULT, ended_at=21, client_lag=2)),
     ("2a", "early deadline", change_record("calls", TIMEOUT, code="deadline-exceeded")),
     ("2a", "wrong retryable", change_record("calls", TIMEOUT, retryable=False)),
     ("2a", "wrong refusal", change_record("calls", EXHAUSTED, code="unknown-function")),
     ("2a", "spurious error", change_record("calls", EXHAUSTED, code="function-error")),
     ("2b", "failure", change_record("calls", RESULT, code="unavailable")),
     ("2b", "expired plan", change_record("calls", TIMEOUT, key="plan/name/90000")),
-    (
-        "2b",
-        "dropped by a drain",
-        change_record("calls", RESULT, code="unavailable", status=503, message=SHUTDOWN_MESSAGE),
-    ),
+    ("2b", "dropped by a drain", refuse_call("edge", 0.05)),
+    ("2b", "refused by another edge", refuse_call("other", 0.001)),
     ("2b", "rerun", add_start("read", 12)),
     ("2c", "blocked request", change_record("calls", EXHAUSTED, retryable=True)),
     ("3a", "replaced outcome", replace_outcome),
@@ -134,6 +166,8 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4a", "same executor", change_record("starts", 3, executor="first")),
     ("4b", "third run", add_start("crash", 60)),
     ("4c", "one run", make_crash_unrelated),
+    ("4c", "one power loss", make_crashes_simultaneous),
+    ("4c", "crash without a request", make_crash_follow_the_request),
     ("4c", "live executor", change_record("heartbeats", 1, alive_at=70)),
     ("4d", "orphan", change_record("heartbeats", 0, orphaned_for=2)),
     ("5a", "early timeout", change_record("calls", TIMEOUT, ended_at=23.8)),
@@ -141,6 +175,11 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("5c", "late timeout", change_record("calls", TIMEOUT, ended_at=24.5)),
     ("6", "leaked entry", change_record("probes", 1, actual="1")),
     ("7", "accepted without a token", change_record("probes", 0, actual="200")),
+    ("8a", "rerun", change_record("phases", 1, no_reruns=True)),
+    ("8b", "late rerun", change_record("phases", 1, time=50.5, rerun_within=1)),
+    ("8c", "unavailable with a quorum", add_unavailable(12)),
+    ("8c", "late recovery", add_unavailable(56)),
+    ("9", "ignored reset", change_record("probes", 2, actual="same")),
 ]
 
 
@@ -175,6 +214,16 @@ class CheckTests(unittest.TestCase):
 
     def test_unexercised_check_fails(self) -> None:
         assert not is_passing(replace(build_history(), probes=[]))
+
+    def test_draining_edge_may_refuse_at_once(self) -> None:
+        history = build_history()
+        refuse_call("edge", 0.001)(history)
+        assert find_violated_checks(history) == set()
+
+    def test_reply_counts_from_its_arrival_in_the_kernel(self) -> None:
+        history = build_history()
+        change_record("calls", RESULT, ended_at=21, read_delay=1.5)(history)
+        assert find_violated_checks(history) == set()
 
     def test_crash_before_the_start_uses_an_attempt(self) -> None:
         history = build_history()

@@ -1,0 +1,61 @@
+"""A fault has no more effect than docs/guarantees.md states for it."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from audit.checks.verdict import CLOCK_TOLERANCE, Verdict
+from audit.history import History
+from audit.records import Call, Phase, Start
+
+# The time in which a request must start the rerun of work whose executor is dead, in seconds.
+RERUN_DELAY = 1
+# An executor's last heartbeat precedes the fault that stops it by less than this, in seconds.
+HEARTBEAT_TIMEOUT = 1
+
+
+def get_fatal_phase(history: History, start: Start) -> Phase:
+    return history.get_phase(history.executor_alive_at[start.executor] + HEARTBEAT_TIMEOUT)
+
+
+def check_no_rerun(history: History) -> Iterator[Verdict]:
+    for first, *reruns in history.starts_by_identity.values():
+        finish = history.finish_by_id.get(first.execution_id)
+        if finish and not reruns:
+            if history.get_phase(finish.time).no_reruns:
+                yield Verdict(finish.time, first)
+        elif (phase := get_fatal_phase(history, first)).no_reruns:
+            yield Verdict(phase.time, (first, reruns), "the execution was killed or repeated")
+
+
+def check_rerun_time(history: History) -> Iterator[Verdict]:
+    """No call waits for a rerun beyond the limit of the phase in which the executor died."""
+    keys = {(call.function, call.digest): call.key for call in history.calls}
+    for identity, starts in history.starts_by_identity.items():
+        for earlier, rerun in pairwise(starts):
+            phase = get_fatal_phase(history, earlier)
+            if phase.rerun_within is None:
+                continue
+            function, _, digest = identity.split()
+            excess = max(
+                min(call.ended_at, rerun.time)
+                - max(call.sent_at + RERUN_DELAY, phase.time + phase.rerun_within)
+                for call in history.calls_by_key[keys[function, digest]]
+            )
+            violation = f"the rerun was {excess:.3f} s late" if excess > CLOCK_TOLERANCE else ""
+            yield Verdict(phase.time, (phase, earlier, rerun), violation)
+
+
+def check_availability(history: History) -> Iterator[Verdict]:
+    for call in history.calls:
+        phases = history.get_phases(call.sent_at, call.ended_at + CLOCK_TOLERANCE)
+        if all(requires_availability(history, phase, call) for phase in phases):
+            yield Verdict(call.ended_at, call, call.code if call.code == "unavailable" else "")
+
+
+def requires_availability(history: History, phase: Phase, call: Call) -> bool:
+    if phase.available_after is None or call.edge in phase.stopped_edges:
+        return False
+    if phase.available_after == 0:
+        return True
+    # After a quorum is lost, an earlier request may stay in doubt until the nodes return.
+    return history.calls_by_key[call.key][0].sent_at > phase.time + phase.available_after

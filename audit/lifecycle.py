@@ -1,0 +1,75 @@
+"""Observes what ends a saved outcome (`reset`, `retention`) or an execution (`max_runtime`)."""
+
+import asyncio
+import json
+import secrets
+from contextlib import closing
+
+from audit.administration import Administrator
+from audit.functions import EXPIRING_FUNCTION, PROGRAM_FUNCTION, PROGRAM_MAX_RUNTIME, RETENTION
+from audit.records import Probe, Recorder
+from audit.replies import find_execution_id
+from audit.transport import Target, open_connection
+
+# docs/claims.md: a replica deletes an outcome within about two seconds of its expiry.
+EXPIRY_DELAY = 3
+
+
+def build_params(**values: object) -> str:
+    return json.dumps({"name": secrets.token_hex(6), **values})
+
+
+class LifecycleProber:
+    """Each probe's value is an HTTP status, and whether the execution is `new` or `saved`."""
+
+    def __init__(self, target: Target, administrator: Administrator, recorder: Recorder) -> None:
+        self._target = target
+        self._administrator = administrator
+        self._recorder = recorder
+        self._last_execution_ids: dict[str, str] = {}
+
+    async def probe_outcomes(self) -> None:
+        await self._probe_reset()
+        await asyncio.gather(self._probe_max_runtime(), self._probe_retention())
+
+    async def _probe_reset(self) -> None:
+        for name, params, status, after_reset in (
+            ("error", build_params(error=True), 422, "new"),
+            ("result", build_params(), 200, "saved"),
+        ):
+            await self._probe_edges(name, PROGRAM_FUNCTION, params, status, "new")
+            self._administrator.reset_request(PROGRAM_FUNCTION, params)
+            await self._probe_edges(f"reset {name}", PROGRAM_FUNCTION, params, status, after_reset)
+
+    async def _probe_retention(self) -> None:
+        params = build_params()
+        await self._probe_edges("retained result", EXPIRING_FUNCTION, params, 200, "new")
+        await asyncio.sleep(RETENTION + EXPIRY_DELAY)
+        await self._probe_edges("expired result", EXPIRING_FUNCTION, params, 200, "new")
+
+    async def _probe_max_runtime(self) -> None:
+        params = build_params(run_ms=(PROGRAM_MAX_RUNTIME + 2) * 1000)
+        actual = await self._call_function(self._target.edges[0], PROGRAM_FUNCTION, params)
+        self._recorder.append_record(Probe("lifecycle", "max_runtime", "422", actual))
+
+    async def _probe_edges(
+        self, name: str, function: str, params: str, status: int, first_origin: str
+    ) -> None:
+        """Expects `first_origin` from the first edge router, and that outcome from the others."""
+        for index, edge in enumerate(self._target.edges):
+            expected = f"{status} {'saved' if index else first_origin}"
+            actual = await self._call_function(edge, function, params)
+            self._recorder.append_record(Probe("lifecycle", f"{edge}: {name}", expected, actual))
+
+    async def _call_function(self, edge: str, function: str, params: str) -> str:
+        headers = {"Authorization": f"Bearer {self._target.tokens[0]}"}
+        path = f"/v1/call{function}?deadline_ms=20000"
+        with closing(await open_connection(edge, self._target.create_tls_context())) as connection:
+            connection.send_request("POST", path, headers, params.encode())
+            status, reply_headers = await asyncio.wait_for(connection.read_head(), 30)
+            execution_id = find_execution_id(await connection.read_body(reply_headers))
+        if not execution_id:
+            return str(status)
+        origin = "saved" if self._last_execution_ids.get(params) == execution_id else "new"
+        self._last_execution_ids[params] = execution_id
+        return f"{status} {origin}"
