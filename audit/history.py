@@ -52,6 +52,10 @@ class History:
         return dict(groups)
 
     @cached_property
+    def unavailable_calls(self) -> list[Call]:
+        return [call for call in self.calls if call.code == "unavailable"]
+
+    @cached_property
     def first_outcomes(self) -> dict[str, Call]:
         """Maps an identity to the first call that received its result or function error."""
         first: dict[str, Call] = {}

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from audit.checks.verdict import (
     CLOCK_TOLERANCE,
-    SHARED_HOST_DELIVERY_TOLERANCE,
+    DELIVERY_TOLERANCE,
     Verdict,
     get_delivery_tolerance,
 )
@@ -26,6 +26,8 @@ DOCUMENTED_REPLIES = {
 # docs/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
 MAX_DEADLINE_ADVANCE = 0.05
 TIMER_RESOLUTION = 0.002
+# The kernel does not timestamp a close, so the client must notice it within this many seconds.
+CLOSE_TOLERANCE = 0.2
 SHUTDOWN_MESSAGE = "this edge router is shutting down"
 
 
@@ -79,12 +81,28 @@ def is_expected_when_healthy(history: History, call: Call) -> bool:
             return call.deadline < 2 or (get_kind(call.key) == "plan" and call.deadline <= 4)
         case "missing-blob":
             return call.omitted_blob
+        case "busy":
+            # The replay's closed loop and a shared host can exceed the capacity; the load does not.
+            return call.replayed or history.is_shared_host
     if call.code in ("unavailable", DISCONNECTED):
-        # A draining edge router may refuse a new call at once, but not drop an accepted one.
-        is_refusal = call.status == 0 or (call.status == 503 and SHUTDOWN_MESSAGE in call.message)
-        is_immediate = call.get_latency() < get_delivery_tolerance(history, call)
-        if call.code == DISCONNECTED:
-            # A closed socket has no arrival time.
-            is_immediate = call.get_latency() < SHARED_HOST_DELIVERY_TOLERANCE + call.client_lag
-        return is_refusal and is_immediate and is_edge_stopped(history, call)
+        return is_edge_stopped(history, call) and is_refusal(history, call)
     return True
+
+
+def is_refusal(history: History, call: Call) -> bool:
+    """A draining edge router may refuse a new call, but not drop one that it has accepted."""
+    if call.code == DISCONNECTED:
+        return call.status == 0 and call.get_latency() < CLOSE_TOLERANCE + call.client_lag
+    if call.status != 503 or SHUTDOWN_MESSAGE not in call.message:
+        return False
+    if call.get_latency() < get_delivery_tolerance(history, call):
+        return True
+    # A router that has refused one call at once accepts no later one.
+    start_time = history.get_phase(call.sent_at).time
+    return any(
+        other.edge == call.edge
+        and start_time < other.ended_at < call.sent_at
+        and SHUTDOWN_MESSAGE in other.message
+        and other.get_latency() < DELIVERY_TOLERANCE
+        for other in history.unavailable_calls
+    )

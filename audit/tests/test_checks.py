@@ -155,6 +155,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("2b", "expired plan", change_record("calls", TIMEOUT, key="plan/name/90000")),
     ("2b", "dropped by a drain", refuse_call("edge", 0.05)),
     ("2b", "refused by another edge", refuse_call("other", 0.001)),
+    ("2b", "busy", change_record("calls", RESULT, code="busy")),
     ("2b", "rerun", add_start("read", 12)),
     ("2c", "blocked request", change_record("calls", EXHAUSTED, retryable=True)),
     ("3a", "replaced outcome", replace_outcome),
@@ -219,6 +220,13 @@ class CheckTests(unittest.TestCase):
         history = build_history()
         refuse_call("edge", 0.001)(history)
         assert find_violated_checks(history) == set()
+
+    def test_slow_refusal_must_follow_an_immediate_one(self) -> None:
+        for sent_at, expected in ((12.1, set()), (11.99, {"2b"})):
+            history = build_history()
+            refuse_call("edge", 0.001)(history)
+            history.calls.append(replace(history.calls[-1], sent_at=sent_at, ended_at=12.2))
+            assert find_violated_checks(history) == expected
 
     def test_reply_counts_from_its_arrival_in_the_kernel(self) -> None:
         history = build_history()
