@@ -59,7 +59,8 @@ class Client:
             call.ended_at = call.ended_at or self.clock.get_time()
             # A lag that has just ended is measured only when its timer has run.
             await asyncio.sleep(0.001)
-            call.client_lag = self._sum_lags(max(call.sent_at, call.ended_at - LAG_WINDOW))
+            call.client_lag = self._sum_lags(call, call.ended_at)
+            call.silence_lag = self._sum_lags(call, call.silence_ended_at)
             self._recorder.append_record(call)
             if call.reply_count and not call.retryable:
                 return
@@ -113,9 +114,11 @@ class Client:
             connection.close()
         return await open_connection(edge, self._context), self._random.choice(self._target.tokens)
 
-    def _sum_lags(self, start_time: float) -> float:
+    def _sum_lags(self, call: Call, end_time: float) -> float:
+        """Sums the lags that overlap both `call` and the `LAG_WINDOW` up to `end_time`."""
+        start_time = max(call.sent_at, end_time - LAG_WINDOW)
         recent = takewhile(lambda entry: entry[0] > start_time, reversed(self._lags))
-        return sum(lag for _, lag in recent)
+        return sum(lag for time, lag in recent if time - lag < end_time)
 
     async def _measure_lag(self) -> None:
         while True:

@@ -39,6 +39,8 @@ class Call:
     execution_id: str = ""
     body_digest: str = ""
     longest_silence: float = 0  # The longest interval without a progress event.
+    silence_ended_at: float = 0
+    silence_lag: float = 0  # As `client_lag`, for the `client.LAG_WINDOW` up to `silence_ended_at`.
     # The last fraction that exceeded its predecessor, and when it arrived.
     fraction: float = 0
     advanced_at: float = 0

@@ -33,7 +33,8 @@ async def read_events(
         for event in events:
             now = clock.get_time()
             arrival_time = now - connection.get_read_delay()
-            call.longest_silence = max(call.longest_silence, arrival_time - previous_time)
+            if arrival_time - previous_time > call.longest_silence:
+                call.longest_silence, call.silence_ended_at = arrival_time - previous_time, now
             previous_time = arrival_time
             name, _, data = event.partition(b"\ndata: ")
             if name == b"event: error":

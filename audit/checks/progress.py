@@ -35,7 +35,7 @@ def compute_report_time(history: History, call: Call) -> float:
 def check_silence_limit(history: History) -> Iterator[Verdict]:
     for call in history.calls:
         if call.streamed and call.reply_count:
-            is_late = call.longest_silence > NOTICE_LIMIT + get_host_lag(history, call)
+            is_late = call.longest_silence > NOTICE_LIMIT + get_host_lag(history, call.silence_lag)
             violation = f"no event for {call.longest_silence:.3f} s" if is_late else ""
             yield Verdict(call.ended_at, call, violation)
 
@@ -51,6 +51,6 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
         end_time = min(call.ended_at - call.read_delay, stall.time + stall.duration)
         waited = end_time - max(call.sent_at, stall.time)
         if waited > 0:
-            limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call)
+            limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call.client_lag)
             violation = f"pending for {waited:.3f} s of a stall" if waited > limit else ""
             yield Verdict(call.ended_at, (call, stall), violation)

@@ -20,11 +20,11 @@ class Verdict(NamedTuple):
     violation: str = ""
 
 
-def get_host_lag(history: History, call: Call) -> float:
+def get_host_lag(history: History, client_lag: float) -> float:
     """On a shared host, the edge router may have lacked CPU time for as long as the client."""
-    return call.client_lag if history.is_shared_host else 0
+    return client_lag if history.is_shared_host else 0
 
 
 def get_delivery_tolerance(history: History, call: Call) -> float:
     tolerance = SHARED_HOST_DELIVERY_TOLERANCE if history.is_shared_host else DELIVERY_TOLERANCE
-    return tolerance + get_host_lag(history, call)
+    return tolerance + get_host_lag(history, call.client_lag)
