@@ -10,7 +10,7 @@ README, docs/ and `--help`. docs/audit.md has the last run.
 - **Liveness of the node, not of the execution.** Non-overlapping runs are weaker than the promise, which also forbids a rerun
   after a live node has finished. Workers therefore poll their node's process every 100 ms, even when idle.
 - **`CLOCK_BOOTTIME` plus one offset per boot**, so that clock steps of a day do not reorder the history.
-- **No exemption for the documented data-loss and third-run limits.** The brief has none.
+- **No exemption for the documented data-loss and third-run limits.** The five promises have none.
 
 ## First run on separate machines
 
@@ -31,7 +31,8 @@ Commit 0bfe974, with the same load and faults. The rolling restart made no short
 SIGHUP, and no saved result was refused for a lapsed lease. The 15 s bound and the late stall notice were changed in
 docs/guarantees.md, not in the system; check 5c is unchanged, and a pause at the same instant would fail it again.
 
-It found three new violations, which docs/audit.md describes. The serious one is a third run of a 90 s plan:
+It found three new violations in 1,130,215 requests: a node that had just started answered `busy` for a saved result, a restarting
+edge router answered `unavailable` for lack of a route, and a 90 s plan ran three times:
 
 | Time | Event |
 |---|---|
@@ -60,10 +61,32 @@ One local run with random faults, on a shared host where the clients themselves 
 but had 161 timing violations. They include 15 closed connections that were not explained. The timing checks need a machine
 that gives the routers CPU time, as docs/guarantees.md says.
 
-## After the check
+## Review of the loosened checks
 
-An executor stopped sending its claim once two replicas had granted it, so a replica whose link was down at that moment
-never learned of a 90 s attempt. That matches the third run, which began 4 s after a partition healed, though the logs do not
-prove it. The claim is now repeated every second to replicas that have not granted it, with a regression test. The check on
-separate machines has not been repeated since. The causes of the other two violations are not confirmed; the suspect for the
-`busy` is a refusal without a lookup ([hedged-quorums.md](hedged-quorums.md)) that became the router's final answer.
+A second model, again without the source, compared each check with its promise. All three loosened ones were weaker.
+
+| Check | What it let through | Now |
+|---|---|---|
+| Deadline (2a), and the 3 s notices (5b, 5c) | 0.2 s plus any stall of the client, which reached seconds | `TCP_INFO` gives the reply's arrival in the kernel, so the client's stalls excuse nothing. The deadline's tolerance is 20 ms. The local mode keeps the old allowance, because its routers stall with its clients. |
+| A draining edge's 503 (2b) | A refusal by any edge router in any healthy phase; any `busy` | Only by the router that is being stopped. No `busy` under the open-loop load. |
+| Exhaustion (4c) | Any two executors that had died since the first request, so one power loss excused it | An executor without a start must have died within 15 s of a pending call, and the two must have died in turn. |
+
+New checks: no rerun within the lease, the documented rerun times, availability with two replicas and after losing two, `reset`,
+`retention`, `max_runtime`, program functions, the failure log and node revocation. New faults: an upgrade from release 0.1.0,
+old, corrupt and empty disks, an outage of the controllers, and the revocation of a compute node under load.
+
+## Third run
+
+Commit 5fe5939, 1,684,074 requests. None of the second run's violations recurred, and every exhausted request had two recorded
+starts. Shards that had lost two replicas answered again after about 13 s.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Four plans reran 1.35 s after a crash, where 1 s is documented | The new process took 0.86 s to become active, and 0.22 to 0.99 s in about 40 other starts. The first guess, 0.2 s for each controller asked, fitted five samples and not the forty. | Twelve starting workers competed with the node for two cores. They now start after it. |
+| 19 of 13,082 refusals by draining edge routers took 21 to 39 ms, against a limit of 20 | Each was sent at least 0.16 s after that router's first refusal, so none had been accepted. | The check was wrong to use latency alone. A slow refusal now passes only if it was sent after an immediate one had arrived. |
+
+Two more errors of the check appeared in local runs:
+
+- It attributed an executor's death to the phase of its last heartbeat, which came 4 ms before a long pause began.
+- It flagged a silence of 3.25 s while every worker started on two cores. It had allowed for the client's stalls in the call's last
+  3 s, not in the silence. That history cannot show a stall, but in the next two runs such silences coincided with 2 to 3.7 s of them.
