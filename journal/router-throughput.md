@@ -106,3 +106,20 @@ with a nested page walk. Seconds until 3,600,000 JSON requests are freed, one ru
 
 The third row was a wrong guess. A prefetch that misses the TLB stalled for its page walk, 30% of the profile
 on one instruction; only misses that directly follow each other overlapped.
+
+On a quiet machine the second row freed native requests in 4.1 to 4.3 s and JSON ones in 4.8 to 5.3 s. The
+difference is the signature of each notice, which one core cannot fit into the second after the timeout.
+
+The design that stays skips the removal. An expired entry's key remains in the index, where lookups ignore it,
+until a later insertion removes it or the table empties. Side by side with the second row on the shared host,
+native requests took 4.9, 4.6 and 4.6 s against 6.0, 6.4 and 4.6 s. It has not run on a quiet machine.
+
+### Result
+
+On a quiet machine, pipelined native requests ran at 2.06, 1.83 and 2.19 times nats-server, and HTTP hits at
+0.98, 1.15 and 1.21 times nginx. The shared host had shown 2.3 and 1.37, so its ratios do not carry over.
+Transparent huge pages gave medians 10% higher there, within overlapping ranges; they stay off because
+their faults stall the event loop.
+
+At port load an edge's liveness timer still fires 12 to 25 times a second, beside 225 socket wake-ups
+(calculated). Postponing it needs a system call each time, so I left it.
