@@ -46,3 +46,11 @@ node, whose claim repeated that lookup. When stolen CPU lengthened claims, slots
 lookups, and neither of the two runs with over 4 cores stolen recovered. Now only the router's last attempt (`MAY_QUEUE`)
 is looked up, which still answers a saved result when every slot is taken. This change was not measured alone. With it and
 `hedge_delay = "0s"`, two runs with 3.3 and 3.7 cores stolen answered everything, at p99 105 and 139 ms.
+
+## A third copy that was never sent
+
+On separate machines, with five nodes lost, six merged requests took 380, 650 or 935 ms although their executions ended on time.
+The logs do not show the cause, but this fault fits them. Any other message from an operation cancelled its withheld request, including
+the one that tells attached nodes that the run has ended. The third copy was then dropped, and an attached node that was itself the third
+replica had to report its own gap before it could answer. That normally costs one round trip. With three of its six observers lost, it
+waited for the next poll and retransmission instead. The third copy now precedes those messages.

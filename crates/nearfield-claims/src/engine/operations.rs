@@ -136,6 +136,13 @@ impl<S: Storage> Engine<S> {
         drive(&mut entry.operation, &mut context);
         self.claiming_count += usize::from(entry.operation.is_claiming());
 
+        // The third copy precedes the messages that make attached nodes read the outcome.
+        if matches!(self.actions.last(), Some(Action::Conclude(_)))
+            && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
+            && request.is_store()
+        {
+            self.links.send(node, Message::ThirdCopy(key, request));
+        }
         let mut conclusion = None;
         let mut withheld_request = None;
         for action in self.actions.drain(..) {
@@ -191,11 +198,6 @@ impl<S: Storage> Engine<S> {
                 deadline,
             };
             self.hedges.push_back((deadline, key));
-        } else if conclusion.is_some()
-            && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
-            && request.is_store()
-        {
-            self.links.send(node, Message::ThirdCopy(key, request));
         }
         self.wakeup.schedule(entry.deadline);
         conclusion.map_or(Ok(()), |conclusion| self.handle_conclusion(key, conclusion))

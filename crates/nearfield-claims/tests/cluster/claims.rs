@@ -67,6 +67,23 @@ fn new_request_on_a_replica_takes_eight_messages_or_five_with_hedging() {
 }
 
 #[test]
+fn attached_replica_gets_its_third_copy_before_it_reads_the_outcome() {
+    let mut cluster = start_hedging_cluster(20);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1);
+    cluster.function.runtime = Duration::from_millis(20);
+    for request in 1..20 {
+        cluster.start_call(Call::Claim, 0, request);
+        cluster.run_for_millis(5);
+        cluster.expect_outcome(Call::Claim, 1, request);
+        assert!(
+            cluster
+                .get_engine(1)
+                .has_local_outcome(compute_key(request))
+        );
+    }
+}
+
+#[test]
 fn omitted_replica_learns_of_a_claim_whose_execution_lasts() {
     let mut cluster = start_hedging_cluster(20);
     cluster.expect_outcomes(Call::Claim, 0, 0..1);
