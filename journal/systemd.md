@@ -32,3 +32,7 @@ timing means nothing. Release 0.1.0 was deployed over SSH with the commands of t
 Emulation is too slow for load, so this ran as plain processes: 23 nodes with TLS on eight shared cores, restarted in the
 guide's order while the `bench` of 0.1.0 sent 1,000 requests/s. All 60,060 requests got results, with no violation.
 Repeating 4,004 requests from before the upgrade executed nothing.
+
+Three more runs at 86d133b gave the same outcome for 160,160 requests, one of them with the new `bench`. The last also sent
+6 MB of parameters to a function that returns them, from a client of each release, after every restart of a compute node or
+router. All 36 replies were correct.
