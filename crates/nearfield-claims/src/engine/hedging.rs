@@ -5,6 +5,7 @@
 //! before the reply. To the protocol this is only message delay and loss.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use nearfield_control::{NodeId, REPLICA_COUNT};
 use nearfield_wire::{Key, Time};
@@ -14,6 +15,9 @@ use super::Engine;
 use crate::Storage;
 use crate::limits::TIMER_GRANULARITY;
 use crate::message::{ClaimMessage, Message, Request};
+
+const DELAY_STEP: Duration = Duration::from_micros(100);
+const MAX_EXTRA_DELAY: Duration = Duration::from_millis(20);
 
 /// How an operation's current round treats the third replica.
 #[derive(Default)]
@@ -29,8 +33,32 @@ pub(super) enum Hedge {
     },
 }
 
-/// The deadline and key of each hedged round, oldest first. Some rounds may have ended.
-pub(super) type HedgeQueue = VecDeque<(Time, Key)>;
+/// The hedged rounds of one kind, claims or stores.
+#[derive(Default)]
+pub(super) struct HedgeQueue {
+    /// The deadline and key of each round, oldest first. Some rounds may have ended.
+    rounds: VecDeque<(Time, Key)>,
+    /// Added to the configured delay. If every replica is slow, as under overload, asking the third
+    /// each time would add load and gain little.
+    extra_delay: Duration,
+}
+
+impl HedgeQueue {
+    /// Returns the round's deadline, which is not before `earliest_deadline`.
+    pub(super) fn add_round(&mut self, key: Key, earliest_deadline: Time) -> Time {
+        let deadline = earliest_deadline + self.extra_delay;
+        self.rounds.push_back((deadline, key));
+        deadline
+    }
+
+    /// Moves the delay toward the one that a fifth of the rounds exceed.
+    fn adjust_delay(&mut self, was_overdue: bool) {
+        self.extra_delay = match was_overdue {
+            true => MAX_EXTRA_DELAY.min(self.extra_delay + 4 * DELAY_STEP),
+            false => self.extra_delay.saturating_sub(DELAY_STEP),
+        };
+    }
+}
 
 impl<S: Storage> Engine<S> {
     /// Selects a replica other than `required` that a round on `key` can do without.
@@ -61,27 +89,58 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Sends the withheld request of `key`, if there is one whose deadline is at most `limit`.
-    pub(super) fn send_withheld_request(&mut self, key: Key, limit: Time) {
+    /// Returns whether it did.
+    pub(super) fn send_withheld_request(&mut self, key: Key, limit: Time) -> bool {
         if let Some(entry) = self.operations.get_mut(&key)
             && matches!(entry.hedge, Hedge::Withheld { deadline, .. } if deadline <= limit)
             && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
         {
             self.links
                 .send(node, Message::Claim(key, ClaimMessage::Request(request)));
+            return true;
         }
+        false
     }
 
     /// Runs after every batch. The timer is coarse, because a busy node wakes often anyway and an
     /// exact timer would cost the wake-ups that withholding saves.
     pub(super) fn send_overdue_requests(&mut self) {
-        while let Some((_, key)) = self
-            .hedges
-            .pop_front_if(|(deadline, _)| *deadline <= self.now)
-        {
-            self.send_withheld_request(key, self.now);
+        for index in 0..self.hedges.len() {
+            while let Some((_, key)) = self.hedges[index]
+                .rounds
+                .pop_front_if(|(deadline, _)| *deadline <= self.now)
+            {
+                let was_overdue = self.send_withheld_request(key, self.now);
+                self.hedges[index].adjust_delay(was_overdue);
+            }
+            if let Some((deadline, _)) = self.hedges[index].rounds.front() {
+                self.wakeup.schedule(deadline.round_up(TIMER_GRANULARITY));
+            }
         }
-        if let Some((deadline, _)) = self.hedges.front() {
-            self.wakeup.schedule(deadline.round_up(TIMER_GRANULARITY));
-        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of 1,000 rounds, which take from 0 to `max_ms` ms, are overdue.
+    fn count_overdue_rounds(queue: &mut HedgeQueue, max_ms: u64) -> usize {
+        let durations = (0..1_000).map(|index| Duration::from_micros(index * 617 % 1_000 * max_ms));
+        let overdue_durations = durations.filter(|duration| {
+            let is_overdue = *duration > Duration::from_millis(4) + queue.extra_delay;
+            queue.adjust_delay(is_overdue);
+            is_overdue
+        });
+        overdue_durations.count()
+    }
+
+    #[test]
+    fn delay_follows_slow_rounds_within_its_limit_and_recovers() {
+        let queue = &mut HedgeQueue::default();
+        assert!((180..250).contains(&count_overdue_rounds(queue, 20)));
+        assert!(count_overdue_rounds(queue, 1_000) > 950);
+        assert_eq!(count_overdue_rounds(queue, 3), 0);
+        assert_eq!(queue.extra_delay, Duration::ZERO);
     }
 }

@@ -54,7 +54,8 @@ pub struct Engine<S> {
     claim_deadline: Time,
     /// Reused by every operation, and empty between calls.
     actions: Vec<Action>,
-    hedges: hedging::HedgeQueue,
+    /// Those of claims, then those of stores.
+    hedges: [hedging::HedgeQueue; 2],
     /// Messages that wait for a sync.
     unsynced_messages: Vec<(SyncId, NodeId, Message)>,
     /// When to sync the writes that nothing waits for.
@@ -99,7 +100,7 @@ impl<S: Storage> Engine<S> {
             claiming_count: 0,
             claim_deadline: Time::ZERO,
             actions: Vec::new(),
-            hedges: VecDeque::new(),
+            hedges: Default::default(),
             unsynced_messages: Vec::new(),
             sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),

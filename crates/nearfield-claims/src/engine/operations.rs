@@ -191,13 +191,13 @@ impl<S: Storage> Engine<S> {
             }
         }
         if let Some((node, request)) = withheld_request {
-            let deadline = self.now + self.settings.hedge_delay;
+            let deadline = self.hedges[usize::from(request.is_store())]
+                .add_round(key, self.now + self.settings.hedge_delay);
             entry.hedge = Hedge::Withheld {
                 node,
                 request,
                 deadline,
             };
-            self.hedges.push_back((deadline, key));
         }
         self.wakeup.schedule(entry.deadline);
         conclusion.map_or(Ok(()), |conclusion| self.handle_conclusion(key, conclusion))
