@@ -158,7 +158,7 @@ pub trait Endpoint {
     /// Returns when to call [`handle_timeout`](Self::handle_timeout). It runs after every batch.
     fn poll_timeout(&self) -> Option<Time>;
 
-    /// The driver may hold input for up to 1 ms to enlarge its batches, but only while this is large.
+    /// The driver may hold input for under 1 ms to enlarge its batches, but only while this is large.
     fn count_pending_requests(&self) -> usize {
         0
     }

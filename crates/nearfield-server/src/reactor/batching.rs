@@ -10,8 +10,8 @@ use nearfield_wire::Time;
 /// Long enough that one burst does not start batching.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(50);
 /// A pause costs about as much as a few wake-ups, so a smaller batch gains nothing.
-const MIN_BATCH_FRAME_COUNT: f64 = 32.0;
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_BATCH_FRAME_COUNT: f64 = 24.0;
+const MAX_POLL_INTERVAL: Duration = Duration::from_micros(600);
 /// The most frames in a batch, per pending request. By Little's law, this keeps the interval a
 /// small part of a request's wait, so that batching does not slow callers who wait for each reply.
 const MAX_BATCH_FRAMES_PER_REQUEST: f64 = 0.25;
@@ -65,7 +65,7 @@ mod tests {
             (20_000, 10_000, None),
             (200_000, 64, None),
             (100_000, 200, Some(500)),
-            (100_000, 10_000, Some(1_000)),
+            (100_000, 10_000, Some(600)),
             (0, 10_000, None),
         ] {
             now += Duration::from_secs(1);
