@@ -77,7 +77,7 @@ old, corrupt and empty disks, an outage of the controllers, and the revocation o
 
 ## Third run
 
-Commit 5fe5939, 1,684,074 requests. None of the second run's violations recurred, and every exhausted request had two recorded
+Commit 5fe5939, 1,674,074 requests. None of the second run's violations recurred, and every exhausted request had two recorded
 starts. Shards that had lost two replicas answered again after about 13 s.
 
 | Finding | Evidence | Outcome |
