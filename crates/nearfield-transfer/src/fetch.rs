@@ -46,7 +46,6 @@ pub(crate) struct Transfer<L> {
     /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
     pub start_offset: u64,
     pub requested_end: u64,
-    pub window_bytes: u32,
     pub last_activity: Time,
 }
 
@@ -106,7 +105,7 @@ impl<L: Copy> Fetch<L> {
         let credit_bytes = self.get_credit_bytes();
         let transfer = self.transfer.as_mut()?;
         let offset = transfer.requested_end;
-        let window_bytes = u64::from(credit_bytes.clamp(REFILL_BYTES, transfer.window_bytes));
+        let window_bytes = u64::from(credit_bytes.clamp(REFILL_BYTES, WINDOW_BYTES));
         let free_bytes = (self.received_length + window_bytes).saturating_sub(offset);
         let end = (offset + free_bytes - free_bytes % u64::from(REFILL_BYTES))
             .min(self.total_length.unwrap_or(u64::MAX));
@@ -151,9 +150,6 @@ impl<L: Copy> Fetch<L> {
         self.last_advance = now;
         if let Some(transfer) = &mut self.transfer {
             transfer.last_activity = now;
-            if segment.allows_wide_window {
-                transfer.window_bytes = WINDOW_BYTES;
-            }
         }
     }
 

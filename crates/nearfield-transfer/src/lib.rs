@@ -35,13 +35,10 @@ pub const SEGMENT_BYTES: usize = 64 << 10;
 
 /// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
 /// relaying routers.
-pub const WINDOW_BYTES: u32 = 1 << 20;
+pub const WINDOW_BYTES: u32 = 512 << 10;
 
 /// The most bytes of one fetch that are requested and not yet assembled.
-const MAX_UNASSEMBLED_BYTES: u32 = 2 * WINDOW_BYTES;
-
-/// The window until a segment allows a wide one.
-pub const INITIAL_WINDOW_BYTES: u32 = 512 << 10;
+const MAX_UNASSEMBLED_BYTES: u32 = 4 * WINDOW_BYTES;
 
 /// The window is refilled once it has room for this much.
 const REFILL_BYTES: u32 = 256 << 10;
@@ -56,7 +53,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 const _: () = assert!(2 * STALL_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(IDLE_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(REFILL_BYTES as usize >= SEGMENT_BYTES);
-const _: () = assert!(2 * REFILL_BYTES <= INITIAL_WINDOW_BYTES);
+const _: () = assert!(2 * REFILL_BYTES <= WINDOW_BYTES);
 
 /// Returns the `send` argument of this crate's functions for an endpoint's outbox.
 pub fn send_to(out: &mut impl Outbox) -> impl FnMut(FaceId, TransferMessage<'_>) {

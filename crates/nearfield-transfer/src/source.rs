@@ -37,7 +37,6 @@ pub fn serve_range<L: Copy>(
             offset: offset as u64,
             total_length,
             bytes,
-            allows_wide_window: true,
         };
         send(link, TransferMessage::Segment(segment));
         offset += bytes.len();

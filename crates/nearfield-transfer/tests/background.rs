@@ -96,7 +96,7 @@ impl Fixture {
 fn fetch_requests_no_more_while_its_assembly_is_behind() {
     let mut fixture = Fixture::start(vec![create_content()]);
     fixture.serve_requests();
-    assert!(fixture.served_bytes <= 2 * WINDOW_BYTES as usize);
+    assert!(fixture.served_bytes <= 4 * WINDOW_BYTES as usize);
     assert!(fixture.finish_fetch().unwrap() == create_content());
     assert_eq!(fixture.served_bytes, CONTENT_BYTES);
     assert!(fixture.now < Time::from_millis(5));

@@ -3,11 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use nearfield_transfer::{
-    FetchError, FetchEvent, Fetcher, INITIAL_WINDOW_BYTES, Offers, SEGMENT_BYTES, WINDOW_BYTES,
-};
-use nearfield_wire::link::{LinkMessage, Segment, TransferMessage};
-use nearfield_wire::{Channel, Packet, Time, compute_sha256, decode_message, encode_message};
+use nearfield_transfer::{FetchError, FetchEvent, Fetcher, Offers, SEGMENT_BYTES, WINDOW_BYTES};
+use nearfield_wire::link::{LinkMessage, TransferMessage};
+use nearfield_wire::{Packet, Time, compute_sha256};
 
 const TOKEN: u64 = 9;
 
@@ -17,13 +15,6 @@ fn send_frames(queue: &mut VecDeque<Vec<u8>>) -> impl FnMut((), TransferMessage<
         LinkMessage::Transfer(message).encode(&mut frame);
         queue.push_back(frame);
     }
-}
-
-fn get_payload(frame: &[u8]) -> &[u8] {
-    let Ok(Packet::Message(_, payload)) = Packet::parse(frame) else {
-        panic!("the frame is not a message")
-    };
-    payload
 }
 
 fn take_result(fetcher: &mut Fetcher<(), ()>) -> Option<Result<Bytes, FetchError>> {
@@ -51,7 +42,10 @@ fn transfer_content(
         &mut send_frames(&mut queue),
     );
     while let Some(frame) = queue.pop_front() {
-        match LinkMessage::decode(get_payload(&frame)).unwrap() {
+        let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
+            panic!("the frame is not a message")
+        };
+        match LinkMessage::decode(payload).unwrap() {
             LinkMessage::Transfer(TransferMessage::Request(request)) => {
                 offers.handle_request(now, (), &request, &mut send_frames(&mut queue))
             }
@@ -82,47 +76,6 @@ fn content_of_every_boundary_length_arrives_within_the_window() {
             assert!(transfer_content(&content, length as u64, length as u64) == Ok(content));
         }
     }
-}
-
-/// Returns the end of the requested range after a first window of segments has passed `relay`.
-fn get_requested_end(relay: impl Fn(&[u8]) -> Vec<u8>) -> u64 {
-    let (mut fetcher, mut requested_end) = (Fetcher::new(u64::MAX, None), 0);
-    let send = &mut |(), message: TransferMessage<'_>| {
-        if let TransferMessage::Request(request) = message {
-            requested_end = request.offset + u64::from(request.length);
-        }
-    };
-    fetcher.start(Time::ZERO, (), [1; 32], u64::MAX, [((), TOKEN)], send);
-    let mut frame = Vec::new();
-    LinkMessage::Transfer(TransferMessage::Segment(Segment {
-        transfer: 1,
-        offset: 0,
-        total_length: 16 << 20,
-        bytes: &vec![0; INITIAL_WINDOW_BYTES as usize],
-        allows_wide_window: true,
-    }))
-    .encode(&mut frame);
-    let frame = relay(&frame);
-    let Ok(LinkMessage::Transfer(message)) = LinkMessage::decode(get_payload(&frame)) else {
-        panic!("the relay changed the kind of message")
-    };
-    fetcher.handle_message(Time::ZERO, (), &message, send);
-    requested_end
-}
-
-#[test]
-fn window_widens_unless_a_relay_of_release_0_1_is_on_the_path() {
-    let relay_without_extensions = |frame: &[u8]| {
-        let message: LinkMessage = decode_message(get_payload(frame)).unwrap();
-        let mut relayed_frame = Vec::new();
-        encode_message(&mut relayed_frame, Channel::Link, &message);
-        relayed_frame
-    };
-    assert_eq!(get_requested_end(relay_without_extensions), 2 * (512 << 10));
-    assert_eq!(
-        get_requested_end(<[u8]>::to_vec),
-        u64::from(INITIAL_WINDOW_BYTES + WINDOW_BYTES)
-    );
 }
 
 #[test]

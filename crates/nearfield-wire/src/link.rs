@@ -42,29 +42,22 @@ pub enum LinkMessage<'a> {
 impl<'a> LinkMessage<'a> {
     /// Decodes the payload of a message on [`Channel::Link`].
     pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
-        let (mut message, extension) =
-            postcard::take_from_bytes(payload).map_err(|_| PacketError::InvalidMessage)?;
-        if let Self::Transfer(TransferMessage::Segment(segment)) = &mut message {
-            segment.allows_wide_window = extension.first() == Some(&1);
-        }
-        Ok(message)
+        crate::decode_message(payload)
     }
 
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        let Self::Transfer(TransferMessage::Segment(segment)) = self else {
+        if !self.is_bulk() {
             return crate::encode_message(buffer, Channel::Link, self);
-        };
-        let fields = &(self, segment.allows_wide_window);
+        }
         // Measuring a segment first is cheaper than moving it to make room for the header.
-        let length =
-            postcard::serialize_with_flavor(fields, postcard::ser_flavors::Size::default());
+        let length = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
         crate::tlv::write_header(
             buffer,
             Channel::Link as u64,
             length.expect("a segment has a known length"),
         );
-        postcard::to_io(fields, buffer).expect("writing to a Vec cannot fail");
+        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
     }
 
     /// Whether the message must queue behind small packets.
@@ -211,10 +204,6 @@ pub struct Segment<'a> {
     /// The bytes.
     #[serde(serialize_with = "serialize_bytes")]
     pub bytes: &'a [u8],
-    /// The source and every relay accept more than 512 KiB of outstanding requests. It travels as a
-    /// byte after the message, which a relay of release 0.1 drops.
-    #[serde(skip)]
-    pub allows_wide_window: bool,
 }
 
 /// Why a fetcher ended a transfer.

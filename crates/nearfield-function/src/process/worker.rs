@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_server::{Socket, Task, spawn_scoped_task};
-use nix::sys::socket::setsockopt;
-use nix::sys::socket::sockopt::SndBuf;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -21,8 +19,6 @@ use crate::progress::ProgressReporter;
 
 /// How long a worker that shut down its socket has to exit before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Lets the node and the worker copy a blob at the same time. The kernel may apply a lower limit.
-const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 
 pub(super) struct Worker {
     process: ProcessTree,
@@ -133,9 +129,6 @@ impl Worker {
 /// to. Returns the node's end of the socket and of the pipe that those two share.
 fn redirect_streams(command: &mut Command) -> io::Result<(Socket, pipe::Receiver)> {
     let (node_socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
-    for socket in [&node_socket, &worker_socket] {
-        setsockopt(socket, SndBuf, &SOCKET_BUFFER_BYTES)?;
-    }
     let (output_reader, output_writer) = io::pipe()?;
     command
         .stdin(OwnedFd::from(worker_socket))

@@ -4,7 +4,6 @@ use nearfield_wire::link::{CloseReason, TransferMessage};
 use nearfield_wire::{Sha256Digest, Time};
 
 use super::Fetcher;
-use crate::INITIAL_WINDOW_BYTES;
 use crate::fetch::Transfer;
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
@@ -47,7 +46,6 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             token,
             start_offset,
             requested_end: start_offset,
-            window_bytes: INITIAL_WINDOW_BYTES,
             last_activity: now,
         });
         let (_, request) = fetch
