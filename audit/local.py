@@ -99,6 +99,7 @@ class LocalAudit:
         self._inject_fault("pause", "compute-0")
         time.sleep(4)
         self._inject_fault("resume", "compute-0")
+        time.sleep(0.5)
 
         self._mark_phase("pause and isolation beyond the lease")
         self._inject_fault("pause", "compute-1")

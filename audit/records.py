@@ -99,7 +99,7 @@ class Phase:
     name: str
     time: float
     healthy: bool = False  # No fault is active or being recovered from; drains are allowed.
-    stopped_edges: Sequence[str] = ()  # The edge routers that may be draining or down.
+    stopped_edges: Sequence[str] = ()  # The edge routers that stop, each at most once.
     version: str = ""  # The short function's active version, or "" during a switch.
     # The documented effects of the phase's fault. Times are in seconds after `time`.
     no_reruns: bool = False

@@ -34,7 +34,8 @@ async def read_events(
             now = clock.get_time()
             arrival_time = now - connection.get_read_delay()
             if arrival_time - previous_time > call.longest_silence:
-                call.longest_silence, call.silence_ended_at = arrival_time - previous_time, now
+                call.longest_silence = arrival_time - previous_time
+                call.silence_ended_at = arrival_time
             previous_time = arrival_time
             name, _, data = event.partition(b"\ndata: ")
             if name == b"event: error":

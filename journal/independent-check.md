@@ -90,3 +90,6 @@ Two more errors of the check appeared in local runs:
 - It attributed an executor's death to the phase of its last heartbeat, which came 4 ms before a long pause began.
 - It flagged a silence of 3.25 s while every worker started on two cores. It had allowed for the client's stalls in the call's last
   3 s, not in the silence. That history cannot show a stall, but in the next two runs such silences coincided with 2 to 3.7 s of them.
+
+A third model read the three corrections and found two too generous: a death was attributed to the phase 1 s after the last heartbeat
+(now 0.2 s), and a stall after an event's arrival could excuse the silence before it.

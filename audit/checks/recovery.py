@@ -6,11 +6,12 @@ from itertools import pairwise
 from audit.checks.verdict import CLOCK_TOLERANCE, Verdict
 from audit.history import History
 from audit.records import Call, Phase, Start
+from audit.worker import REPORT_INTERVAL
 
 # The time in which a request must start the rerun of work whose executor is dead, in seconds.
 RERUN_DELAY = 1
 # An executor's last heartbeat precedes the fault that stops it by less than this, in seconds.
-HEARTBEAT_TIMEOUT = 1
+HEARTBEAT_TIMEOUT = REPORT_INTERVAL + CLOCK_TOLERANCE
 
 
 def get_fatal_phase(history: History, start: Start) -> Phase:
