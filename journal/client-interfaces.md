@@ -30,8 +30,15 @@ found.
 Wrong guess: that zeroing huge pages made `nearfield call` slow. Turning them off in the allocator changed
 nothing at 300 B (10.0 ms both ways) and made 16 MB slower (221 against 195 ms).
 
-NDN over WebSocket is now the slowest path for 16 MB, at 2.6 times the same library over TCP in Node.js. It
-was not profiled.
+NDN over WebSocket is now the slowest path for 16 MB, at 2.6 times the same library over TCP in Node.js. The
+edge is not the cause: a raw socket client took 143 to 161 ms over WebSocket and 144 to 183 ms over TCP. Of 582
+and 698 ms in Chromium, 209 and 307 ms had passed when `WebSocket.send` returned. Nothing was changed.
+
+## Timers in a worker's path
+
+Once tokio's timers ran on a background thread, each execution's progress timer woke that thread. Using the
+event loop's own timers took a Python worker's p50 from 0.46, 0.52 and 0.50 ms to 0.41, 0.38 and 0.39 ms, in
+alternating runs at a load average of 30.
 
 ## A bug that only the browser found
 

@@ -44,3 +44,6 @@ between those two changes and the new probe.
 
 In a profile of the cluster and its clients, SHA-256 had 28% of the samples, clearing new pages 6%, and copies on worker
 threads 4%. Removing multer's copy would therefore gain little. The next step would be to hash while the body arrives.
+
+The event loop now fills the body buffer itself, 128 KiB per turn, and the allocator's purge thread frees it. See
+[blob-transfer.md](blob-transfer.md).
