@@ -146,18 +146,19 @@ impl<E: Endpoint + 'static> Reactor<E> {
             endpoint,
             links,
             driver,
+            batching,
             ..
         } = &mut *core;
         let mut now = read_clock();
         loop {
             endpoint.handle_batch_end(now, links);
-            if links.flush(now) {
+            if links.flush(now, batching.get_write_interval()) {
                 context.waker().wake_by_ref();
             }
             let Some(deadline) = endpoint
                 .poll_timeout()
                 .into_iter()
-                .chain(links.get_lazy_deadline())
+                .chain(links.get_flush_deadline())
                 .min()
             else {
                 break;
