@@ -146,19 +146,18 @@ impl<E: Endpoint + 'static> Reactor<E> {
             endpoint,
             links,
             driver,
-            batching,
             ..
         } = &mut *core;
         let mut now = read_clock();
         loop {
             endpoint.handle_batch_end(now, links);
-            if links.flush(now, batching.get_write_interval()) {
+            if links.flush(now) {
                 context.waker().wake_by_ref();
             }
             let Some(deadline) = endpoint
                 .poll_timeout()
                 .into_iter()
-                .chain(links.get_flush_deadline())
+                .chain(links.get_lazy_deadline())
                 .min()
             else {
                 break;

@@ -29,10 +29,6 @@ impl Batching {
         self.frame_count += 1;
     }
 
-    pub fn get_write_interval(&self) -> Duration {
-        self.poll_interval.unwrap_or_default() * 5
-    }
-
     /// Returns `None` if each arrival should be handled at once.
     #[inline]
     pub fn update_poll_interval(

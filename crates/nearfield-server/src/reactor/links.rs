@@ -31,8 +31,6 @@ pub struct Links {
     dirty: Vec<FaceId>,
     /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
     lazy: Vec<(FaceId, Option<Time>)>,
-    /// When the first of `dirty` whose write was postponed is due.
-    postponed_until: Option<Time>,
     /// Shared by all faces, so that an idle face holds no buffer and a busy one gets a cached one.
     spare_buffers: Vec<Vec<u8>>,
     pub(super) dial_requests: Vec<(String, Option<String>)>,
@@ -64,8 +62,6 @@ struct Link {
     /// The first of `bulk` is partly written, so nothing may overtake it.
     is_inside_frame: bool,
     bulk_bytes: usize,
-    /// Until then, a small output waits for more.
-    next_write_at: Time,
     state: LinkState,
     is_dirty: bool,
     is_blocked: bool,
@@ -163,7 +159,6 @@ impl Links {
             bulk: VecDeque::new(),
             is_inside_frame: false,
             bulk_bytes: 0,
-            next_write_at: Time::ZERO,
             state: LinkState::Open,
             is_dirty: false,
             is_blocked: false,
@@ -198,13 +193,12 @@ impl Links {
         link.mark_dirty(face, &mut self.dirty);
     }
 
-    pub(super) fn get_flush_deadline(&self) -> Option<Time> {
-        let lazy_deadline = self.lazy.first().and_then(|&(_, deadline)| deadline);
-        lazy_deadline.into_iter().chain(self.postponed_until).min()
+    pub(super) fn get_lazy_deadline(&self) -> Option<Time> {
+        self.lazy.first()?.1
     }
 
     /// Returns whether a face could write more after the next poll.
-    pub(super) fn flush(&mut self, now: Time, write_interval: Duration) -> bool {
+    pub(super) fn flush(&mut self, now: Time) -> bool {
         self.lazy.retain_mut(|(face, deadline)| {
             let Some(link) = self.links.get_mut(*face) else {
                 return false;
@@ -214,24 +208,10 @@ impl Links {
             }
             !link.is_dirty
         });
-        let mut has_more_output = false;
-        self.postponed_until = None;
         self.dirty.retain(|&face| {
             let Some(link) = self.links.get_mut(face) else {
                 return false;
             };
-            if now < link.next_write_at
-                && link.state == LinkState::Open
-                && link.bulk_bytes == 0
-                && link.get_queued_bytes() < 96 << 10
-            {
-                self.postponed_until = Some(
-                    link.next_write_at
-                        .min(self.postponed_until.unwrap_or(Time::MAX)),
-                );
-                return true;
-            }
-            link.next_write_at = now + write_interval;
             let outcome = link.poll_write(&mut self.spare_buffers);
             if link.state == LinkState::Closed {
                 self.links.remove(face);
@@ -243,10 +223,9 @@ impl Links {
             {
                 link.begin_close();
             }
-            has_more_output |= link.is_dirty;
             link.is_dirty
         });
-        has_more_output
+        !self.dirty.is_empty()
     }
 }
 
