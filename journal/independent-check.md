@@ -93,3 +93,25 @@ Two more errors of the check appeared in local runs:
 
 A third model read the three corrections and found two too generous: a death was attributed to the phase 1 s after the last heartbeat
 (now 0.2 s), and a stall after an event's arrival could excuse the silence before it.
+
+## Fourth run
+
+Commit 3930772, 2,904,195 requests, by another model without the source and with the checks unchanged. The third run's finding
+did not recur: after 20 kills, 21 plans reran in 0.50 to 0.67 s.
+
+| Finding | Evidence |
+|---|---|
+| An executor outlived its lease under the cgroup v1 freezer: one violation of 4a, two of 4c | compute-6 was frozen for 18 s. It was `dead` in the map at 11.4 s, when two plans became `attempts-exhausted`, and a third reran at 11.7 s. At the thaw, six of its twelve workers still saw its process, and one finished the third plan. No device got that result. Its supervisor logged the SIGKILL 0.14 s later. |
+| A node exited when another program filled its disk | compute-2 logged `exiting: storage I/O failed: …/store/tree: No space left on device` as the fill ended, and was active 0.2 s later. The other two nodes with full disks did not exit. No execution was interrupted, so 8a passed; only the logs showed it. |
+
+A process with only a SIGKILL timer reproduced the first finding. Under SIGSTOP it died on time. Under the freezer it stayed in
+state D with SIGKILL pending, and died at the thaw without printing again. So the node cannot act after its lease, but its workers
+can until the reaper kills them. The checks are right by the letter of P4, which says that the earlier process is dead, and the
+documented exception covers only a hypervisor that stops the clock.
+
+Two weaknesses of the check:
+
+- Neither loss of two machines in different zones produced an `unavailable` reply, so the 13.5 s bound was apparently not exercised,
+  although 8c passed. In a new cluster all 27 such pairs share shards; the drains and repairs had probably changed that. The map was
+  not recorded. Choose the pair with `nearfield inspect` just before the fault.
+- No check reads the nodes' logs or exit statuses. The first run's SIGHUP finding came from there too.
