@@ -15,6 +15,13 @@ Each command instead runs under a reaper: a child subreaper that wakes on its pa
 none is left. A reaper in the node's process group would die with a SIGKILL to that group, and leave daemons behind. So it
 has its own group. The cost is a second `exec` for each execution of a program. A worker pays it once.
 
+The reaper used to wait until its parent process changed, because the death signal also came whenever an idle thread of the
+blocking pool exited. An audit that froze a node showed the weakness: the parent changes only when the node's *last* thread has
+exited. A thread in `fsync` on a hung disk would have kept the functions running beside their reruns, for any length of time; a
+test that holds one thread with `ptrace` confirmed it. Reapers now come from threads that never exit and never touch the disk, so
+the first death signal is final. Functions that were frozen with their reaper still race it at the thaw. A kernel timer in each
+function would close that, but `exec` deletes POSIX timers, and another process cannot renew an interval timer.
+
 At first the command joined the node's group. SIGTERM or Ctrl-C to that group then killed the workers, and the draining node
 saved their running requests as function errors.
 

@@ -11,17 +11,30 @@ mod worker;
 use std::io;
 use std::path::PathBuf;
 use std::process::ExitStatus;
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_config::FunctionConfig;
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
+use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::offload_if_large;
 use crate::runner::{Event, EventCallback};
-use crate::{offload_if_large, offload_work};
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;
+
+/// The threads that spawn reapers. A reaper takes its parent thread's exit for the node's death, so
+/// these never exit by themselves, and do no disk I/O that could delay their exit after SIGKILL.
+static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .thread_name("reaper-parent")
+        .thread_keep_alive(Duration::MAX)
+        .build()
+        .expect("a runtime without drivers needs no resources")
+});
 
 /// Starts the processes of one function version.
 pub(crate) struct Launcher {
@@ -49,11 +62,15 @@ impl Launcher {
         command
     }
 
-    /// Spawns on another thread, because that waits for the child's `exec`.
     async fn spawn_process(&self, mut command: Command) -> Result<ProcessTree, String> {
-        let process = offload_work(move || command.spawn().map(|reaper| ProcessTree { reaper }));
+        let runtime = Handle::current();
+        let process = PARENT_THREADS.spawn_blocking(move || {
+            let _context = runtime.enter();
+            command.spawn().map(|reaper| ProcessTree { reaper })
+        });
         process
             .await
+            .expect("spawning does not panic")
             .map_err(|error| self.describe_spawn_error(error))
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use nix::errno::Errno;
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
 use nix::sys::signal::{SigSet, Signal, kill, killpg};
+use nix::sys::signalfd::SignalFd;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid};
 
@@ -106,8 +107,14 @@ fn wait_for_child(
     signals: &SigSet,
 ) -> nix::Result<Option<WaitStatus>> {
     let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
-    // The death signal also arrives when only the node's spawning thread has exited.
-    while signals.wait()? != KILL_REQUEST && getppid() == node_pid {
+    let signals = SignalFd::new(signals)?;
+    // The node is the sender of its death signal. The parent changes only once the node's last thread
+    // has exited, which a hung disk can delay beyond the lease.
+    while let Some(signal) = signals.read_signal()?
+        && signal.ssi_signo != KILL_REQUEST as u32
+        && signal.ssi_pid.cast_signed() != node_pid.as_raw()
+        && getppid() == node_pid
+    {
         loop {
             match waitpid(None, Some(flags))? {
                 WaitStatus::StillAlive => break,
@@ -124,6 +131,8 @@ fn wait_for_child(
             }
         }
     }
+    // This is faster than the search for descendants.
+    let _ = killpg(child_pid, Signal::SIGKILL);
     Ok(None)
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use nearfield_local::FaultAction;
 use nearfield_local::harness::{HttpReply, LocalCluster, wait_for_value, wait_until};
+use nix::sys::ptrace;
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -43,6 +44,12 @@ impl Deployment {
         ];
         let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &arguments)?;
         Ok(Self { cluster, directory })
+    }
+
+    /// The worker writes `daemon.pid` and then `node.pid`.
+    fn start_with_daemon() -> Result<Self> {
+        let startup = format!("{START_DAEMON} cut -d' ' -f4 /proc/$PPID/stat > node.pid");
+        Self::start(&build_worker_script(&startup, ":"), "")
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -95,8 +102,7 @@ impl Deployment {
 
 #[test]
 fn no_descendant_outlives_its_node() -> Result<()> {
-    let startup = format!("{START_DAEMON} cut -d' ' -f4 /proc/$PPID/stat > node.pid");
-    let deployment = Deployment::start(&build_worker_script(&startup, ":"), "")?;
+    let deployment = Deployment::start_with_daemon()?;
     let (cluster, daemon_path) = (&deployment.cluster, deployment.get_path("daemon.pid"));
     let wait_for_daemon_exit = || {
         wait_until("the daemon is gone", TIMEOUT, || {
@@ -117,6 +123,27 @@ fn no_descendant_outlives_its_node() -> Result<()> {
     assert!(is_process_alive(&daemon_path));
     cluster.apply_fault(FaultAction::Kill, "compute-0")?;
     wait_for_daemon_exit()
+}
+
+#[test]
+fn descendants_die_while_a_thread_of_their_killed_node_cannot_exit() -> Result<()> {
+    let deployment = Deployment::start_with_daemon()?;
+    let node_pid = deployment.wait_for_pid("node.pid")?;
+    let daemon_path = deployment.get_path("daemon.pid");
+    assert!(is_process_alive(&daemon_path));
+    // Until the tracer ends, it keeps the node's main thread in the kernel, as a hung disk would.
+    let tracer = std::thread::spawn(move || {
+        ptrace::seize(node_pid, ptrace::Options::PTRACE_O_TRACEEXIT)?;
+        kill(node_pid, Signal::SIGKILL)?;
+        wait_until("the daemon is gone", TIMEOUT, || {
+            Ok(!is_process_alive(&daemon_path))
+        })?;
+        wait_until("the node's main thread is held", TIMEOUT, || {
+            let status = fs::read_to_string(format!("/proc/{node_pid}/status"))?;
+            Ok(status.contains("tracing stop"))
+        })
+    });
+    tracer.join().unwrap()
 }
 
 #[test]
