@@ -5,6 +5,7 @@ mod budget;
 mod call;
 mod event_stream;
 mod input;
+mod multipart;
 mod offload;
 mod websocket;
 

@@ -1,33 +1,78 @@
 //! Reads a request body within a size limit and the upload budget.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use nearfield_server::grow_buffer;
 use nearfield_wire::{ErrorCode, Failure};
 
 use super::budget::Reservation;
 
-/// Refuses a `Content-Length` above the limits before it reads anything.
-pub(super) async fn read_body(
-    body: &mut Incoming,
-    reservation: &mut Reservation<'_>,
+/// Every batch but the last is larger. Growing a larger buffer would copy for too long.
+const BATCH_BYTES: usize = 1 << 20;
+
+pub(super) struct BodyReader<'a, 'b> {
+    body: &'a mut Incoming,
+    reservation: &'a mut Reservation<'b>,
     max_bytes: usize,
-) -> Result<Bytes, Failure> {
-    let mut reserve_bytes = |byte_count| {
-        check_size("the request body", byte_count, max_bytes)?;
-        reservation.grow_to(byte_count)
-    };
-    let declared_bytes = body.size_hint().lower().try_into().unwrap_or(usize::MAX);
-    reserve_bytes(declared_bytes)?;
-    let final_bytes = body
-        .size_hint()
-        .exact()
-        .map_or(max_bytes, |_| declared_bytes);
-    let mut content = Vec::new();
-    while !body.is_end_stream()
-        && let Some(frame) = body.frame().await
-    {
+    pub received_bytes: usize,
+    pub is_complete: bool,
+}
+
+impl<'a, 'b> BodyReader<'a, 'b> {
+    /// Refuses a `Content-Length` above the limits before anything is read.
+    pub fn new(
+        body: &'a mut Incoming,
+        reservation: &'a mut Reservation<'b>,
+        mut max_bytes: usize,
+    ) -> Result<Self, Failure> {
+        if let Some(length) = body.size_hint().exact() {
+            let declared_bytes = length.try_into().unwrap_or(usize::MAX);
+            check_size("the request body", declared_bytes, max_bytes)?;
+            reservation.grow_to(declared_bytes)?;
+            max_bytes = declared_bytes;
+        }
+        Ok(Self {
+            body,
+            reservation,
+            max_bytes,
+            received_bytes: 0,
+            is_complete: false,
+        })
+    }
+
+    pub async fn read_to_end(&mut self) -> Result<Bytes, Failure> {
+        let mut buffer = BytesMut::new();
+        while let Some(chunk) = self.read_chunk().await? {
+            if buffer.is_empty() && self.body.is_end_stream() {
+                return Ok(chunk);
+            }
+            self.append_chunk(&mut buffer, &chunk);
+        }
+        Ok(buffer.freeze())
+    }
+
+    /// Batches from one `buffer` are adjacent in one allocation, so `BytesMut::unsplit` joins them
+    /// without a copy. The last batch owns the spare capacity.
+    pub async fn read_batch(&mut self, buffer: &mut BytesMut) -> Result<BytesMut, Failure> {
+        while buffer.len() <= BATCH_BYTES {
+            let Some(chunk) = self.read_chunk().await? else {
+                return Ok(std::mem::take(buffer));
+            };
+            self.append_chunk(buffer, &chunk);
+        }
+        Ok(buffer.split())
+    }
+
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
+        let frame = if self.body.is_end_stream() {
+            None
+        } else {
+            self.body.frame().await
+        };
+        let Some(frame) = frame else {
+            self.is_complete = true;
+            return Ok(None);
+        };
         let frame = frame.map_err(|error| {
             Failure::new(
                 ErrorCode::InvalidParams,
@@ -35,15 +80,19 @@ pub(super) async fn read_body(
             )
         })?;
         let chunk = frame.into_data().unwrap_or_default();
-        let byte_count = content.len() + chunk.len();
-        reserve_bytes(byte_count)?;
-        if content.is_empty() && body.is_end_stream() {
-            return Ok(chunk);
-        }
-        grow_buffer(&mut content, chunk.len(), final_bytes);
-        content.extend_from_slice(&chunk);
+        self.received_bytes += chunk.len();
+        check_size("the request body", self.received_bytes, self.max_bytes)?;
+        self.reservation.grow_to(self.received_bytes)?;
+        Ok(Some(chunk))
     }
-    Ok(content.into())
+
+    fn append_chunk(&self, buffer: &mut BytesMut, chunk: &[u8]) {
+        if self.received_bytes > BATCH_BYTES {
+            // The capacity for the rest of the body costs no memory until it is written.
+            buffer.reserve(chunk.len() + self.max_bytes - self.received_bytes);
+        }
+        buffer.extend_from_slice(chunk);
+    }
 }
 
 pub(super) fn check_size(

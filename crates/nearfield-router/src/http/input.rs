@@ -1,22 +1,18 @@
 //! Reads the parameters and blobs of a call from a plain or multipart body.
 
-use std::convert::Infallible;
-
-use bytes::Bytes;
-use futures_util::{FutureExt, stream};
+use bytes::{Bytes, BytesMut};
+use futures_util::future::try_join;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, header};
-use multer::Multipart;
 use nearfield_forwarder::Params;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
-use super::body::{check_size, read_body};
+use super::body::{BodyReader, check_size};
 use super::budget::Reservation;
-use super::offload::offload_if_large;
+use super::multipart::{Blobs, MultipartParser, convert_error};
+use super::offload::{offload_if_large, offload_work};
 
-const PARAMS_PART_NAME: &str = "params";
-const MAX_BLOB_PARTS: usize = 4096;
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
 /// A larger body is parsed and hashed on another thread, so that it delays no other request.
@@ -24,7 +20,7 @@ pub(crate) const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
 
 pub(super) struct Input {
     pub params: InputParams,
-    pub blobs: Vec<(Sha256Digest, Bytes)>,
+    pub blobs: Blobs,
 }
 
 pub(super) enum InputParams {
@@ -58,24 +54,39 @@ pub(super) async fn read_input(
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
 ) -> Result<Input, Failure> {
-    let boundary = find_boundary(headers)?;
-    let max_bytes = if boundary.is_some() {
-        MAX_MULTIPART_BYTES
-    } else {
-        MAX_PARAMS_BYTES
-    };
-    let content = read_body(body, reservation, max_bytes).await?;
-    let byte_count = content.len();
-    let parse_content = move || match boundary {
-        Some(boundary) => parse_multipart(content, boundary)
-            .now_or_never()
-            .expect("the whole body is in memory"),
-        None => Ok(Input {
-            params: InputParams::new(content)?,
-            blobs: Vec::new(),
-        }),
-    };
-    offload_if_large(byte_count, parse_content).await
+    if let Some(boundary) = find_boundary(headers)? {
+        let reader = BodyReader::new(body, reservation, MAX_MULTIPART_BYTES)?;
+        // The box keeps the future of a plain call small.
+        return Box::pin(read_multipart(reader, boundary)).await;
+    }
+    let mut reader = BodyReader::new(body, reservation, MAX_PARAMS_BYTES)?;
+    let content = reader.read_to_end().await?;
+    Ok(Input {
+        params: offload_if_large(content.len(), || InputParams::new(content)).await?,
+        blobs: Vec::new(),
+    })
+}
+
+/// Parses each batch while the next arrives. No thread or permit waits for the client.
+async fn read_multipart(
+    mut reader: BodyReader<'_, '_>,
+    boundary: String,
+) -> Result<Input, Failure> {
+    let (mut parser, mut buffer) = (MultipartParser::new(boundary), BytesMut::new());
+    let mut batch = reader.read_batch(&mut buffer).await?;
+    while !reader.is_complete {
+        let parsing = offload_work(reader.received_bytes, move || {
+            parser.append_batch(batch).map(|()| parser)
+        });
+        (parser, batch) = try_join(parsing, reader.read_batch(&mut buffer)).await?;
+    }
+    offload_if_large(reader.received_bytes, move || {
+        parser.append_batch(batch)?;
+        let (params, blobs) = parser.into_parts()?;
+        let params = InputParams::new(params)?;
+        Ok(Input { params, blobs })
+    })
+    .await
 }
 
 fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
@@ -89,56 +100,4 @@ fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
         })
         .map(|text| multer::parse_boundary(text).map_err(convert_error))
         .transpose()
-}
-
-async fn parse_multipart(body: Bytes, boundary: String) -> Result<Input, Failure> {
-    let body_bytes = body.len();
-    let mut multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
-    let (mut params, mut blobs) = (Vec::new(), Vec::new());
-    while let Some(mut part) = multipart.next_field().await.map_err(convert_error)? {
-        if part.index() > MAX_BLOB_PARTS {
-            return Err(Failure::new(
-                ErrorCode::TooLarge,
-                format!("the request has more than {MAX_BLOB_PARTS} blobs"),
-            ));
-        }
-        // The parser has the whole body, so a part is one slice of its buffer.
-        let content = part
-            .chunk()
-            .await
-            .map_err(convert_error)?
-            .unwrap_or_default();
-        match part.name() {
-            Some(PARAMS_PART_NAME) => params.push(content),
-            _ => blobs.push(content),
-        }
-    }
-    let blob_bytes = blobs.iter().map(Bytes::len).sum();
-    check_size("the total of the blobs", blob_bytes, MAX_BLOB_BYTES)?;
-    let [params] = <[Bytes; 1]>::try_from(params).map_err(|_| {
-        Failure::new(
-            ErrorCode::InvalidParams,
-            format!("a multipart body needs exactly one part named {PARAMS_PART_NAME:?}"),
-        )
-    })?;
-    if body_bytes - blob_bytes > blob_bytes / 8 {
-        // Slices would keep the whole body allocated, and the forwarder's limits count only them.
-        blobs
-            .iter_mut()
-            .for_each(|blob| *blob = Bytes::copy_from_slice(blob));
-    }
-    Ok(Input {
-        params: InputParams::new(params)?,
-        blobs: blobs
-            .into_iter()
-            .map(|blob| (compute_sha256(&blob), blob))
-            .collect(),
-    })
-}
-
-fn convert_error(error: multer::Error) -> Failure {
-    Failure::new(
-        ErrorCode::InvalidParams,
-        format!("invalid multipart body: {error}"),
-    )
 }

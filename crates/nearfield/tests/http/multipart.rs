@@ -35,6 +35,19 @@ fn post_parts(cluster: &LocalCluster, parts: &[(&str, &[u8])]) -> Result<HttpRep
     )?)
 }
 
+fn post_chunks(cluster: &LocalCluster, body: &[u8], chunk_bytes: usize) -> Result<HttpReply> {
+    let head = format!(
+        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nTransfer-Encoding: chunked\r\n\r\n"
+    );
+    let mut request = head.into_bytes();
+    for chunk in body.chunks(chunk_bytes).chain([&[][..]]) {
+        request.extend([format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
+    }
+    let mut stream = connect_to_edge(cluster)?;
+    stream.write_all(&request)?;
+    read_reply(stream)
+}
+
 /// Returns parameters that name one blob, and the blob.
 fn create_input(byte_count: usize) -> (Vec<u8>, Vec<u8>) {
     let mut blob = vec![0; byte_count];
@@ -129,20 +142,39 @@ fn a_body_may_be_split_at_any_byte() -> Result<()> {
     let (params, blob) = create_input(20);
     let body = encode_parts(&[("params", &params), ("blob", &blob)]);
     for chunk_bytes in 1..=body.len() {
-        let head = format!(
-            "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nTransfer-Encoding: chunked\r\n\r\n"
-        );
-        let mut request = head.into_bytes();
-        for chunk in body.chunks(chunk_bytes).chain([&[][..]]) {
-            request.extend([format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
-        }
-        let mut stream = connect_to_edge(&cluster)?;
-        stream.write_all(&request)?;
         assert_eq!(
-            read_reply(stream)?.body,
+            post_chunks(&cluster, &body, chunk_bytes)?.body,
             blob,
             "chunks of {chunk_bytes} bytes"
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn large_chunked_bodies_arrive_intact_while_other_uploads_are_stalled() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let head = format!(
+        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nContent-Length: 4000000\r\n\r\n"
+    );
+    let incomplete_body = &encode_parts(&[("blob", &vec![0; 3_000_000])])[..3_000_000];
+    let mut stalled_streams = Vec::new();
+    // This exceeds the number of threads that parse bodies.
+    for _ in 0..10 {
+        let mut stream = connect_to_edge(&cluster)?;
+        stream.write_all(&[head.as_bytes(), incomplete_body].concat())?;
+        stalled_streams.push(stream);
+    }
+    // The first batch ends just after 1 MiB, in a different section of each body.
+    for (blob_bytes, chunk_bytes) in [
+        (5_000_000, 70_001),
+        ((1 << 20) - 100, 17),
+        ((1 << 20) - 220, 17),
+    ] {
+        let (params, blob) = create_input(blob_bytes);
+        let body = encode_parts(&[("blob", &blob), ("params", &params)]);
+        let reply = post_chunks(&cluster, &body, chunk_bytes)?;
+        assert!(reply.body == blob, "the echo of {blob_bytes} bytes differs");
     }
     Ok(())
 }
