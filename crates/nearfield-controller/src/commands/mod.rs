@@ -132,8 +132,12 @@ impl Command {
                 force,
                 cluster,
             }) => run_with_client(&cluster, async |client| {
-                client.remove_node(&node, force).await?;
-                Ok(format!("{node} is removed; its disk is no longer needed"))
+                Ok(match client.remove_node(&node, force).await? {
+                    0 => format!("{node} is removed; its disk is no longer needed"),
+                    shard_count => format!(
+                        "{node} is removed; {shard_count} of its shards are not repaired yet (see `nearfield status`)"
+                    ),
+                })
             }),
             Self::Reset {
                 request,

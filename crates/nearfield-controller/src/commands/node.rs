@@ -56,9 +56,9 @@ impl ControllerClient {
         Ok(evicting.len())
     }
 
-    /// Removes the node `name`, and waits until it is dead and no shard depends on it. With `force`
-    /// it does not wait for shards that also lack other nodes' disks.
-    pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<()> {
+    /// Removes the node `name` and waits until it is dead, and without `force` also until no shard
+    /// depends on it. Returns the number of its shards that have yet to move.
+    pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<usize> {
         let id = find_node(&self.read_map().await?, name)?.id;
         let state = if force {
             NodeState::ForceRemoved
@@ -77,20 +77,21 @@ impl ControllerClient {
             let map = self.read_map().await?;
             let node = &map[id];
             if node.records.is_empty() {
+                let dependent_count = count_dependent_shards(&map, node);
+                if force || dependent_count == 0 {
+                    return Ok(dependent_count);
+                }
                 let blocked_count = map.count_shards(|copyset| {
                     let lacks_quorum = map.count_live_members(copyset) < nearfield_control::QUORUM;
                     copyset.depends_on(id)
                         && copyset.next.is_none()
                         && (lacks_quorum || copyset.missing_disks.contains(&id))
                 });
-                if count_dependent_shards(&map, node) == blocked_count {
-                    ensure!(
-                        force || blocked_count == 0,
-                        "{blocked_count} shards may have results only on lost disks, one of which is that of {name}; \
-                         start {name} with its disk to hand them over, or give them up with --force"
-                    );
-                    return Ok(());
-                }
+                ensure!(
+                    blocked_count < dependent_count,
+                    "{blocked_count} shards may have results only on lost disks, one of which is that of {name}; \
+                     start {name} with its disk to hand them over, or give them up with --force"
+                );
             }
             self.report_and_wait(describe_progress(&map, node)).await;
         }

@@ -1,8 +1,10 @@
 //! Losses of several nodes at once.
 
 use anyhow::Result;
+use nearfield_controller::ControllerClient;
 use nearfield_local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
 use nearfield_local::harness::LocalCluster;
+use nearfield_server::create_runtime;
 
 use crate::load::{call_ocr, run_under_load};
 use crate::support::*;
@@ -94,6 +96,37 @@ fn shards_continue_from_one_survivor_and_merge_the_disks_that_return() -> Result
     })?;
     cluster.wait_until_ready(returning)?;
     history.check_promises(&cluster)
+}
+
+#[test]
+fn a_forced_removal_returns_before_the_shards_are_repaired() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "4"])?;
+    let replicas = list_replicas(&cluster)?;
+    // Without the only node that could receive it, shard 0 is never repaired.
+    let receiver = (0..4)
+        .map(|index| format!("compute-{index}"))
+        .find(|name| !replicas.contains(name))
+        .unwrap();
+    let removed = replicas[0].as_str();
+    apply_faults(&cluster, Kill, &[removed, &receiver])?;
+
+    let client = ControllerClient::new(cluster.load_config()?)?;
+    let unrepaired_count = create_runtime()?.block_on(async {
+        tokio::time::timeout(TIMEOUT, client.remove_node(removed, true)).await
+    })??;
+    assert!(unrepaired_count > 0);
+    assert!(
+        read_map(&cluster)?
+            .find_node(removed)
+            .unwrap()
+            .records
+            .is_empty()
+    );
+    let output = cluster.run_command(&["node", "remove", "--force", removed])?;
+    assert!(output.contains("not repaired yet"), "{output}");
+
+    cluster.apply_fault(Restart, &receiver)?;
+    wait_until_replicated(&cluster)
 }
 
 #[test]
