@@ -27,6 +27,15 @@ timing means nothing. Release 0.1.0 was deployed over SSH with the commands of t
 - The rolling upgrade required reading `status` before each of up to 550 restarts. `status --wait` makes it a loop.
 - A router's `TimeoutStopSec` was fixed at 180 s, whatever its `drain_timeout`.
 
+## Restarts that cannot succeed
+
+In the [fourth audit](independent-check.md#fourth-run) a revoked compute node exited with 78, and then with 1 every second, because the
+supervisor loads the credentials before it starts the node. Routers and controllers also exited with 1, and the unit exempted no status.
+
+`RestartPreventExitStatus=78` was rejected. A compute node exits with 78 for every startup failure, also in release 0.1.0, so a host
+whose address or DNS was late at boot would have stayed down. A revoked certificate and a refused data directory now exit with 77, and only
+that prevents a restart. Tests check the exit codes and the unit's text; this was not run under systemd.
+
 ## Rolling upgrade under load
 
 Emulation is too slow for load, so this ran as plain processes: 23 nodes with TLS on eight shared cores, restarted in the

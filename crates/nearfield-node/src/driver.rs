@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use crate::kill_timer::KillTimer;
 use crate::store::quarantine_store;
-use crate::supervisor::FATAL_EXIT_CODE;
+use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
 
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
@@ -67,13 +67,14 @@ pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
         std::process::exit(0);
     }
     tracing::error!("exiting: {reason}");
-    let is_fatal = match reason {
+    let exit_code = match reason {
         ExitReason::Storage(StorageError::Corrupt(_)) => quarantine_store(node_directory)
             .inspect_err(|error| tracing::error!("{error:#}"))
-            .is_err(),
-        reason => matches!(reason, ExitReason::Refused(_)),
+            .map_or(FATAL_EXIT_CODE, |_| 1),
+        ExitReason::Refused(_) => REFUSED_EXIT_CODE,
+        _ => 1,
     };
-    std::process::exit(if is_fatal { FATAL_EXIT_CODE.into() } else { 1 })
+    std::process::exit(exit_code.into())
 }
 
 impl Endpoint for Driver {

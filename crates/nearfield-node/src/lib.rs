@@ -15,8 +15,11 @@ mod supervisor;
 use std::process::ExitCode;
 
 use nearfield_config::NodeArguments;
+use nearfield_security::SecurityError;
 use nearfield_server::run_node;
 use nearfield_wire::Role;
+
+pub use crate::supervisor::REFUSED_EXIT_CODE;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -34,6 +37,10 @@ impl Command {
             process::run_process(context, launch, dead_host_locks).await
         })
         .or_else(|error| {
+            // The caller reports a revoked certificate in the same way for every role.
+            if let Some(SecurityError::RevokedCertificate(_)) = error.downcast_ref() {
+                return Err(error);
+            }
             tracing::error!("cannot start: {error:#}");
             Ok(supervisor::FATAL_EXIT_CODE.into())
         })

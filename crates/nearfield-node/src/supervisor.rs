@@ -18,8 +18,12 @@ use serde::{Deserialize, Serialize};
 
 use self::host_lock::HostLock;
 
-/// The exit code with which a node tells its supervisor that a restart would not help.
+/// The exit code with which a node tells its supervisor that an immediate restart would not help.
+/// systemd still retries, since the cause may be an address that the host does not have yet.
 pub const FATAL_EXIT_CODE: u8 = 78;
+/// The exit code of a node whose certificate or data directory the cluster refuses. Only an operator
+/// can change that, so it is the `RestartPreventExitStatus` of the generated units.
+pub const REFUSED_EXIT_CODE: u8 = 77;
 
 const LAUNCH_VARIABLE: &str = "NEARFIELD_LAUNCH";
 /// A node that has run for this long starts a new series of restarts.
@@ -92,11 +96,9 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
         // The next launch tells the controllers that this one is dead, so its workers must be too.
         nearfield_function::kill_descendants();
 
-        match status.code() {
+        match status.code().and_then(|code| u8::try_from(code).ok()) {
             Some(0) => return Ok(ExitCode::SUCCESS),
-            Some(code) if code == i32::from(FATAL_EXIT_CODE) => {
-                return Ok(ExitCode::from(FATAL_EXIT_CODE));
-            }
+            Some(code @ (FATAL_EXIT_CODE | REFUSED_EXIT_CODE)) => return Ok(code.into()),
             _ if is_terminating => return Ok(ExitCode::FAILURE),
             _ => tracing::warn!(%status, pid = node.id(), "restarting the node"),
         }

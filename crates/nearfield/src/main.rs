@@ -6,6 +6,7 @@ mod credentials;
 use std::process::ExitCode;
 
 use clap::Parser;
+use nearfield_security::SecurityError;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -34,7 +35,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = Command::parse();
+    let is_node = matches!(
+        command,
+        Command::Node(_)
+            | Command::Router(_)
+            | Command::Controller(nearfield_controller::Command::Controller { .. })
+    );
+    let outcome = match command {
         Command::Client(command) => command.run(),
         Command::Local(command) => command.run(),
         Command::Monitor(command) => command.run(),
@@ -48,6 +56,13 @@ fn main() -> ExitCode {
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
+        if is_node && let Some(SecurityError::RevokedCertificate(_)) = error.downcast_ref() {
+            eprintln!(
+                "To use this node again, issue a new certificate with `nearfield init` or \
+                 `nearfield credentials create`, install it and start the node."
+            );
+            return nearfield_node::REFUSED_EXIT_CODE.into();
+        }
         ExitCode::FAILURE
     })
 }

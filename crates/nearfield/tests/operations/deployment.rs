@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use nearfield_config::ClusterConfig;
 use nearfield_local::harness::{OCR_FUNCTION, build_ocr_params, compute_params_sha256, wait_until};
+use nearfield_node::REFUSED_EXIT_CODE;
 use nearfield_server::{AdminClient, create_runtime};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
@@ -228,6 +229,10 @@ fn units_leave_a_draining_node_its_dependencies_and_its_drain_timeout() -> Resul
         ),
         ("edge-0", "target nearfield-zone-router-0.service\n"),
         ("edge-0", "TimeoutStopSec=660\n"),
+        (
+            "compute-0",
+            &format!("\nRestartPreventExitStatus={REFUSED_EXIT_CODE}\n"),
+        ),
     ] {
         let path = output_directory.join(format!("hosts/a/nearfield-{node}.service"));
         let unit = fs::read_to_string(path)?;

@@ -1,6 +1,7 @@
 //! The operator's commands, against real processes.
 
 mod deployment;
+mod exit_codes;
 mod monitoring;
 
 use std::time::Duration;
