@@ -112,6 +112,6 @@ documented exception covers only a hypervisor that stops the clock.
 Two weaknesses of the check:
 
 - Neither loss of two machines in different zones produced an `unavailable` reply, so the 13.5 s bound was apparently not exercised,
-  although 8c passed. In a new cluster all 27 such pairs share shards; the drains and repairs had probably changed that. The map was
-  not recorded. Choose the pair with `nearfield inspect` just before the fault.
+  although 8c passed. In a new cluster all 27 such pairs share shards; the rolling restarts had
+  [narrowed the copysets](placement-and-reconfiguration.md#width-after-restarts). Choose the pair with `nearfield inspect` just before the fault.
 - No check reads the nodes' logs or exit statuses. The first run's SIGHUP finding came from there too.

@@ -17,6 +17,36 @@ copysets would leave later nodes without any, so the largest are halved as nodes
 every round and kept meeting each other: at width 40 one node had 21 peers. Putting the larger copysets first keeps the evenness without that
 tie-break, and every node has at least 32.
 
+## Width after restarts
+
+In the [fourth audit](independent-check.md#fourth-run), two losses of two nodes in different zones made no shard unavailable. The
+controllers logged no `availability changed` for either, so those pairs shared no shard. Two rolling restarts had come first.
+
+On the virtual clock, two rolling restarts turn nine nodes into three disjoint triples. Load and zone spread stay exact. A returning
+node took the first eligible copysets in map order, and so did the returning nodes of the other zones, which sorted the copysets into groups.
+Fewer pairs can then stop a shard, but such a pair stops 1,366 shards instead of at most 547, and two peers supply a whole repair.
+
+| Three zones | 9 nodes | 30 nodes | 150 nodes |
+|---|---|---|---|
+| Pairs that share shards in a new cluster | 27 | 146 | 750 |
+| After two rolling restarts, and the moves in the second: | | | |
+| Map order | 9; 99 | 68; 415 | 690; 2,248 |
+| By overlap; drains also choose among equally loaded nodes by overlap | 27; 90 | 149; 382 | 750; 2,246 |
+| The same, but by the source's load first | 27; 90 | 150; 300 | 750; 1,500 |
+| By the source's load, then overlap; drains unchanged (chosen) | 27; 90 | 149; 300 | 750; 1,500 |
+
+Overlap is the number of copysets that a node shares with the members that stay. Map order also took copysets from nodes with an
+average load, which then needed replacements. Ranking by load first reaches the minimum of ten moves per node. The load is rounded to
+copysets, so that a difference of one shard does not override the overlap. Choosing a drain's receivers by overlap gained at most five pairs in any run and was dropped.
+Simulating the return of 334 of 1,002 nodes took 1.97 s against 1.89 s before (one run each).
+
+## When a forced removal returns
+
+In the same audit, two calls of `node remove --force` on dead nodes took 69 s. Each committed within 14 ms. About 2 s of each was the
+timeout on the destroyed first controller, and the other 22 and 43 s were spent waiting for the node's shards to be copied. With no node to
+receive them it would have waited indefinitely. That wait protects nothing, since the disk is already given up, and it delays the second
+removal, which shards that lost both nodes need. The command now returns once the node is dead.
+
 ## Who seals
 
 | Option | Verdict |

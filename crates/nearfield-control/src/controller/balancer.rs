@@ -6,10 +6,23 @@ use std::collections::BTreeSet;
 use super::recovery::Context;
 use crate::map::*;
 
-/// The load of every node, as it will be once the pending reconfigurations have opened.
+/// Ranks the moves that rebalance a cluster. The greatest starts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MovePriority {
+    zone_gain: usize,
+    /// The load of the leaving node, rounded to copysets of the mean size.
+    source_load: usize,
+    /// How many more copysets the remaining members share with the leaving node than with the new one.
+    overlap_reduction: isize,
+}
+
+/// The load and the peers of every node, as they will be once the pending reconfigurations have opened.
 pub(super) struct Balancer {
     zone_indexes: Vec<usize>,
     shard_counts: Vec<usize>,
+    /// The other members of each node's copysets, with one entry per shared copyset.
+    peers: Vec<Vec<NodeId>>,
+    mean_copyset_size: usize,
     incoming_move_counts: Vec<usize>,
     max_moves_per_node: usize,
     /// The active, responsive incarnations of each zone, ordered by shard count.
@@ -38,13 +51,19 @@ impl Balancer {
                 .extend(incarnation.map(|incarnation| (shard_counts[index], incarnation)));
         }
         let max_moves_per_node = context.settings.max_moves_per_node;
-        Self {
+        let mut balancer = Self {
             zone_indexes,
             shard_counts,
+            peers: vec![Vec::new(); nodes.len()],
+            mean_copyset_size: SHARD_COUNT / map.get_copysets().len(),
             incoming_move_counts,
             max_moves_per_node,
             candidates,
+        };
+        for copyset in map.get_copysets() {
+            balancer.add_peers(copyset.get_target_members());
         }
+        balancer
     }
 
     /// Returns the best node to join `members` in exchange for the node `leaving`: from the zone
@@ -73,7 +92,7 @@ impl Balancer {
 
     /// Returns new members for a healthy copyset, if one move spreads it over more zones or evens
     /// out the load. Each move lowers the sum of the squared loads, so the moves come to an end.
-    pub fn find_improvement(&self, copyset: &Copyset) -> Option<Members> {
+    pub fn find_improvement(&self, copyset: &Copyset) -> Option<(MovePriority, Members)> {
         let members = &copyset.current.members;
         let moves = members.iter().enumerate().filter_map(|(index, member)| {
             let leaving = Some(member.node);
@@ -85,23 +104,37 @@ impl Balancer {
                 .map(|incarnation| self.shard_counts[incarnation.node.to_index()]);
             // The margin of half a copyset keeps rounding differences from moving data.
             let is_uneven = member_load > candidate_load + copyset.shards.len() * 3 / 2;
-            (zone_gain > 0 || is_uneven).then_some((
-                (zone_gain, member_load, Reverse(candidate_load)),
-                index,
-                candidate,
-            ))
+            (zone_gain > 0 || is_uneven).then(|| {
+                let [member_overlap, candidate_overlap] = [member.node, candidate.node].map(|id| {
+                    self.count_shared_copysets(id, members, leaving)
+                        .cast_signed()
+                });
+                let priority = MovePriority {
+                    zone_gain,
+                    source_load: (member_load + self.mean_copyset_size / 2)
+                        / self.mean_copyset_size,
+                    overlap_reduction: member_overlap - candidate_overlap,
+                };
+                (
+                    (priority, member_load, Reverse(candidate_load)),
+                    index,
+                    candidate,
+                )
+            })
         });
-        let (_, index, candidate) = moves
+        let ((priority, ..), index, candidate) = moves
             .max()
             .filter(|(_, _, candidate)| self.may_receive(*candidate))?;
         let mut members = members.clone();
         members[index] = candidate;
-        Some(members)
+        Some((priority, members))
     }
 
     /// Accounts for a new reconfiguration of `copyset` to `new_members`.
     pub fn record_reconfiguration(&mut self, copyset: &Copyset, new_members: &[Incarnation]) {
         let old_members = &copyset.current.members;
+        self.remove_peers(old_members);
+        self.add_peers(new_members);
         for member in old_members
             .iter()
             .filter(|member| !has_node(new_members, member.node))
@@ -121,6 +154,37 @@ impl Balancer {
             );
             self.incoming_move_counts[member.node.to_index()] += 1;
         }
+    }
+
+    fn add_peers(&mut self, members: &[Incarnation]) {
+        for member in members {
+            let others = members.iter().filter(|other| *other != member);
+            self.peers[member.node.to_index()].extend(others.map(|other| other.node));
+        }
+    }
+
+    fn remove_peers(&mut self, members: &[Incarnation]) {
+        for member in members {
+            let peers = &mut self.peers[member.node.to_index()];
+            for other in members {
+                if let Some(index) = peers.iter().position(|peer| *peer == other.node) {
+                    peers.swap_remove(index);
+                }
+            }
+        }
+    }
+
+    /// Sums the copysets that node `id` shares with each of the `members` other than `leaving`.
+    fn count_shared_copysets(
+        &self,
+        id: NodeId,
+        members: &[Incarnation],
+        leaving: Option<NodeId>,
+    ) -> usize {
+        self.peers[id.to_index()]
+            .iter()
+            .filter(|peer| Some(**peer) != leaving && has_node(members, **peer))
+            .count()
     }
 
     fn set_shard_count(&mut self, incarnation: Incarnation, shard_count: usize) {

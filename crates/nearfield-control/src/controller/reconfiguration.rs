@@ -1,6 +1,7 @@
 //! Starts, advances and abandons the reconfigurations of copysets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,11 +78,7 @@ impl Reconfigurator {
             }
         }
         if !split_copysets(healthy.iter().map(|(copyset, _)| *copyset), draft) {
-            for (copyset, plan) in healthy {
-                if let Some(members) = balancer.find_improvement(copyset) {
-                    start_reconfiguration(copyset, members, plan, &mut balancer, draft);
-                }
-            }
+            start_improvements(&healthy, &mut balancer, draft);
         }
         finish_drains(context, &balancer, draft);
     }
@@ -167,6 +164,35 @@ impl Reconfigurator {
                 progress.seal_timeout_count += 1;
                 draft.edit_copyset(copyset.id).next = None;
             }
+        }
+    }
+}
+
+/// Rebalances the `healthy` copysets in order of priority. In map order, returning nodes would
+/// take the same copysets in every zone, until each node had only two peers.
+fn start_improvements(
+    healthy: &[(&Arc<Copyset>, RecoveryPlan)],
+    balancer: &mut Balancer,
+    draft: &mut Draft,
+) {
+    let mut queue: BinaryHeap<_> = healthy
+        .iter()
+        .enumerate()
+        .filter_map(|(index, (copyset, _))| {
+            Some((balancer.find_improvement(copyset)?.0, Reverse(index)))
+        })
+        .collect();
+    while let Some((queued_priority, Reverse(index))) = queue.pop() {
+        let (copyset, plan) = &healthy[index];
+        // The moves started since this one was queued may have lowered its priority.
+        match balancer.find_improvement(copyset) {
+            Some((priority, _)) if priority < queued_priority => {
+                queue.push((priority, Reverse(index)))
+            }
+            Some((_, members)) => {
+                start_reconfiguration(copyset, members, plan.clone(), balancer, draft)
+            }
+            None => {}
         }
     }
 }

@@ -33,6 +33,7 @@ impl Context<'_> {
 }
 
 /// The part of a [`Reconfiguration`] that does not depend on its new members.
+#[derive(Clone)]
 pub(super) struct RecoveryPlan {
     pub recovery: Recovery,
     pub sources: Members,
