@@ -12,7 +12,7 @@ use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
 use crate::DiskUsage;
 use crate::error::{PathContext, Result, build_corruption_error};
-use crate::format::{check_format, write_format};
+use crate::format::{check_format, remove_format, write_format};
 use crate::key::{encode_key, get_prefix};
 use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
 use crate::maintenance::Maintenance;
@@ -25,13 +25,27 @@ use crate::tree::{Tree, TreeReader};
 const MAX_SEGMENT_GROWTH: u64 = 4;
 /// A flush is urgent if it is still pending when the next segment reaches this fraction of its size.
 const URGENT_SEGMENT_DIVISOR: u64 = 4;
+/// The store is full unless the log has blocks for this much more. It exceeds the records of a
+/// grant, which is sent without a sync and so must never wait in memory.
+const MIN_LOG_RESERVE_BYTES: u64 = 16 << 10;
+/// While the other log file awaits its flush, the reserve is this fraction of a segment.
+const LOG_RESERVE_DIVISOR: u64 = 2;
 
 /// A [`Storage`] in one directory, which only one process may use at a time.
+///
+/// If the disk and both log files are full, further writes stay in memory and their syncs wait.
+/// [`Storage::get_free_bytes`] is 0 before that happens, and until [`Storage::write_log`] has
+/// logged them.
 pub struct DiskStorage {
     tree: Arc<TreeReader>,
     /// Whether flushing the current segment may release disk space.
     has_buffered_deletions: bool,
     log: LogWriter,
+    has_log_reserve: bool,
+    /// Whether the last `write_log` had no disk space for its records.
+    is_log_blocked: bool,
+    /// The newest sync that was requested while the log was blocked.
+    deferred_sync: Option<SyncId>,
     segment_bytes: u64,
     syncer: Arc<Syncer>,
     maintenance: Arc<Maintenance>,
@@ -76,12 +90,16 @@ impl DiskStorage {
             tree: tree.reader.clone(),
             has_buffered_deletions,
             log,
+            has_log_reserve: false,
+            is_log_blocked: false,
+            deferred_sync: None,
             segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
             threads: Vec::new(),
             _directory_lock: directory_lock,
         };
+        storage.update_log_reserve()?;
         storage.spawn_thread("store-sync", move || syncer.run_thread())?;
         storage.spawn_thread("store-flush", move || maintenance.run_thread(tree))?;
         Ok(storage)
@@ -94,7 +112,11 @@ impl DiskStorage {
     }
 
     pub fn get_usage(&self) -> DiskUsage {
-        self.maintenance.space.get_usage()
+        let mut usage = self.maintenance.space.get_usage();
+        if !self.has_log_reserve {
+            usage.free_bytes = 0;
+        }
+        usage
     }
 
     fn spawn_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
@@ -106,9 +128,35 @@ impl DiskStorage {
         Ok(())
     }
 
-    fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+    fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let key = encode_key(table, key);
+        // Earlier records that fit in the file must not share a frame with one that does not.
+        if !self.log.reserve_record(&key, value)? && self.log.reserve_bytes(0)? {
+            self.log.write_records(self.syncer.get_synced_position())?;
+            if !self.maintenance.is_flushing() {
+                self.finish_segment()?;
+            }
+        }
         self.has_buffered_deletions |= value.is_none() && table != Table::Claims;
-        self.log.append_record(&encode_key(table, key), value);
+        self.log.append_record(&key, value);
+        self.update_log_reserve()
+    }
+
+    fn finish_segment(&mut self) -> Result<()> {
+        self.has_buffered_deletions = false;
+        let segment = self.log.finish_segment(self.syncer.get_synced_position())?;
+        self.maintenance.start_flush(segment);
+        Ok(())
+    }
+
+    /// Allocates log space for running executions. Unlike the floor, no other program can take it.
+    fn update_log_reserve(&mut self) -> Result<()> {
+        let mut reserve_bytes = MIN_LOG_RESERVE_BYTES;
+        if self.maintenance.is_flushing() {
+            reserve_bytes = reserve_bytes.max(self.segment_bytes / LOG_RESERVE_DIVISOR);
+        }
+        self.has_log_reserve = !self.is_log_blocked && self.log.reserve_bytes(reserve_bytes)?;
+        Ok(())
     }
 }
 
@@ -126,13 +174,11 @@ impl Storage for DiskStorage {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<()> {
-        self.write_entry(table, key, Some(value));
-        Ok(())
+        self.write_entry(table, key, Some(value))
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<()> {
-        self.write_entry(table, key, None);
-        Ok(())
+        self.write_entry(table, key, None)
     }
 
     fn scan(
@@ -160,9 +206,17 @@ impl Storage for DiskStorage {
     }
 
     fn write_log(&mut self) -> Result<()> {
+        self.is_log_blocked = !self.log.reserve_bytes(0)?;
+        if self.is_log_blocked {
+            return Ok(());
+        }
+        self.update_log_reserve()?;
         let synced_position = self.syncer.get_synced_position();
         let previous_length = self.log.get_position().offset;
         self.log.write_records(synced_position)?;
+        if let Some(id) = self.deferred_sync.take() {
+            self.request_sync(id);
+        }
         let segment_length = self.log.get_position().offset;
         let urgent_length = self.segment_bytes / URGENT_SEGMENT_DIVISOR;
         if (previous_length..segment_length).contains(&urgent_length) || self.is_write_backlogged()
@@ -175,9 +229,7 @@ impl Storage for DiskStorage {
             return Ok(());
         }
         if !self.maintenance.is_flushing() {
-            self.has_buffered_deletions = false;
-            let segment = self.log.finish_segment(synced_position)?;
-            self.maintenance.start_flush(segment);
+            self.finish_segment()?;
         } else if segment_length >= MAX_SEGMENT_GROWTH * self.segment_bytes {
             self.maintenance.pause_syncs_until_flushed();
         }
@@ -185,6 +237,10 @@ impl Storage for DiskStorage {
     }
 
     fn request_sync(&mut self, id: SyncId) {
+        if self.is_log_blocked {
+            self.deferred_sync = Some(id);
+            return;
+        }
         let position = self.log.get_position();
         self.syncer.request_sync(SyncRequest { id, position });
     }
@@ -228,6 +284,15 @@ fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, Log
     }
     // The slow step comes first, while an interrupted start leaves nothing that looks corrupt.
     let files = LogFiles::create(directory, settings.log_segment_bytes)?;
+    let tree = create_tree(directory, settings).inspect_err(|_| {
+        // The next start would take a partial store for a corrupt one, and keep a copy of it.
+        let _ = remove_format(directory);
+        let _ = Tree::remove_directory(directory);
+    })?;
+    Ok((tree, files))
+}
+
+fn create_tree(directory: &Path, settings: &StoreSettings) -> Result<Tree> {
     let mut tree = Tree::open_or_create(directory, settings)?;
     let checkpoint = Checkpoint {
         next_segment: 1,
@@ -235,5 +300,5 @@ fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, Log
     };
     tree.flush_records(std::iter::empty(), checkpoint)?;
     write_format(directory)?;
-    Ok((tree, files))
+    Ok(tree)
 }

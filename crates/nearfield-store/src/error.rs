@@ -7,6 +7,66 @@ use nearfield_claims::StorageError;
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 
+pub(crate) type JobResult<T> = std::result::Result<T, JobError>;
+
+/// Why a flush or compaction failed.
+pub(crate) enum JobError {
+    /// The job may be repeated after a rollback.
+    OutOfSpace(StorageError),
+    Fatal(StorageError),
+}
+
+impl JobError {
+    /// Classifies `error` by its code. Free space says nothing, since it may have changed again.
+    pub fn from_engine(error: impl Into<lsm_tree::Error>, path: &Path) -> Self {
+        let error = convert_engine_error(error.into());
+        if is_out_of_space(&error) {
+            Self::OutOfSpace(convert_io_error(&error, path))
+        } else {
+            Self::Fatal(convert_io_error(&error, path))
+        }
+    }
+}
+
+impl From<StorageError> for JobError {
+    fn from(error: StorageError) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+impl From<JobError> for StorageError {
+    fn from((JobError::OutOfSpace(error) | JobError::Fatal(error)): JobError) -> Self {
+        error
+    }
+}
+
+/// Returns whether `error` is `ENOSPC` or `EDQUOT`.
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+    )
+}
+
+fn convert_io_error(error: &io::Error, path: &Path) -> StorageError {
+    let message = format!("{}: {error}", path.display());
+    match error.kind() {
+        // The store opens only files that it wrote, so one is missing or truncated.
+        ErrorKind::NotFound
+        | ErrorKind::UnexpectedEof
+        | ErrorKind::InvalidData
+        | ErrorKind::InvalidInput => StorageError::Corrupt(message),
+        _ => StorageError::Io(message),
+    }
+}
+
+fn convert_engine_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) => error,
+        error => io::Error::new(ErrorKind::InvalidData, error),
+    }
+}
+
 /// Converts an error to a [`StorageError`] that names the file or directory.
 pub(crate) trait PathContext<T> {
     fn with_path(self, path: &Path) -> Result<T>;
@@ -14,17 +74,7 @@ pub(crate) trait PathContext<T> {
 
 impl<T> PathContext<T> for io::Result<T> {
     fn with_path(self, path: &Path) -> Result<T> {
-        self.map_err(|error| {
-            let message = format!("{}: {error}", path.display());
-            match error.kind() {
-                // The store opens only files that it wrote, so one is missing or truncated.
-                ErrorKind::NotFound
-                | ErrorKind::UnexpectedEof
-                | ErrorKind::InvalidData
-                | ErrorKind::InvalidInput => StorageError::Corrupt(message),
-                _ => StorageError::Io(message),
-            }
-        })
+        self.map_err(|error| convert_io_error(&error, path))
     }
 }
 
@@ -36,11 +86,7 @@ impl<T> PathContext<T> for nix::Result<T> {
 
 impl<T> PathContext<T> for lsm_tree::Result<T> {
     fn with_path(self, path: &Path) -> Result<T> {
-        self.map_err(|error| match error {
-            lsm_tree::Error::Io(error) => error,
-            error => io::Error::new(ErrorKind::InvalidData, error),
-        })
-        .with_path(path)
+        self.map_err(convert_engine_error).with_path(path)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The file that marks a directory as a complete store and names its format version.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 
 use nearfield_claims::StorageError;
@@ -36,6 +37,10 @@ pub(crate) fn write_format(directory: &Path) -> Result<()> {
     sync_path(&path)?;
     sync_path(directory)?;
     sync_path(&directory.join(".."))
+}
+
+pub(crate) fn remove_format(directory: &Path) -> io::Result<()> {
+    fs::remove_file(directory.join(FILE_NAME))
 }
 
 pub(crate) fn sync_path(path: &Path) -> Result<()> {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use crate::error::Result;
+use crate::error::{JobError, JobResult, Result};
 use crate::log::{LogFiles, SealedSegment};
 use crate::space::SpaceMonitor;
 use crate::syncer::Syncer;
@@ -87,17 +87,46 @@ impl Maintenance {
     pub fn run_thread(&self, mut tree: Tree) {
         // SAFETY: `nice` takes no pointer. On Linux it affects only the calling thread.
         unsafe { nix::libc::nice(NICE_INCREMENT) };
-        if let Err(error) = self.run_jobs(&mut tree) {
+        if let Err(error) = self.run_jobs_with_retries(&mut tree) {
             self.syncer.report_failure(error);
         }
     }
 
-    fn run_jobs(&self, tree: &mut Tree) -> Result<()> {
+    fn run_jobs_with_retries(&self, tree: &mut Tree) -> Result<()> {
+        loop {
+            let error = match self.run_jobs(tree) {
+                Err(JobError::OutOfSpace(error)) => error,
+                result => return Ok(result?),
+            };
+            if !self.space.set_failed_write(true) {
+                tracing::warn!(%error, "disk full; a flush or compaction waits for space");
+            }
+            // This frees space for the log at once. If it lacks space itself, `run_jobs` repeats it.
+            if let Err(JobError::Fatal(error)) = tree.roll_back_failed_job() {
+                return Err(error);
+            }
+            let (state, _) = (self.state_changed)
+                .wait_timeout_while(self.lock_state(), SPACE_CHECK_INTERVAL, |state| {
+                    !state.is_stopped
+                })
+                .expect("no thread panics while it holds the lock");
+            if state.is_stopped {
+                return Ok(());
+            }
+        }
+    }
+
+    fn run_jobs(&self, tree: &mut Tree) -> JobResult<()> {
+        tree.roll_back_failed_job()?;
+        let mut has_completed_step = false;
         let mut may_need_compaction = true;
         let mut may_need_major_compaction = true;
         loop {
             // A job that does not fit on the disk waits, and reads continue meanwhile.
             let available_bytes = self.space.measure_usage(tree)?;
+            if has_completed_step {
+                self.space.set_failed_write(false);
+            }
             let can_compact =
                 may_need_compaction && available_bytes > tree.estimate_compaction_bytes();
             let must_compact = can_compact && tree.has_compaction_backlog();
@@ -130,10 +159,11 @@ impl Maintenance {
             } else {
                 drop(self.state_changed.wait_timeout(state, SPACE_CHECK_INTERVAL));
             }
+            has_completed_step = true;
         }
     }
 
-    fn flush_segment(&self, tree: &mut Tree, segment: SealedSegment) -> Result<()> {
+    fn flush_segment(&self, tree: &mut Tree, segment: SealedSegment) -> JobResult<()> {
         let SealedSegment { buffer, checkpoint } = segment;
         tree.flush_records(buffer.sort_records(), checkpoint)?;
         // The event loop reuses the buffer as soon as the flush has ended.

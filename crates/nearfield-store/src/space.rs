@@ -1,7 +1,7 @@
 //! Tracks disk space, so that the event loop reads it without a system call.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use nearfield_config::StoreSettings;
 use nix::sys::statvfs::statvfs;
@@ -24,6 +24,8 @@ pub(crate) struct SpaceMonitor {
     settings: StoreSettings,
     used_bytes: AtomicU64,
     free_bytes: AtomicU64,
+    /// `statvfs` shows neither a user's quota nor a lack of space that has ended since.
+    has_failed_write: AtomicBool,
 }
 
 impl SpaceMonitor {
@@ -33,13 +35,24 @@ impl SpaceMonitor {
             settings,
             used_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
+            has_failed_write: AtomicBool::new(false),
         }
+    }
+
+    /// Makes the store count as full while `has_failed_write` is set. Returns the previous value.
+    pub fn set_failed_write(&self, has_failed_write: bool) -> bool {
+        self.has_failed_write
+            .swap(has_failed_write, Ordering::Relaxed)
     }
 
     pub fn get_usage(&self) -> DiskUsage {
         DiskUsage {
             used_bytes: self.used_bytes.load(Ordering::Relaxed),
-            free_bytes: self.free_bytes.load(Ordering::Relaxed),
+            free_bytes: if self.has_failed_write.load(Ordering::Relaxed) {
+                0
+            } else {
+                self.free_bytes.load(Ordering::Relaxed)
+            },
         }
     }
 

@@ -64,6 +64,10 @@ impl FrameHeader {
     }
 }
 
+pub(super) fn get_record_length(key: &[u8], value: Option<&[u8]>) -> usize {
+    size_of::<u8>() + size_of::<u32>() + key.len() + value.map_or(0, <[u8]>::len)
+}
+
 pub(super) fn encode_record(key: &[u8], value: Option<&[u8]>, frame: &mut Vec<u8>) {
     frame.push(u8::try_from(key.len()).expect("keys are at most 65 bytes long"));
     let value_length = value.map_or(DELETION_LENGTH, |value| value.len() as u32);

@@ -3,18 +3,21 @@
 //! Segment `n` overwrites segment `n - 2` once that is in the tree. Overwriting changes no file
 //! size or block allocation, so a sync writes data only.
 
+mod allocation;
 mod frame;
 mod recovery;
 mod writer;
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use nix::errno::Errno;
 use nix::fcntl::posix_fallocate;
 
-use crate::error::{PathContext, Result, build_corruption_error};
+use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 use crate::write_buffer::WriteBuffer;
 pub(crate) use frame::{Record, decode_record};
 pub(crate) use recovery::recover_log;
@@ -70,14 +73,35 @@ impl LogFiles {
             if file.metadata().with_path(&path)?.len() == 0 {
                 return Err(build_corruption_error(&path, "the file is empty"));
             }
-            // Reserved blocks let running executions finish if another program fills the disk.
-            posix_fallocate(&file, 0, segment_bytes as i64).with_path(&path)?;
             files.push((file, path));
         }
-        Ok(Self {
+        let files = Self {
             files,
             segment_bytes,
-        })
+        };
+        // A copied file may be sparse, and `segment_bytes` may have grown. On a full disk the files
+        // keep their lengths, which limit the writer.
+        for index in 0..FILE_COUNT {
+            files.allocate_range(index, 0..segment_bytes.max(files.read_file_length(index)?))?;
+        }
+        Ok(files)
+    }
+
+    /// Allocates `range` in the file of `segment`. Returns false if the disk is full.
+    fn allocate_range(&self, segment: u64, range: Range<u64>) -> Result<bool> {
+        let (file, path) = self.get_file(segment);
+        loop {
+            match posix_fallocate(file, range.start as i64, (range.end - range.start) as i64) {
+                Err(Errno::EINTR) => {}
+                Err(errno) if is_out_of_space(&errno.into()) => return Ok(false),
+                result => return result.map(|()| true).with_path(path),
+            }
+        }
+    }
+
+    fn read_file_length(&self, segment: u64) -> Result<u64> {
+        let (file, path) = self.get_file(segment);
+        Ok(file.metadata().with_path(path)?.len())
     }
 
     pub fn sync_segment(&self, segment: u64) -> Result<()> {

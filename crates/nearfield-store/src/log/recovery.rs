@@ -51,7 +51,7 @@ pub(crate) fn recover_log(
             salt,
         },
     });
-    let writer = LogWriter::new(files, salt, log_end, buffer, previous_buffer);
+    let writer = LogWriter::new(files, salt, log_end, buffer, previous_buffer)?;
     Ok((writer, sealed_segment))
 }
 

@@ -3,7 +3,8 @@
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use super::frame::{FrameHeader, HEADER_LENGTH, encode_record};
+use super::allocation::Allocation;
+use super::frame::{FrameHeader, HEADER_LENGTH, encode_record, get_record_length};
 use super::{Checkpoint, LogFiles, LogPosition, SealedSegment};
 use crate::error::{PathContext, Result};
 use crate::write_buffer::WriteBuffer;
@@ -13,6 +14,7 @@ pub(crate) struct LogWriter {
     salt: u64,
     position: LogPosition,
     segment_limit: u64,
+    allocation: Allocation,
     /// The current segment. Its bytes after `position` are a frame that has not been written.
     pub buffer: WriteBuffer,
     /// The previous segment, or an empty buffer. The next segment reuses its memory.
@@ -26,8 +28,9 @@ impl LogWriter {
         position: LogPosition,
         buffer: WriteBuffer,
         previous_buffer: Arc<WriteBuffer>,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        Ok(Self {
+            allocation: Allocation::new(&files, position.segment, position.offset)?,
             salt,
             position,
             // Replicas fill at equal rates. A random first limit keeps them from flushing together.
@@ -35,7 +38,7 @@ impl LogWriter {
             buffer,
             previous_buffer,
             files,
-        }
+        })
     }
 
     /// Returns the end of the last frame written.
@@ -45,6 +48,19 @@ impl LogWriter {
 
     pub fn is_segment_full(&self) -> bool {
         self.position.offset >= self.segment_limit
+    }
+
+    /// Returns whether the file has blocks for the appended records, `extra_bytes` of further
+    /// records and the segment's end. It allocates them if the disk has space.
+    pub fn reserve_bytes(&mut self, extra_bytes: u64) -> Result<bool> {
+        let needs_new_frame = extra_bytes > 0 && !self.has_open_frame();
+        let header_bytes = (1 + usize::from(needs_new_frame)) * HEADER_LENGTH;
+        let length = (self.buffer.segment.len() + header_bytes) as u64 + extra_bytes;
+        self.allocation.ensure_length(&self.files, length)
+    }
+
+    pub fn reserve_record(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<bool> {
+        self.reserve_bytes(get_record_length(key, value) as u64)
     }
 
     pub fn append_record(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -86,6 +102,7 @@ impl LogWriter {
             offset: 0,
         };
         self.segment_limit = self.files.segment_bytes;
+        self.allocation = Allocation::new(&self.files, self.position.segment, 0)?;
         self.swap_buffers();
         Ok(SealedSegment {
             buffer: self.previous_buffer.clone(),

@@ -4,16 +4,17 @@ mod engine;
 mod filter;
 mod outcome_index;
 mod reader;
+mod rollback;
 mod table_index;
 mod value_file;
 mod writeback;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::{fs, io};
 
 use itertools::Itertools;
 use lsm_tree::blob_tree::{FragmentationEntry, FragmentationMap};
@@ -22,7 +23,7 @@ use lsm_tree::{AbstractTree, BlobTree, InternalValue, SeqNo, SequenceNumberCount
 use nearfield_claims::Table;
 use nearfield_config::StoreSettings;
 
-use crate::error::{PathContext, Result, build_corruption_error};
+use crate::error::{JobError, JobResult, PathContext, Result, build_corruption_error};
 use crate::format::sync_path;
 use crate::key::get_prefix;
 use crate::log::{Checkpoint, Record};
@@ -30,6 +31,7 @@ use crate::pacer::Pacer;
 use engine::{REWRITTEN_FILE_SHARE, open_handles, verify_manifest};
 use outcome_index::IndexBuilder;
 pub(crate) use reader::TreeReader;
+use rollback::RollbackPoint;
 use writeback::Writeback;
 
 const DIRECTORY_NAME: &str = "tree";
@@ -61,11 +63,17 @@ pub(crate) struct Tree {
     /// The claims in the tree. Most others are deleted before their flush, and need no tombstone.
     claim_keys: BTreeSet<Vec<u8>>,
     level_0_run_count: u8,
+    rollback_point: RollbackPoint,
+    needs_rollback: bool,
 }
 
 impl Tree {
     pub fn exists(directory: &Path) -> bool {
         directory.join(DIRECTORY_NAME).exists()
+    }
+
+    pub fn remove_directory(directory: &Path) -> io::Result<()> {
+        fs::remove_dir_all(directory.join(DIRECTORY_NAME))
     }
 
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
@@ -94,7 +102,10 @@ impl Tree {
             sequence,
             claim_keys: BTreeSet::new(),
             level_0_run_count: rand::random_range(LEVEL_0_RUN_COUNTS),
+            rollback_point: RollbackPoint::default(),
+            needs_rollback: false,
         };
+        tree.update_rollback_point()?;
         // Indexing the tables takes seconds, so it is left to the maintenance thread.
         tree.publish_version();
         let claims = tree
@@ -120,7 +131,7 @@ impl Tree {
         &mut self,
         records: impl Iterator<Item = Record<'a>>,
         checkpoint: Checkpoint,
-    ) -> Result<()> {
+    ) -> JobResult<()> {
         let sequence = self.sequence.next();
         let build_entry = |key: &[u8], value: Option<&[u8]>| match value {
             Some(value) => InternalValue::from_components(key, value, sequence, ValueType::Value),
@@ -129,27 +140,57 @@ impl Tree {
         let mut pacer = Pacer::new();
         let value_directory = self.path.join(lsm_tree::file::BLOBS_FOLDER);
         let mut writeback = Writeback::new(value_directory, self.is_urgent.clone());
+        let mut claim_changes = Vec::new();
         let entries = records.filter_map(|(key, value)| {
             pacer.yield_if_due();
             writeback.record_write(value.map_or(0, <[u8]>::len));
             if key[0] == CLAIMS_PREFIX {
-                if value.is_some() {
-                    self.claim_keys.insert(key.to_vec());
-                } else if !self.claim_keys.remove(key) {
+                if value.is_none() && !self.claim_keys.contains(key) {
                     return None;
                 }
+                claim_changes.push((key, value));
             }
             Some(build_entry(key, value))
         });
         let checkpoint = [checkpoint.next_segment, checkpoint.salt].map(u64::to_le_bytes);
         let checkpoint_entry = build_entry(CHECKPOINT_KEY, Some(checkpoint.as_flattened()));
         let files = (self.writer).flush_to_tables(entries.chain([checkpoint_entry]).map(Ok));
-        if let Some((tables, blob_files)) = files.with_path(&self.path)? {
-            self.writer
-                .register_tables(&tables, blob_files.as_deref(), None, &[], NEWEST)
-                .with_path(&self.path)?;
+        if let Some((tables, blob_files)) = self.check_write(files)? {
+            let result =
+                (self.writer).register_tables(&tables, blob_files.as_deref(), None, &[], NEWEST);
+            self.check_write(result)?;
         }
-        self.update_index()
+        // Only now, because the retry of a failed flush must write the same tombstones.
+        for (key, value) in claim_changes {
+            match value {
+                Some(_) => self.claim_keys.insert(key.to_vec()),
+                None => self.claim_keys.remove(key),
+            };
+        }
+        Ok(self.update_index()?)
+    }
+
+    /// Removes the output of a failed flush or compaction. It must succeed before the next one starts.
+    pub fn roll_back_failed_job(&mut self) -> JobResult<()> {
+        if self.needs_rollback {
+            (self.rollback_point.restore_files(&self.path))
+                .map_err(|error| JobError::from_engine(error, &self.path))?;
+            self.needs_rollback = false;
+            // A compaction can also fail after it has committed its version.
+            self.update_index()?;
+        }
+        Ok(())
+    }
+
+    /// Must receive the `result` of every call in which the engine writes.
+    fn check_write<T>(&mut self, result: lsm_tree::Result<T>) -> JobResult<T> {
+        self.update_rollback_point()?;
+        self.needs_rollback |= result.is_err();
+        result.map_err(|error| JobError::from_engine(error, &self.path))
+    }
+
+    fn update_rollback_point(&mut self) -> Result<()> {
+        (self.rollback_point.record_version(&self.path, &self.writer)).with_path(&self.path)
     }
 
     /// Indexes new tables, and makes the newest version visible to the reader.
@@ -167,25 +208,22 @@ impl Tree {
     }
 
     /// Runs one compaction if any is due, and returns whether it did.
-    pub fn run_compaction(&mut self) -> Result<bool> {
+    pub fn run_compaction(&mut self) -> JobResult<bool> {
         let version_id = self.writer.current_version().id();
         let strategy = Leveled::default()
             .with_l0_threshold(self.level_0_run_count)
             .with_table_target_size(self.get_target_table_bytes());
-        self.writer
-            .compact(Arc::new(strategy), NEWEST)
-            .with_path(&self.path)?;
+        self.check_write(self.writer.compact(Arc::new(strategy), NEWEST))?;
         self.update_index()?;
         Ok(self.writer.current_version().id() != version_id)
     }
 
     /// Merges all tables, and returns whether the garbage in value files changed. One run applies
     /// the deletions, and the following ones delete or rewrite their value files.
-    pub fn run_major_compaction(&mut self) -> Result<bool> {
+    pub fn run_major_compaction(&mut self) -> JobResult<bool> {
         let garbage_bytes = self.writer.stale_blob_bytes();
-        self.writer
-            .major_compact(self.get_target_table_bytes(), NEWEST)
-            .with_path(&self.path)?;
+        let table_bytes = self.get_target_table_bytes();
+        self.check_write(self.writer.major_compact(table_bytes, NEWEST))?;
         self.update_index()?;
         Ok(self.writer.stale_blob_bytes() != garbage_bytes)
     }

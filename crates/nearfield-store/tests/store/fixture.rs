@@ -15,6 +15,7 @@ pub struct TestStore {
     pub storage: DiskStorage,
     completions: Receiver<Result<SyncId, StorageError>>,
     last_sync: SyncId,
+    completed_sync: SyncId,
 }
 
 /// Returns settings with small segments, so that a test soon causes flushes and compactions.
@@ -42,6 +43,7 @@ impl TestStore {
             storage,
             completions,
             last_sync: SyncId(0),
+            completed_sync: SyncId(0),
         })
     }
 
@@ -53,7 +55,16 @@ impl TestStore {
 
     pub fn sync_writes(&mut self) {
         self.request_sync();
-        while self.completions.recv_timeout(TIMEOUT).unwrap().unwrap() < self.last_sync {}
+        while self.poll_completed_sync() < self.last_sync {
+            self.completed_sync = self.completions.recv_timeout(TIMEOUT).unwrap().unwrap();
+        }
+    }
+
+    /// Returns the newest completed sync, without waiting.
+    pub fn poll_completed_sync(&mut self) -> SyncId {
+        let ids = self.completions.try_iter().map(Result::unwrap);
+        self.completed_sync = ids.fold(self.completed_sync, SyncId::max);
+        self.completed_sync
     }
 }
 

@@ -1,0 +1,204 @@
+//! Fills the disk at each write of a store in turn.
+
+mod disk;
+#[path = "../store/fixture.rs"]
+mod fixture;
+
+use std::ops::Range;
+use std::{fs, thread};
+
+use nearfield_claims::{Storage, StorageError, Table};
+use nearfield_config::StoreSettings;
+use nix::errno::Errno;
+
+use disk::Disk;
+use fixture::{TestStore, build_settings, read_table, wait_for_first_compaction, wait_until};
+
+/// More than the calls of creating a store, or of a flush and the compaction after it.
+const MAX_CALL_COUNT: i64 = 100;
+
+/// Runs `test` for each call count. The runs mostly wait for retries, so they are concurrent.
+fn run_for_each_call(test: impl Fn(i64, Errno) + Sync) {
+    thread::scope(|scope| {
+        for call_count in 0..MAX_CALL_COUNT {
+            let errno = [Errno::ENOSPC, Errno::EDQUOT][call_count as usize % 2];
+            let test = &test;
+            let builder = thread::Builder::new().name(format!("call_count={call_count}"));
+            builder
+                .spawn_scoped(scope, move || test(call_count, errno))
+                .unwrap();
+        }
+    });
+}
+
+fn build_entry(index: u64) -> (Vec<u8>, Vec<u8>) {
+    let key = index.reverse_bits().to_be_bytes();
+    (key.to_vec(), key.repeat(75))
+}
+
+fn put_outcomes(store: &mut TestStore, indexes: Range<u64>) {
+    for (key, value) in indexes.map(build_entry) {
+        store.storage.put(Table::Outcomes, &key, &value).unwrap();
+    }
+}
+
+fn assert_outcomes(store: &TestStore, indexes: Range<u64>) {
+    for (key, expected) in indexes.map(build_entry) {
+        let actual = store.storage.get(Table::Outcomes, &key).unwrap();
+        assert_eq!(actual.as_deref(), Some(&expected[..]));
+    }
+}
+
+fn wait_for_space(store: &mut TestStore) {
+    wait_until("space returns", || {
+        store.storage.write_log().unwrap();
+        store.storage.get_free_bytes() > 0
+    });
+}
+
+#[test]
+fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
+    for restarts_while_full in [false, true] {
+        run_for_each_call(|call_count, errno| {
+            let disk = Disk::new();
+            // Below its floor, a store flushes and compacts after every deletion.
+            let settings = StoreSettings {
+                free_space_floor_bytes: u64::MAX,
+                ..build_settings()
+            };
+            let open_store =
+                || TestStore::open_with_settings(disk.get_path(), settings.clone()).unwrap();
+            let mut store = open_store();
+            let mut outcome_count: u64 = 0;
+            let mut write_batch = |store: &mut TestStore| {
+                put_outcomes(store, outcome_count..outcome_count + 1);
+                let [old_key, new_key] = [outcome_count, outcome_count + 1].map(u64::to_be_bytes);
+                for table in [Table::Claims, Table::Segments] {
+                    store.storage.delete(table, &old_key).unwrap();
+                    store.storage.put(table, &new_key, &[7; 300]).unwrap();
+                }
+                outcome_count += 1;
+                store.request_sync();
+            };
+            write_batch(&mut store);
+            disk.fill_after(call_count, errno);
+            wait_until("a write fails", || {
+                write_batch(&mut store);
+                disk.has_failed_call()
+            });
+            if restarts_while_full {
+                // Each batch has one outcome and one sync.
+                let synced_count = store.poll_completed_sync().0;
+                drop(store);
+                return assert_outcomes(&open_store(), 0..synced_count);
+            }
+            let read_version_id = || {
+                let pointer = fs::read(disk.get_path().join("tree/current")).unwrap();
+                u64::from_le_bytes(*pointer.first_chunk().unwrap())
+            };
+            let version_id = read_version_id();
+            disk.free_space();
+            wait_until("flushes resume", || {
+                write_batch(&mut store);
+                read_version_id() > version_id + 4
+            });
+            store.sync_writes();
+            assert_outcomes(&store, 0..outcome_count);
+            drop(store);
+            let store = open_store();
+            assert_outcomes(&store, 0..outcome_count);
+            for table in [Table::Claims, Table::Segments] {
+                let entry_count = read_table(&store.storage, table).unwrap().len();
+                assert_eq!(entry_count, 1, "a deletion in {table:?} was lost");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
+    let disk = Disk::new();
+    let mut store = TestStore::open(disk.get_path()).unwrap();
+    wait_for_first_compaction(disk.get_path());
+    disk.fill_after(0, Errno::ENOSPC);
+    // More than one log file holds.
+    put_outcomes(&mut store, 0..120);
+    store.sync_writes();
+    let last_sync = store.poll_completed_sync();
+    assert_eq!(store.storage.get_free_bytes(), 0);
+
+    put_outcomes(&mut store, 120..1000);
+    store.request_sync();
+    assert_eq!(store.poll_completed_sync(), last_sync);
+    assert_outcomes(&store, 0..1000);
+
+    disk.free_space();
+    wait_for_space(&mut store);
+    wait_until("the sync completes", || {
+        store.poll_completed_sync() > last_sync
+    });
+    drop(store);
+    assert_outcomes(&TestStore::open(disk.get_path()).unwrap(), 0..1000);
+}
+
+#[test]
+fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
+    let disk = Disk::new();
+    let mut store = TestStore::open(disk.get_path()).unwrap();
+    wait_for_first_compaction(disk.get_path());
+    put_outcomes(&mut store, 0..120);
+    disk.fill_after(2, Errno::EDQUOT);
+    store.sync_writes();
+    wait_until("the store is full", || store.storage.get_free_bytes() == 0);
+    let count_value_files = || {
+        fs::read_dir(disk.get_path().join("tree/blobs"))
+            .unwrap()
+            .count()
+    };
+    wait_until("the partial file is deleted", || count_value_files() == 0);
+    disk.free_space();
+    wait_for_space(&mut store);
+    assert_eq!(count_value_files(), 1);
+}
+
+#[test]
+fn a_write_to_a_store_with_free_bytes_is_logged_and_restarts_can_sync() {
+    let disk = Disk::new();
+    let mut store = TestStore::open(disk.get_path()).unwrap();
+    wait_for_first_compaction(disk.get_path());
+    disk.fill_after(0, Errno::ENOSPC);
+    let mut admitted_count = 0;
+    while admitted_count < 1000 && store.storage.get_free_bytes() > 0 {
+        put_outcomes(&mut store, admitted_count..admitted_count + 1);
+        admitted_count += 1;
+    }
+    put_outcomes(&mut store, admitted_count..1000);
+    store.storage.write_log().unwrap();
+    for restart_index in 0..3 {
+        drop(store);
+        store = TestStore::open(disk.get_path()).unwrap();
+        assert_outcomes(&store, 0..admitted_count);
+        assert_eq!(store.storage.get_free_bytes(), 0);
+        (store
+            .storage
+            .put(Table::Metadata, &[restart_index], &[7; 500]))
+        .unwrap();
+        store.sync_writes();
+    }
+}
+
+#[test]
+fn a_full_disk_during_creation_leaves_no_corrupt_store() {
+    run_for_each_call(|call_count, errno| {
+        let disk = Disk::new();
+        disk.fill_after(call_count, errno);
+        let error = TestStore::open(disk.get_path()).err();
+        assert!(
+            matches!(error, None | Some(StorageError::Io(_))),
+            "{error:?}"
+        );
+        assert!(call_count < MAX_CALL_COUNT - 1 || error.is_none());
+        disk.free_space();
+        TestStore::open(disk.get_path()).unwrap();
+    });
+}
