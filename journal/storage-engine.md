@@ -63,6 +63,42 @@ and the engine's strategy trait cannot be implemented outside it. The cost is a 
 `mprotect`: the benchmark's 450 threads share one address space, and real nodes do not. The runs above set
 `MALLOC_TOP_PAD_`.
 
+## Space that vanishes during a write
+
+An audit filled a node's disk from another program, and the node exited with `ENOSPC` in `tree/`. The store checked free space
+before each job and treated every write error as fatal. Our tests filled only the `max_bytes` quota, so no write had ever failed.
+
+Reproducing it showed a more frequent exit: the last frame of a segment crosses the end of the preallocated file, and a segment
+grows further while the previous flush waits for space.
+
+**Tree.** A job that fails with `ENOSPC` or `EDQUOT` is rolled back and repeated. We classify by error code, because a second
+`statvfs` misses quotas and space that has returned. A plain retry would have been wrong in three ways:
+
+- The flush removed keys from its set of flushed claims as it went, so the retry omitted their tombstones.
+- The engine syncs after it renames `current`. If that fails, the disk names a manifest that the retry truncates.
+- The engine leaves partial files until the next start, and may hold their descriptors. We truncate and delete them.
+
+**Log.** Blocks are allocated when a record is appended. A grant is sent without a sync, so it must reach the file: the store
+reports full while it still has 16 KiB, and ends the frame before a record that does not fit. Such a record waits in memory with
+its sync. We rejected two options without building them. Blocking the event loop would stop reads and lease renewals. A reserve
+file that is deleted on `ENOSPC` gives its blocks to the program that is filling the disk.
+
+A failed overwrite or `fdatasync` of the log stays fatal: the first would leave a grant unlogged, and after the second the kernel
+may have dropped the pages.
+
+`tests/full_disk` replaces `write`, `pwrite64`, `fsync` and `posix_fallocate`, and fails each of the first 100 calls in turn. It
+fails if either of the first two corrections above is removed. We also ran three compute nodes, each on a 300 MiB ext4 image with
+an 8 MB floor, under `bench --rate 1500 --duration 60s`, while `fallocate` and `dd` filled the disks. One run each:
+
+| Build | Segment | Fills | Node exits | Failed requests or violations |
+|---|---|---|---|---|
+| Before | 1 MiB | 49, of up to 4 s | 6 in the log, 1 in the tree | 0 |
+| After | 1 MiB | 45 | 0 | 0 |
+| After | 8 MiB | 48 | 0 | 0 |
+| After | 64 KiB | 52 | 0 | 0 |
+| After | 128 KiB | 1,600, of up to 0.1 s | 0 | 0 |
+| After, with controllers, routers and logs on one tmpfs | 256 KiB | 10 | 0 | 0 |
+
 ## Log layout
 
 `disk-sync`, one 4 s run each on a busy machine, so only the order is reliable:
