@@ -83,6 +83,10 @@ reports full while it still has 16 KiB, and ends the frame before a record that 
 its sync. We rejected two options without building them. Blocking the event loop would stop reads and lease renewals. A reserve
 file that is deleted on `ENOSPC` gives its blocks to the program that is filling the disk.
 
+We assumed that a waiting sync delays only its own writes. With a 40 MB result running while all disks filled, 600 of 600 requests
+for saved results timed out. The replica forgot its recent writes on a timer, and made every read wait for the sync of the newest
+forgotten one. It now keeps them until they are synced, and all 600 are served.
+
 A failed overwrite or `fdatasync` of the log stays fatal: the first would leave a grant unlogged, and after the second the kernel
 may have dropped the pages.
 

@@ -129,6 +129,10 @@ impl<S: Storage> Database<S> {
         self.completed_sync = self.completed_sync.max(id);
     }
 
+    pub fn rotate_recent_writes(&mut self) {
+        self.recent_writes.rotate_if_synced(self.completed_sync);
+    }
+
     /// Writes the log, and requests the sync that was scheduled since the last flush.
     pub fn flush(&mut self) -> StorageResult {
         // A full store flushes its buffered deletions in `write_log`, which releases their space.

@@ -85,8 +85,17 @@ impl RecentWrites {
         )
     }
 
+    /// Rotates unless that would forget a write after `completed_sync`. Every read of an older
+    /// outcome would then wait for that write's sync, which a full disk delays indefinitely.
+    pub fn rotate_if_synced(&mut self, completed_sync: SyncId) {
+        let last_write = self.previous.writes.last();
+        if last_write.is_none_or(|write| write.sync <= completed_sync) {
+            self.rotate();
+        }
+    }
+
     /// Forgets the writes from before the previous rotation.
-    pub fn rotate(&mut self) {
+    fn rotate(&mut self) {
         std::mem::swap(&mut self.current, &mut self.previous);
         let Interval { writes, indexes } = &mut self.current;
         self.first_sequence += writes.len() as u64;
@@ -105,5 +114,23 @@ impl RecentWrites {
                 let index = indexes.find(hash, |index| writes[*index as usize].key == key)?;
                 Some(&writes[*index as usize])
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pending_sync_delays_only_reads_of_its_own_writes() {
+        let [synced_key, unsynced_key] = [1, 2].map(|byte| Key([byte; 32]));
+        let mut writes = RecentWrites::default();
+        writes.push(synced_key, Ballot::default(), SyncId(1));
+        writes.push(unsynced_key, Ballot::default(), SyncId(2));
+        (0..3).for_each(|_| writes.rotate_if_synced(SyncId(1)));
+        assert_eq!(writes.get_sync(synced_key), SyncId(1));
+        assert_eq!(writes.get_sync(unsynced_key), SyncId(2));
+        writes.rotate_if_synced(SyncId(2));
+        assert!(!writes.contains(unsynced_key, Ballot::default()));
     }
 }

@@ -66,6 +66,10 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 /// **prefix** of all writes in call order, across tables. That prefix includes every write before
 /// the last [`write_log`](Storage::write_log) if only the process died, and every write before the
 /// last completed [`request_sync`](Storage::request_sync) in any case.
+///
+/// The exception is a full disk. A write may then stay in memory, and delay later syncs, until a
+/// `write_log` finds space. A small write made while
+/// [`get_free_bytes`](Storage::get_free_bytes) is positive never does.
 pub trait Storage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 
@@ -83,7 +87,7 @@ pub trait Storage {
     ) -> Result<(), StorageError>;
 
     /// Hands all earlier writes to the operating system. It is called at most once per event batch,
-    /// and only after a write.
+    /// and only after a write or while the disk is full.
     fn write_log(&mut self) -> Result<(), StorageError>;
 
     /// Starts syncing all writes before the preceding [`write_log`](Storage::write_log), without
