@@ -2,11 +2,13 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nix::errno::Errno;
+use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -22,6 +24,9 @@ pub(crate) const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The kernel accepts no more than this beyond what it has sent. Further segments stay in the face's
 /// queue, where small packets overtake them.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// With 64 KiB packets, as on loopback, the default receive window can shrink below one packet. The
+/// sender then waits 200 ms for its probe timer. See `journal/one-host-latency.md`.
+const MIN_RECEIVE_BUFFER_BYTES: c_int = 1 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -116,10 +121,24 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     }
 }
 
+/// Raising the low-water mark grows the buffer, and restoring it does not shrink it. `SO_RCVBUF` would
+/// end the kernel's automatic tuning, and is capped by `rmem_max`.
+fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    for byte_count in [MIN_RECEIVE_BUFFER_BYTES, 1] {
+        let (value, size) = ((&raw const byte_count).cast(), size_of::<c_int>() as _);
+        // SAFETY: `value` points to `size` bytes that outlive the call.
+        Errno::result(unsafe {
+            libc::setsockopt(stream.as_raw_fd(), SOL_SOCKET, SO_RCVLOWAT, value, size)
+        })?;
+    }
+    Ok(())
+}
+
 fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    grow_receive_buffer(&stream)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(silence_timeout)
@@ -173,4 +192,27 @@ pub(crate) async fn connect_stream(
         }
     }
     Err(last_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[test]
+    fn receive_buffer_is_large_and_one_byte_wakes_its_reader() -> anyhow::Result<()> {
+        crate::create_runtime()?.block_on(async {
+            let listener = bind_listener("127.0.0.1:0".parse()?)?;
+            let address = listener.local_addr()?.to_string();
+            let mut writer = connect_stream(&address, None, NODE_SILENCE_TIMEOUT).await?;
+            let (mut reader, _) = accept_stream(&listener, NODE_SILENCE_TIMEOUT).await;
+            let buffer_bytes = SockRef::from(&reader.0).recv_buffer_size()?;
+            assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
+            writer.write_u8(7).await?;
+            let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;
+            assert_eq!(byte, 7);
+            Ok(())
+        })
+    }
 }
