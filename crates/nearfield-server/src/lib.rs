@@ -22,8 +22,8 @@ pub use handshake::{DeviceCredentials, connect_device};
 pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{
-    Runtime, Task, consume_budget, create_runtime, create_work_spawner, request_short_time_slice,
-    sleep_until, spawn_scoped_task, spawn_task,
+    Runtime, Task, consume_budget, create_runtime, create_work_spawner, request_batch_scheduling,
+    request_short_time_slice, sleep_until, spawn_scoped_task, spawn_task,
 };
 pub use socket::{BoxedStream, Socket, Stream};
 pub use yielding_stream::{YieldingStream, grow_buffer};

@@ -26,7 +26,7 @@ use slab::Slab;
 use poller::Poller;
 pub(crate) use poller::{Direction, Registration};
 use queue::RunQueue;
-pub use scheduling::request_short_time_slice;
+pub use scheduling::{request_batch_scheduling, request_short_time_slice};
 pub(crate) use timers::Timer;
 use timers::TimerQueue;
 pub use timers::sleep_until;

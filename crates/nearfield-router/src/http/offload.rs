@@ -1,5 +1,6 @@
 //! Keeps work on large buffers off the event loop. See `journal/http-uploads.md`.
 
+use nearfield_server::request_batch_scheduling;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -18,6 +19,7 @@ pub(crate) async fn offload_work<T: Send + 'static>(
         .await;
     let task = spawn_blocking(move || {
         let _permit = permit;
+        request_batch_scheduling();
         work()
     });
     task.await.expect("a panic aborts the process")

@@ -27,3 +27,17 @@ pub fn request_short_time_slice() {
         }
     }
 }
+
+/// Stops this thread, when it wakes, from preempting the event loop that woke it. Its share of the
+/// CPU does not change, so it cannot starve. See `journal/http-uploads.md`.
+///
+/// The threads and processes that it starts inherit the policy. It does nothing if the thread has
+/// been given another policy.
+pub fn request_batch_scheduling() {
+    // SAFETY: an all-zero `sched_param` is valid, and it outlives the call.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
+    }
+}
