@@ -104,8 +104,8 @@ So on an idle host the release's NDN uploads were usually within 2 ms already. T
 profiles show few long turns. Each keeps further threads busy (hashing, parsing, three stores' flushes),
 and this kernel packs threads onto few cores, so the likely cause is event loops waiting for a core.
 Giving each node its own cores took only 0.7 ms from results, so that is not proven to be all of it. Not
-tried: hashing an HTTP body while it arrives, and `vmsplice` for the hand-over to a worker, which takes
-0.55 ms per MB.
+tried: `vmsplice` for the hand-over to a worker, which takes 0.55 ms per MB.
+[http-uploads.md](http-uploads.md#hashing-while-the-body-arrives) has the later work on HTTP bodies.
 
 ## Large inline parameters
 

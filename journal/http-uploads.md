@@ -47,3 +47,50 @@ threads 4%. Removing multer's copy would therefore gain little. The next step wo
 
 The event loop now fills the body buffer itself, 128 KiB per turn, and the allocator's purge thread frees it. See
 [blob-transfer.md](blob-transfer.md).
+
+## Hashing while the body arrives
+
+Those uploads had a cached result. A call with a new 64 MiB blob reached 289 MB/s, or 232 ms, of which the executor's pull
+takes about 128 ms. The other 104 ms were reading, multer's copy and hashing, in sequence.
+
+The event loop still makes the one copy, and now splits each MiB off its buffer. Another thread rejoins that batch without
+copying, finds the boundaries and hashes it while the next arrives. A permit is held for one batch, never while the client is
+awaited. multer parses only complete part heads, so its first-chunk fault cannot occur. A differential test found one
+difference: multer drops the start of a part without headers, which is now refused.
+
+Each table is one series of alternating runs of `blob-transfer --kinds http-blob --sizes 67108864 --rounds 1
+--phase-duration 3s`, with medians and ranges. The host was shared, so each added p99 is uncertain by about 1 ms.
+
+| Five runs, load average 18 to 31 | MB/s | Added p99, ms | Kept |
+|---|---|---|---|
+| Before | 235 (176 to 298) | 0.6 (-1.6 to 3.6) | |
+| Overlap | 331 (220 to 401) | 1.9 (0.3 to 3.0) | yes |
+| Overlap, with the copy on the other thread | 329 (290 to 374) | 2.1 (-0.9 to 2.7) | no: no gain, and queued chunks pin hyper's buffers outside the budget |
+| Overlap, in batches of 256 KiB | 313 (267 to 352) | 1.5 (0.5 to 2.6) | no |
+| Overlap, every blocking pool at nice 10 | 327 (145 to 353) | 1.6 (0.6 to 4.0) | no: no gain, and the slowest run |
+| Overlap, every blocking pool as `SCHED_BATCH` | 367 (239 to 377) | 1.0 (0.0 to 3.8) | in part |
+
+The edge router's peak memory fell from 212 MB to 89 MB, so the guess that multer's copy cost little was wrong for memory.
+
+The overlap by itself seemed to raise the p99. The likely cause is that it wakes a thread 64 times per upload, and each
+wakeup can preempt the event loop. A `SCHED_BATCH` thread does not preempt when it wakes, and keeps its CPU share.
+
+| Seven runs, load average 5 to 54 | MB/s | Added p99, ms | Kept |
+|---|---|---|---|
+| Before | 289 (188 to 302) | 0.5 (-1.1 to 5.1) | |
+| Overlap | 374 (279 to 415) | 1.3 (0.1 to 21.5) | yes |
+| Overlap, `SCHED_BATCH` for a router's offloaded work | 378 (345 to 400) | 0.3 (-0.1 to 1.6) | yes |
+| The same, and for blob assembly | 389 (233 to 408) | 0.5 (0.1 to 0.8) | no |
+| The same for every blocking pool | 376 (288 to 399) | 0.7 (0.3 to 1.3) | no |
+
+The last two gain nothing more, and a compute node's functions would inherit the policy from its pool. In a noisier series
+of six runs the old code had 277 MB/s and 0.6 ms, two builds of the overlap 296 and 308 MB/s and 1.4 and 1.3 ms, and
+`SCHED_BATCH` for every pool 357 MB/s and 0.6 ms.
+
+**Missed:** 500 MB/s. The pull alone runs at about 520 MB/s and starts after the upload. Reaching the goal needs the request
+to be forwarded before its blobs are complete.
+
+**Not shown:** a lower p99 than before. The old code's 2.8 ms on an idle host did not reproduce above this host's noise.
+Neither did the 3.7 ms of 16 MB of JSON, whose parser needs the whole body: it had 0.8 ms (-1.1 to 4.0) unchanged, 2.8 ms
+(0.2 to 4.6) with every pool as `SCHED_BATCH` and 0.5 ms (-2.2 to 1.9) at nice 10, all at 64 to 66 MB/s. In a scheduler
+trace of one such run, an event loop waited over 0.5 ms behind a pool thread only once.
