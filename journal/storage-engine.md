@@ -87,6 +87,12 @@ We assumed that a waiting sync delays only its own writes. With a 40 MB result r
 for saved results timed out. The replica forgot its recent writes on a timer, and made every read wait for the sync of the newest
 forgotten one. It now keeps them until they are synced, and all 600 are served.
 
+A restarted node must sync before it serves. A fixed restart reserve of 16 KiB did not hold the deletions of a partly stored 60 MB
+result: after all three nodes were killed on full disks, 600 of 600 saved results were unavailable. With 1/32 of a segment all were
+served. Restarting the three in quick succession instead still leaves them catching up until space returns, and 1/8 of a segment
+did not change that. The first node probably copies the large result from a peer that has it in memory. With 64 KiB segments,
+4 of 5 restarts of a whole cluster on full disks stalled too, on exhausted logs; with 8 MiB, none of 3 did.
+
 A failed overwrite or `fdatasync` of the log stays fatal: the first would leave a grant unlogged, and after the second the kernel
 may have dropped the pages.
 

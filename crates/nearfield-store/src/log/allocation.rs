@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 use super::LogFiles;
 use crate::error::Result;
 
-/// Left unused on a full disk, because a restarted node must sync a few records before it serves.
-const RESTART_RESERVE_BYTES: u64 = 16 << 10;
+/// This fraction of a segment stays unused on a full disk. Before a restarted node serves, it must
+/// sync its incarnation, the outcomes that it missed and the deletion of partly stored results.
+const RESTART_RESERVE_DIVISOR: u64 = 32;
+const MIN_RESTART_RESERVE_BYTES: u64 = 16 << 10;
 /// A file grows by this fraction of a segment more than it must, to save system calls.
 const GROWTH_DIVISOR: u64 = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,7 +29,7 @@ impl Allocation {
         Ok(Self {
             segment,
             file_length,
-            restart_reserve_bytes: RESTART_RESERVE_BYTES.min(unused_bytes / 2),
+            restart_reserve_bytes: get_restart_reserve_bytes(files).min(unused_bytes / 2),
             next_attempt_time: Instant::now(),
         })
     }
@@ -36,15 +38,20 @@ impl Allocation {
     pub fn ensure_length(&mut self, files: &LogFiles, segment_length: u64) -> Result<bool> {
         let required_length = segment_length + self.restart_reserve_bytes;
         if required_length > self.file_length && Instant::now() >= self.next_attempt_time {
-            let new_length =
-                segment_length + RESTART_RESERVE_BYTES + files.segment_bytes / GROWTH_DIVISOR;
+            let new_length = segment_length
+                + get_restart_reserve_bytes(files)
+                + files.segment_bytes / GROWTH_DIVISOR;
             if files.allocate_range(self.segment, self.file_length..new_length)? {
                 self.file_length = new_length;
-                self.restart_reserve_bytes = RESTART_RESERVE_BYTES;
+                self.restart_reserve_bytes = get_restart_reserve_bytes(files);
             } else {
                 self.next_attempt_time = Instant::now() + RETRY_INTERVAL;
             }
         }
         Ok(required_length <= self.file_length)
     }
+}
+
+fn get_restart_reserve_bytes(files: &LogFiles) -> u64 {
+    MIN_RESTART_RESERVE_BYTES.max(files.segment_bytes / RESTART_RESERVE_DIVISOR)
 }
