@@ -283,7 +283,7 @@ impl Device {
                 }
             }
         }
-        if !self.is_routed && !self.calls.is_empty() {
+        if !self.calls.is_empty() {
             self.links.dial_next_edge(now, out);
         }
     }

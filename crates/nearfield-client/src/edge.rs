@@ -12,11 +12,12 @@ pub struct Edge {
 }
 
 /// Returns the indexes of a device's failover list among `edge_count` edge routers: `preferred`,
-/// its neighbour, then distant ones. Consecutive edge routers share a zone, so the distant ones
-/// cover the loss of a whole zone.
+/// a near one, then distant ones. Consecutive edge routers share a machine and a zone, so the near
+/// one covers the loss of a machine, and the distant ones that of a zone.
 pub fn select_edges(preferred: usize, edge_count: usize) -> Vec<usize> {
     let mut indexes = Vec::new();
-    for offset in [0, 1, edge_count / 2, edge_count / 4, edge_count * 3 / 4] {
+    for eighths in [0, 1, 4, 2, 6] {
+        let offset = (edge_count * eighths).div_ceil(8);
         let Some(index) = (preferred + offset).checked_rem(edge_count) else {
             break;
         };
@@ -25,4 +26,16 @@ pub fn select_edges(preferred: usize, edge_count: usize) -> Vec<usize> {
         }
     }
     indexes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failover_list_is_spread_and_has_no_duplicate() {
+        assert_eq!(select_edges(390, 400), [390, 40, 190, 90, 290]);
+        assert_eq!(select_edges(1, 3), [1, 2, 0]);
+        assert!(select_edges(0, 0).is_empty());
+    }
 }

@@ -246,13 +246,29 @@ fn leaves_a_closed_edge_at_once_and_returns_when_idle() {
 }
 
 #[test]
+fn connects_to_a_spare_edge_but_stays_if_the_probe_is_answered() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(first);
+    harness.advance_to(150);
+    let second = harness.accept_dial("b");
+    harness.advance_to(199);
+    harness.advance_responsively_to(first, 1_000);
+    assert!(harness.out.take_frames(second).is_empty());
+    harness.send_data(first, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+    harness.submit(2, build_request());
+    assert_eq!(harness.out.dials.last(), Some(&("b".into(), None)));
+}
+
+#[test]
 fn leaves_two_silent_edges_within_300_ms_and_ignores_a_stale_failure() {
     let (mut harness, first) = Harness::start();
     harness.advance_to(10_000);
     harness.submit(1, build_request());
-    harness.advance_to(10_199);
+    harness.advance_to(10_149);
     assert_eq!(harness.out.dials.len(), 1);
-    harness.advance_to(10_250);
+    harness.advance_to(10_200);
     let third = harness.accept_dial("c");
     let interest = harness.take_interest(third);
     harness.send_nack(first, &interest, ErrorCode::ProgressTimeout);

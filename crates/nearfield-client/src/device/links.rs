@@ -171,7 +171,8 @@ impl Links {
         }
     }
 
-    /// Dials the next edge, if none is healthy and the previous dial has had its time.
+    /// Dials the next edge, if the previous dial has had its time and each edge is unhealthy or has
+    /// used half of the time for its probe. The handshake thus overlaps the rest of that time.
     pub fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
         if self.get_dial_timeout() <= now {
             self.connections.push(None);
@@ -191,11 +192,16 @@ impl Links {
     }
 
     fn get_dial_timeout(&self) -> Time {
-        let dialed_count = self.connections.len();
-        if dialed_count == self.edges.len() || (0..dialed_count).any(|edge| self.is_healthy(edge)) {
-            Time::MAX
-        } else {
-            self.next_dial
+        if self.connections.len() == self.edges.len() {
+            return Time::MAX;
         }
+        let open_connections = self.connections.iter().flatten();
+        open_connections
+            .filter(|connection| connection.is_healthy())
+            .map(|connection| match connection.liveness {
+                Liveness::Probed => connection.liveness_changed + self.probe_interval / 2,
+                _ => Time::MAX,
+            })
+            .fold(self.next_dial, Time::max)
     }
 }
