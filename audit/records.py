@@ -90,6 +90,7 @@ class Heartbeat:
     alive_at: float
     orphaned_for: float = 0
     spawned_at: float = 0  # When the executor's process started.
+    existed_at: float = 0  # When it last had not exited; after `alive_at` if SIGKILL was pending.
 
 
 @dataclass(slots=True)

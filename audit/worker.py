@@ -6,6 +6,7 @@ It implements the worker protocol of docs/functions.md, and records its executio
 import hashlib
 import json
 import os
+import re
 import secrets
 import signal
 import socket
@@ -27,21 +28,35 @@ def read_process_status(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
 
 
-class Executor:
-    """The compute node's process, which is the parent of this worker's reaper."""
+def has_pending_sigkill(status_text: str) -> bool:
+    """Tests the thread's and the process's pending signals in the text of /proc/PID/status."""
+    masks = re.findall(r"^(?:SigPnd|ShdPnd):\s+([0-9a-f]+)$", status_text, re.MULTILINE)
+    return any(int(mask, 16) & (1 << (signal.SIGKILL - 1)) for mask in masks)
 
-    def __init__(self) -> None:
-        self.pid = int(read_process_status(os.getppid())[1])
+
+class Executor:
+    """A compute node's process."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
         self._start_ticks = read_process_status(self.pid)[19]
         self.name = f"{socket.gethostname()}:{self.pid}:{self._start_ticks}"
         self.start_seconds = int(self._start_ticks) / os.sysconf("SC_CLK_TCK")
 
-    def is_alive(self) -> bool:
+    def has_exited(self) -> bool:
         try:
             status = read_process_status(self.pid)
         except OSError:
-            return False
-        return status[0] not in "ZX" and status[19] == self._start_ticks
+            return True
+        return status[0] in "ZX" or status[19] != self._start_ticks
+
+    def is_alive(self) -> bool:
+        """A process with SIGKILL pending runs no further instruction, even if it cannot exit."""
+        try:
+            status_text = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            status_text = ""
+        return not (has_pending_sigkill(status_text) or self.has_exited())
 
 
 class Worker:
@@ -50,7 +65,8 @@ class Worker:
         self._version = version
         self._clock = Clock(history_directory)
         self._recorder = Recorder(history_directory)
-        self._executor = Executor()
+        # The compute node is the parent of this worker's reaper.
+        self._executor = Executor(int(read_process_status(os.getppid())[1]))
         self._socket = socket.socket(fileno=0)
 
     def serve_requests(self) -> None:
@@ -103,6 +119,8 @@ class Worker:
         while True:
             # Reading the time first keeps `alive_at` a lower bound if this process is paused.
             now = self._clock.get_time()
+            if not self._executor.has_exited():
+                heartbeat.existed_at = now
             if self._executor.is_alive():
                 heartbeat.alive_at = now
             else:
