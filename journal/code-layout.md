@@ -29,7 +29,8 @@ and in a position-independent executable each process has a private, cold copy.
 
 ## Choice
 
-- Huge pages are the default on a crowded `up`: they cost nothing.
+- Huge pages are the default on a crowded `up`: they cost nothing. `MADV_COLLAPSE` failed on Linux 6.18, so `up` evicts
+  the executable from the page cache and reads it back under `MADV_HUGEPAGE`.
 - A fixed address is the feature `fixed-address`, and off. A node on its own machine has warm caches, so production would
   lose a protection and gain nothing.
 - Profile-guided optimization is `deploy/build-profiled.sh`. A committed profile would go stale with every change of the

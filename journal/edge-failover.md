@@ -56,3 +56,21 @@ deadline, and under load its timer fired up to 1.1 ms after it. The margin is no
 hand-offs per call; a whole first-seen call from Python to a function that does no work took 0.57 ms at
 best. In return, a caller that blocks its executor, or holds Python's interpreter lock, delays neither
 probes nor uploads. A client on the caller's runtime was not built.
+
+## Losing a machine with 16 edge routers
+
+On separate machines with TLS, the slowest device waited 401 ms. Its second choice was the next edge router, on the same lost machine,
+which cost 50 ms. The handshake then began only after the verdict, for 1,200 devices at once. The second choice is now an eighth of the
+way round the cluster, and dialing starts when half of the probe's time has passed. Starting sooner would turn every short stall of an
+edge router into a burst of handshakes.
+
+The two changes were measured together, in alternating runs on one cluster of 22 machines that lost 16 edge routers and a zone router:
+
+| ms | Before | After |
+|---|---|---|
+| p99.9, worst of four load machines | 324, 320, 310 | 244, 257, 246 |
+| Slowest request after the fault's first second | 368, 320, 323 | 266, 276, 251 |
+| Slowest request in that second | 365, 333, 331 | 275, 368, 330 |
+
+The first second did not improve. The likely cause is that a moved request can meet the silent zone router next, before its new edge
+router has noticed that one.

@@ -41,7 +41,9 @@ poll interval, at 120,000 requests/s on 3 edges, 3 zone routers and 6 compute no
 
 Before the shared timerfd, compute nodes gained nothing from it (4.90 → 4.86 cores at 0.5 ms), because each execution's own
 timer interrupted them. At port load, 0.1 or 0.2 ms on the zone routers saved no CPU: the sleep costs what the saved
-wake-ups did. So batching starts at 32 frames a batch.
+wake-ups did. So batching needs large batches: at first 32 frames and at most 1 ms. At 600,000 requests/s that gave a p99
+of 51, 54 and 51 ms with cores to spare. With 24 frames and 0.6 ms, later 10 s runs on another machine gave 45 and 35 ms; the two
+settings were not alternated.
 
 A rule on the frame rate alone would have been wrong. Callers that wait for each reply produce a high rate with a few
 requests, and 64 of them would be capped at 64 requests per interval. The interval is therefore also limited by the number

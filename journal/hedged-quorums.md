@@ -54,3 +54,16 @@ The logs do not show the cause, but this fault fits them. Any other message from
 the one that tells attached nodes that the run has ended. The third copy was then dropped, and an attached node that was itself the third
 replica had to report its own gap before it could answer. That normally costs one round trip. With three of its six observers lost, it
 waited for the next poll and retransmission instead. The third copy now precedes those messages.
+
+## An adaptive delay
+
+On a shared disk or a saturated host nearly every round exceeds 4 ms, so the third replica was always asked, just when the extra load
+hurt most. The delay now rises 0.4 ms with each overdue round and falls 0.1 ms with each other one, which settles where a fifth are overdue.
+
+| First-seen p99, ms | Fixed | Adaptive |
+|---|---|---|
+| Port load on one disk, 12 s, alternating | 176, 52, 47 (16.5 compute cores) | 59, 50, 45 (15.7) |
+| 600,000 requests/s, 10 s, alternating | 545, 52, 52 | 51, 54, 51 |
+| 24 separate machines that burn CPU | 55 | 55, 58, 58 |
+
+It removes the collapses rather than moving the typical run, and may cost 2 to 3 ms on a slow network, where early hedges did help.

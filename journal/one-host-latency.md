@@ -36,7 +36,7 @@ slots, which caused more dialing.
 | Huge pages for glibc's heap | At most 2% of compute CPU |
 | Huge pages for the code | Inconclusive: the benchmark machine did not map them. |
 | No address randomization, so that processes share branch history | 4% of compute CPU. Not worth the protection. |
-| A direct epoll or io_uring loop | Not built. tokio is 6% of a compute node and 13% of an edge, about 2 cores in all. |
+| A direct epoll or io_uring loop | Left for the second pass. tokio was 6% of a compute node and 13% of an edge, about 2 cores in all. |
 
 ## Trade-offs
 
@@ -44,15 +44,37 @@ slots, which caused more dialing.
 |---|---|---|---|
 | Placement (`router.placement`) | In-zone replica: p99 26.5, 26.5 ms, 15.0 to 15.4 compute cores | Least-loaded: 32.9, 32.7 ms, 18.0 cores | A non-replica needs three remote replicas. |
 | Grants (`compute.sync_grants_first`) | Overlap, as above | Sync first: 26.8, 27.0 ms, 17.5 cores on tmpfs | It asks all three replicas, and on a disk adds a second sync to the path. |
-| Copyset width (`control.copyset_width`) | 10: p99 30.6, 28.5 ms, 16.1, 15.8 cores | 2: 29.1, 25.4 ms, 15.1, 15.0 cores | Narrow is faster, though its second run also had less steal. But then a node's data has two sources and one copyset to move, and one pair of failures takes all of it offline. Repair time was not measured. |
+| Copyset width (`control.copyset_width`) | 10: p99 30.6, 28.5 ms, 16.1, 15.8 cores | 2: 29.1, 25.4 ms, 15.1, 15.0 cores | Narrow is faster, though its second run also had less steal. But then a node's data has two sources and one copyset to move, and one pair of failures takes all of it offline. [copyset-width.md](copyset-width.md) has the repair times. |
 | `compute.hedge_delay` | 4 ms | 20 ms: about 0.2 fewer cores | On [separate machines](separate-machines.md) 20 ms had the worse p99. |
 
-## Where it ends
+## The first release
 
-Short quiet runs reach 25 ms; the 120 s run gives 29. Compute nodes use a core more once their stores hold flushed
-tables, and the host runs at 81% with no slack for steal.
+Short quiet runs reached 25 ms, and the 120 s run 29. Compute nodes used a core more once their stores held flushed
+tables. The host sustained five times the traffic: at 120,000/s on 15 nodes the profile was 37% socket calls, 13% lookups of
+absent keys on three replicas, 13% flush and compaction, and flat otherwise.
 
-Ten times the traffic would need about 45 µs of compute CPU per new request. At 120,000/s on 15 nodes the profile was 37%
-socket calls, 13% lookups of absent keys on three replicas, 13% flush and compaction, and flat otherwise. Five times is what
-the host sustains. Nodes shed load by slots and queues, not by event-loop delay, so with a thousand sleeping slots per node a
-saturated event loop misses deadlines instead of answering busy.
+## Second pass
+
+[Our own event loop](event-loop.md), [the outcome index](outcome-index.md) and [code layout](code-layout.md) each have their own
+gain. Together with the first pass they take the host from the baseline's 28.7 cores to 22.5, and p99 from 31 to 22 ms. Batching
+and [the adaptive hedge](hedged-quorums.md) then carried ten times the traffic. Latency is very sensitive to the last cores: 2.5 more
+add over 3 ms at p99, and so does a fraction of a core of steal.
+
+| Idea | Result |
+|---|---|
+| Affinity groups of four cores | No gain |
+| Normal scheduling for the busiest processes only | No gain |
+| ring instead of aws-lc, whose key contexts are 4% of the samples with TLS | Compute 1.72, 1.81 → 1.86, 1.87 cores, beside 1.55 and 1.59 without TLS. I had expected its inline keys to save a cache miss per record. |
+| rustls's unbuffered interface with one shared buffer | Not built. rustls's own code is 5% of the samples, so it could save at most half of the cost of TLS. |
+
+## A stall of 200 ms
+
+In most 120 s runs a few plans took 210 to 290 ms beyond their runtime, and the slowest OCR request took about 175 ms, which is a
+failover. Short runs never showed it, because their plans are small. Polling `ss` caught a node's link in the persist state with one
+64 KiB segment unsent and `rwnd_limited:216ms`. The link had carried only small packets, so its receive buffer had never grown. My
+reading is that its window was below one loopback packet, and the sender waited for its probe timer. Two Python reproductions failed
+to trigger it.
+
+Every connection now starts with a buffer of at least 1 MiB. In two clusters side by side on Linux 7.3, each with 420 plans of up to
+40 s, stalled plans fell from 9 to 0, and the slowest OCR request from 175 to 43 ms. On an idle machine with plans of up to 30 s,
+neither build stalled in 630 plans, so that comparison confirms nothing.

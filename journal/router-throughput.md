@@ -112,7 +112,7 @@ difference is the signature of each notice, which one core cannot fit into the s
 
 The design that stays skips the removal. An expired entry's key remains in the index, where lookups ignore it,
 until a later insertion removes it or the table empties. Side by side with the second row on the shared host,
-native requests took 4.9, 4.6 and 4.6 s against 6.0, 6.4 and 4.6 s. It has not run on a quiet machine.
+native requests took 4.9, 4.6 and 4.6 s against 6.0, 6.4 and 4.6 s. On a quiet machine it takes 3.97 to 4.12 s, and 4.4 to 4.6 s with JSON.
 
 ### Result
 
@@ -123,3 +123,22 @@ their faults stall the event loop.
 
 At port load an edge's liveness timer still fires 12 to 25 times a second, beside 225 socket wake-ups
 (calculated). Postponing it needs a system call each time, so I left it.
+
+## Third pass: fewer writes
+
+`send` is 31% of a saturated router, and half of that wakes the receiver. Each connection's 256 requests circulate as about four
+fragments, so I guessed that postponing a small write to a face that was just written would merge them and save 15% (commit 93627d1,
+reverted). Throughput varied twofold between runs, so the table has the profile's share, one run each.
+
+| Least time between writes below 64 KiB | None | 1.2 ms | 1.8 ms | 2.4 ms | 3 ms | 4.8 ms |
+|---|---|---|---|---|---|---|
+| `send` and `recv` | 40.6% | 39.3% | 38.3% | 36.3% | 35.2% | 38.2% |
+
+About 5% for 3 ms per hop is a bad trade.
+
+Release 0.1.0 seemed faster with one request per connection: 71,000 to 90,000 against 67,000 in three alternating runs. The profiles
+had the same shape, and six more rounds on another machine gave medians of 63,000 and 69,000, so it is not established. The short
+scheduler slice made no difference.
+
+Nine rounds on a quiet machine gave 1.74 times nats-server, and three on another 2.04, 2.24 and 1.52. Twice is reached only when
+nats-server has a slow round.
