@@ -37,7 +37,7 @@ class ExecutorTest(unittest.TestCase):
                 patch.object(executor, "has_exited", return_value=False),
                 patch.object(Path, "read_text", side_effect=[status_text]),
             ):
-                self.assertEqual(executor.is_alive(), expected_alive)
+                assert executor.is_alive() == expected_alive
 
     def test_stopped_process_is_alive_until_killed(self) -> None:
         with subprocess.Popen(["sleep", "60"]) as process:
@@ -45,9 +45,9 @@ class ExecutorTest(unittest.TestCase):
                 executor = Executor(process.pid)
                 process.send_signal(signal.SIGSTOP)
                 os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-                self.assertTrue(executor.is_alive())
+                assert executor.is_alive()
             finally:
                 process.kill()
             os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
-            self.assertTrue(executor.has_exited())
-        self.assertFalse(executor.is_alive())
+            assert executor.has_exited()
+        assert not executor.is_alive()
