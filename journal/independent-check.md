@@ -115,3 +115,47 @@ Two weaknesses of the check:
   although 8c passed. In a new cluster all 27 such pairs share shards; the rolling restarts had
   [narrowed the copysets](placement-and-reconfiguration.md#width-after-restarts). Choose the pair with `nearfield inspect` just before the fault.
 - No check reads the nodes' logs or exit statuses. The first run's SIGHUP finding came from there too.
+
+## Fifth run
+
+Commit f4f1ef0, 2,112,663 requests, by another model without the source. The faults, their timing and the load are the fourth
+run's; it took 24 minutes instead of 33, mostly because less time passed between the faults.
+
+| Finding | Evidence |
+|---|---|
+| A failure notice was late under 8% packet loss: one violation of 5c | Five devices waited for one stalled plan. Two in one zone got `progress-timeout` 3.00 and 3.05 s after its last report. Three in another got it at 3.26, 3.26 and 3.301 s, against 3.2 s plus 0.1 s for clocks. Their retries all got the result within 20 ms of each other, so the clients' clocks do not explain it. |
+
+The likely cause is a TCP retransmission of the report or the notice, which takes 200 ms or more; no packets were captured.
+P5's bound of 0.2 s assumed only that routers get CPU time, and said nothing about network delay. The check is unchanged, and the
+run was not repeated.
+
+### When an executor is dead
+
+After the fourth run, P4 says that an earlier executor has exited or been killed. The check now follows that: a process with
+SIGKILL pending never returns to user space, and no program can make a frozen process exit. The only alternative is never to rerun
+a silent host's work. A worker counts its executor as dead only if it has exited or `/proc/PID/status` shows SIGKILL pending.
+A stopped or frozen process without it, or one whose status cannot be read, is alive. 4d becomes stricter, since an orphan's
+second starts at the kill.
+
+Frozen workers cannot see when the signal arrived, so the heartbeats alone would miss a kill between the rerun and the thaw.
+An unfrozen process therefore sampled `/proc` about eight times a second. Repeat that in any run with a freezer pause.
+
+| Time after the freeze | Event |
+|---|---|
+| 9.9 to 10.1 s | SIGKILL becomes pending in all 24 threads. The process's CPU time is the same in all 89 samples. |
+| 11.6 s | compute-6 is `dead` in the map. |
+| 11.9 s | Four plans rerun. |
+| 18.0 s | The thaw. Two functions finish within 5 ms of the workers' last heartbeat; no device gets either result. |
+
+Heartbeats also record `existed_at`, the old definition. With it, this run has four violations of 4a and none of 4c.
+
+### Other observations
+
+- Both losses of two machines hit nodes that shared shards (18 and 13 of 100 sampled identities), and gave 4,430 and 4,839
+  `unavailable` replies. The last for a new request came 10.7 and 12.0 s after the phase's mark. The mark follows the partition
+  by about 0.7 s, so 8c is that much too lenient; both losses are within 13.5 s with it added.
+- No node exited on a full disk. None logged `disk full` either, so apparently no flush failed, and the run does not confirm the
+  fix for the fourth run's exit.
+- The revoked compute node was killed at the end of its lease, exited with 77 on its restart, and stayed stopped.
+- After `node remove --force`, `status --wait` timed out with every shard replicated, while the lost machines' routers and
+  controller were unreachable. The run polled the count of under-replicated shards instead.
