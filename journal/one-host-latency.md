@@ -78,3 +78,4 @@ to trigger it.
 Every connection now starts with a buffer of at least 1 MiB. In two clusters side by side on Linux 7.3, each with 420 plans of up to
 40 s, stalled plans fell from 9 to 0, and the slowest OCR request from 175 to 43 ms. On an idle machine with plans of up to 30 s,
 neither build stalled in 630 plans, so that comparison confirms nothing.
+In one 120 s run at port load afterwards, no plan was over 68 ms late and the slowest OCR request took 66 ms.

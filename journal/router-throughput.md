@@ -140,5 +140,5 @@ Release 0.1.0 seemed faster with one request per connection: 71,000 to 90,000 ag
 had the same shape, and six more rounds on another machine gave medians of 63,000 and 69,000, so it is not established. The short
 scheduler slice made no difference.
 
-Nine rounds on a quiet machine gave 1.74 times nats-server, and three on another 2.04, 2.24 and 1.52. Twice is reached only when
-nats-server has a slow round.
+Nine rounds on a quiet machine gave 1.74 times nats-server, and three on another 2.04, 2.24 and 1.52. On the development machine, idle, seven
+runs gave 2.4 times. There the profile-guided build had a median of 1,000,000 against 985,000, within the noise.
