@@ -123,7 +123,7 @@ run's; it took 24 minutes instead of 33, mostly because less time passed between
 
 | Finding | Evidence |
 |---|---|
-| A failure notice was late under 8% packet loss: one violation of 5c | Five devices waited for one stalled plan. Two in one zone got `progress-timeout` 3.00 and 3.05 s after its last report. Three in another got it at 3.26, 3.26 and 3.301 s, against 3.2 s plus 0.1 s for clocks. Their retries all got the result within 20 ms of each other, so the clients' clocks do not explain it. |
+| A failure notice was late under 8% packet loss: one violation of 5c | Nine requests waited for one stalled plan. Six in two zones got `progress-timeout` 3.00 to 3.07 s after its last report. Three in the third zone got it at 3.26, 3.26 and 3.301 s, against 3.2 s plus 0.1 s for clocks. Their retries all got the result within 21 ms of each other, so the clients' clocks do not explain it. |
 
 The likely cause is a TCP retransmission of the report or the notice, which takes 200 ms or more; no packets were captured.
 P5's bound of 0.2 s assumed only that routers get CPU time, and said nothing about network delay. The check is unchanged, and the
