@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.administration import Administrator
+from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.clock import Clock
 from audit.functions import SHORT_FUNCTION, format_functions_file
 from audit.load import STOP_FILE, LoadOptions, run_load, send_crash_requests
@@ -94,6 +95,8 @@ class LocalAudit:
         self._mark_phase("crashing function")
         asyncio.run(send_crash_requests(target, self.history_directory))
         self._wait_until_recovered()
+        # Heartbeats date a death only to within this time, and recovery can be faster.
+        time.sleep(HEARTBEAT_TIMEOUT)
 
         self._mark_phase("pause within the lease", no_reruns=True)
         self._inject_fault("pause", "compute-0")

@@ -159,3 +159,7 @@ Heartbeats also record `existed_at`, the old definition. With it, this run has f
 - The revoked compute node was killed at the end of its lease, exited with 77 on its restart, and stayed stopped.
 - After `node remove --force`, `status --wait` timed out with every shard replicated, while the lost machines' routers and
   controller were unreachable. The run polled the count of under-replicated shards instead.
+
+One later local run failed 8a through an error of the harness. A crashing request killed its node, and the cluster recovered so fast
+that the next phase, which allows no rerun, began within the 0.2 s to which heartbeats date a death. The local mode now waits that
+long before the phase. The check is unchanged.
