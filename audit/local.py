@@ -95,7 +95,7 @@ class LocalAudit:
         self._mark_phase("crashing function")
         asyncio.run(send_crash_requests(target, self.history_directory))
         self._wait_until_recovered()
-        # Heartbeats date a death only to within this time, and recovery can be faster.
+        # get_fatal_phase attributes a crash to any phase that starts within HEARTBEAT_TIMEOUT.
         time.sleep(HEARTBEAT_TIMEOUT)
 
         self._mark_phase("pause within the lease", no_reruns=True)
