@@ -2,11 +2,22 @@
 
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import TypeVar
 
 from audit.records import Call, Finish, Heartbeat, Phase, Probe, Stall, Start, read_records
+
+Item = TypeVar("Item")
+
+
+def group_items(items: Iterable[Item], get_key: Callable[[Item], str]) -> dict[str, list[Item]]:
+    groups = defaultdict(list)
+    for item in items:
+        groups[get_key(item)].append(item)
+    return dict(groups)
 
 
 @dataclass
@@ -31,25 +42,18 @@ class History:
 
     @cached_property
     def starts_by_identity(self) -> dict[str, list[Start]]:
-        groups = defaultdict(list)
-        for start in sorted(self.starts, key=lambda start: start.time):
-            groups[start.identity].append(start)
-        return dict(groups)
+        starts = sorted(self.starts, key=lambda start: start.time)
+        return group_items(starts, lambda start: start.identity)
 
     @cached_property
     def starts_by_digest(self) -> dict[str, list[Start]]:
         """Groups all versions together, since a failure notice states none."""
-        groups = defaultdict(list)
-        for start in self.starts:
-            groups[start.identity.split()[-1]].append(start)
-        return dict(groups)
+        return group_items(self.starts, lambda start: start.identity.split()[-1])
 
     @cached_property
     def calls_by_key(self) -> dict[str, list[Call]]:
-        groups = defaultdict(list)
-        for call in sorted(self.calls, key=lambda call: call.sent_at):
-            groups[call.key].append(call)
-        return dict(groups)
+        calls = sorted(self.calls, key=lambda call: call.sent_at)
+        return group_items(calls, lambda call: call.key)
 
     @cached_property
     def unavailable_calls(self) -> list[Call]:

@@ -17,6 +17,13 @@ use fixture::{TestStore, build_settings, read_table, wait_for_first_compaction, 
 /// More than the calls of creating a store, or of a flush and the compaction after it.
 const MAX_CALL_COUNT: i64 = 100;
 
+/// Opens a store whose maintenance thread has nothing left to write.
+fn open_idle_store(disk: &Disk) -> TestStore {
+    let store = TestStore::open(disk.get_path()).unwrap();
+    wait_for_first_compaction(disk.get_path());
+    store
+}
+
 /// Runs `test` for each call count. The runs mostly wait for retries, so they are concurrent.
 fn run_for_each_call(test: impl Fn(i64, Errno) + Sync) {
     thread::scope(|scope| {
@@ -118,8 +125,7 @@ fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
 #[test]
 fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
     let disk = Disk::new();
-    let mut store = TestStore::open(disk.get_path()).unwrap();
-    wait_for_first_compaction(disk.get_path());
+    let mut store = open_idle_store(&disk);
     disk.fill_after(0, Errno::ENOSPC);
     // More than one log file holds.
     put_outcomes(&mut store, 0..120);
@@ -144,8 +150,7 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
 #[test]
 fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
     let disk = Disk::new();
-    let mut store = TestStore::open(disk.get_path()).unwrap();
-    wait_for_first_compaction(disk.get_path());
+    let mut store = open_idle_store(&disk);
     put_outcomes(&mut store, 0..120);
     disk.fill_after(2, Errno::EDQUOT);
     store.sync_writes();
@@ -164,8 +169,7 @@ fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
 #[test]
 fn a_write_to_a_store_with_free_bytes_is_logged_and_restarts_can_sync() {
     let disk = Disk::new();
-    let mut store = TestStore::open(disk.get_path()).unwrap();
-    wait_for_first_compaction(disk.get_path());
+    let mut store = open_idle_store(&disk);
     disk.fill_after(0, Errno::ENOSPC);
     let mut admitted_count = 0;
     while admitted_count < 1000 && store.storage.get_free_bytes() > 0 {
