@@ -10,8 +10,9 @@ binary=target/profiled/release/nearfield
 directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$directory"' EXIT
 
-RUSTFLAGS="-Cprofile-generate=$directory/profiles" \
-    cargo build --release --target-dir target/profiled "$@"
+# Unlike RUSTFLAGS, --config adds to the flags of .cargo/config.toml.
+cargo build --release --target-dir target/profiled "$@" \
+    --config "build.rustflags = ['-Cprofile-generate=$directory/profiles']"
 
 "$binary" up --secure --data-dir "$directory/cluster" > /dev/null &
 until [[ -e $directory/cluster/cluster.json ]]; do
@@ -29,5 +30,6 @@ for node in edge-0 compute-0 zone-router-0; do
 done
 
 "$profdata" merge --output "$directory/merged.profdata" "$directory/profiles"
-RUSTFLAGS="-Cprofile-use=$directory/merged.profdata -Clink-arg=-Wl,-z,keep-text-section-prefix" \
-    cargo build --release --target-dir target/profiled "$@"
+cargo build --release --target-dir target/profiled "$@" \
+    --config "build.rustflags = ['-Cprofile-use=$directory/merged.profdata']" \
+    --config "build.rustflags = ['-Clink-arg=-Wl,-z,keep-text-section-prefix']"
