@@ -17,16 +17,9 @@ pub fn tune_host(node_count: usize) -> io::Result<()> {
         return Ok(());
     }
     move_code_to_huge_pages();
-    set_batch_scheduling()
-}
-
-/// Under `SCHED_BATCH`, a node finishes its batch of events before the node that it woke runs.
-fn set_batch_scheduling() -> io::Result<()> {
-    // SAFETY: an all-zero `sched_param` is valid, and it outlives the call.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
+    // A node then finishes its batch of events before the node that it woke runs.
+    nearfield_server::request_batch_scheduling();
+    Ok(())
 }
 
 /// Evicts this executable from the page cache and reads it back into huge pages, which every node
