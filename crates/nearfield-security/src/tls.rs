@@ -6,6 +6,7 @@ use std::sync::Arc;
 use nearfield_wire::Role;
 use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -19,8 +20,10 @@ pub struct NodeTls {
     pub node_client: Arc<ClientConfig>,
     /// Accepts only peers that have a node certificate.
     pub node_server: Arc<ServerConfig>,
-    /// Accepts peers without a certificate, which then present a token.
-    pub token_server: Arc<ServerConfig>,
+    /// Accepts NDN devices, which have no certificate and then present a token.
+    pub device_server: Arc<ServerConfig>,
+    /// Accepts HTTPS clients in the same way, with any cipher suite.
+    pub http_server: Arc<ServerConfig>,
     pub certificate: NodeCertificate,
 }
 
@@ -30,31 +33,42 @@ impl NodeTls {
         let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(node_pem.as_bytes())?;
         let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider())
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_link_provider())
                 .build()
                 .map_err(|_| rustls::Error::from(CertificateError::BadEncoding))?;
-        let create_server = |verifier| {
-            let builder = ServerConfig::builder_with_provider(create_provider())
+        let create_server = |provider, verifier| {
+            ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
-                .with_client_cert_verifier(verifier);
-            builder
+                .with_client_cert_verifier(verifier)
                 .with_single_cert(vec![certificate.clone()], key.clone_key())
-                .map(Arc::new)
         };
+        let create_link_server = |verifier| {
+            create_server(create_link_provider(), verifier).map(|mut config| {
+                config.enable_secret_extraction = true;
+                config.send_tls13_tickets = 0;
+                Arc::new(config)
+            })
+        };
+        let no_verifier = WebPkiClientVerifier::no_client_auth();
         let client = start_client_config(roots)?;
         Ok(Self {
-            node_client: Arc::new(
+            node_client: finish_client_config(
                 client.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?,
             ),
-            node_server: create_server(verifier)?,
-            token_server: create_server(WebPkiClientVerifier::no_client_auth())?,
+            node_server: create_link_server(verifier)?,
+            device_server: create_link_server(no_verifier.clone())?,
+            http_server: create_server(default_provider().into(), no_verifier)?.into(),
             certificate: NodeCertificate::parse(&certificate)?,
         })
     }
 }
 
-fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+/// The record layer of NDN links has only the cipher suite that TLS 1.3 makes mandatory.
+fn create_link_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        ..default_provider()
+    })
 }
 
 fn load_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, SecurityError> {
@@ -66,15 +80,20 @@ fn load_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, SecurityError> 
 fn start_client_config(
     roots: Arc<RootCertStore>,
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
-    let builder = ClientConfig::builder_with_provider(create_provider());
+    let builder = ClientConfig::builder_with_provider(create_link_provider());
     Ok(builder
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots))
 }
 
+fn finish_client_config(mut config: ClientConfig) -> Arc<ClientConfig> {
+    config.enable_secret_extraction = true;
+    Arc::new(config)
+}
+
 /// Creates the configuration of a client that trusts only the cluster's authority.
 pub fn create_client_config(authority_pem: &str) -> Result<Arc<ClientConfig>, SecurityError> {
-    Ok(Arc::new(
+    Ok(finish_client_config(
         start_client_config(load_roots(authority_pem)?)?.with_no_client_auth(),
     ))
 }

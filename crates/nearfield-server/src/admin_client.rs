@@ -13,8 +13,8 @@ use nearfield_wire::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::client_tls::ClientTls;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::tls::ClientTls;
 use crate::{BoxedStream, NodeContext, http, spawn_task};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -110,7 +110,7 @@ impl Connection {
             None => Box::new(stream),
             Some(authenticator) => {
                 let accept =
-                    TlsAcceptor::from(authenticator.tls.token_server.clone()).accept(stream);
+                    TlsAcceptor::from(authenticator.tls.http_server.clone()).accept(stream);
                 Box::new(Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??)
             }
         };

@@ -5,7 +5,6 @@
 
 mod admin_client;
 mod authenticator;
-mod client_tls;
 mod clock;
 mod handshake;
 pub mod http;
@@ -13,6 +12,7 @@ mod node;
 mod reactor;
 mod runtime;
 mod socket;
+mod tls;
 mod yielding_stream;
 
 pub use admin_client::{AdminClient, AdminError};

@@ -7,11 +7,10 @@ use nearfield_config::Listener;
 use nearfield_security::{SecurityError, get_role_name};
 use nearfield_wire::{Failure, Role};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
-use crate::client_tls::ClientTls;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::tls::{ClientTls, accept_tls};
 use crate::{BoxedStream, Caller, NodeContext, Socket};
 
 pub(crate) async fn accept_device(
@@ -26,9 +25,7 @@ pub(crate) async fn accept_device(
             Caller::new_anonymous(&context.node, address),
         ));
     };
-    let mut stream = TlsAcceptor::from(authenticator.tls.token_server.clone())
-        .accept(stream)
-        .await?;
+    let (mut stream, _) = accept_tls(authenticator.tls.device_server.clone(), stream).await?;
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
         return Err(io::Error::other("the peer is not a device"));
     };

@@ -6,11 +6,11 @@ use std::time::Duration;
 use nearfield_security::{NodeCertificate, get_role_name};
 use nearfield_wire::{Peer, Sha256Digest};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::Hello;
 use crate::authenticator::Authenticator;
 use crate::socket::{NODE_SILENCE_TIMEOUT, connect_stream};
+use crate::tls::{TlsConnection, accept_tls, connect_tls};
 use crate::{BoxedStream, NodeContext, Socket, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
@@ -38,16 +38,9 @@ pub(crate) async fn connect_node(
     let connection = match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await?,
         Some(authenticator) => {
-            let connector = TlsConnector::from(authenticator.tls.node_client.clone());
-            exchange_tls_hellos(
-                context,
-                authenticator,
-                connector
-                    .connect(get_role_name("node"), stream)
-                    .await?
-                    .into(),
-            )
-            .await?
+            let config = authenticator.tls.node_client.clone();
+            let connection = connect_tls(config, get_role_name("node"), stream).await?;
+            exchange_tls_hellos(context, authenticator, connection).await?
         }
     };
     if connection.peer.name != name {
@@ -66,13 +59,8 @@ pub(crate) async fn accept_node(
     match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await,
         Some(authenticator) => {
-            let acceptor = TlsAcceptor::from(authenticator.tls.node_server.clone());
-            exchange_tls_hellos(
-                context,
-                authenticator,
-                acceptor.accept(stream).await?.into(),
-            )
-            .await
+            let connection = accept_tls(authenticator.tls.node_server.clone(), stream).await?;
+            exchange_tls_hellos(context, authenticator, connection).await
         }
     }
 }
@@ -93,11 +81,11 @@ async fn exchange_plain_hellos(
 async fn exchange_tls_hellos(
     context: &NodeContext,
     authenticator: &Authenticator,
-    mut stream: TlsStream<Socket>,
+    (mut stream, certificates): TlsConnection<Socket>,
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()
-        .check_chain(stream.get_ref().1.peer_certificates())
+        .check_chain(certificates.as_deref())
         .map_err(io::Error::other)?;
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     certificate

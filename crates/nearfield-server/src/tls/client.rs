@@ -6,9 +6,8 @@ use std::sync::Arc;
 use nearfield_security::{RevokedNodes, SecurityError, create_client_config};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 
+use super::{TlsStream, connect_tls};
 use crate::socket::Socket;
 
 #[derive(Clone)]
@@ -30,11 +29,9 @@ impl ClientTls {
         server_name: ServerName<'static>,
         stream: Socket,
     ) -> io::Result<TlsStream<Socket>> {
-        let stream = TlsConnector::from(self.config.clone())
-            .connect(server_name, stream)
-            .await?;
+        let (stream, certificates) = connect_tls(self.config.clone(), server_name, stream).await?;
         self.revoked_nodes
-            .check_chain(stream.get_ref().1.peer_certificates())
+            .check_chain(certificates.as_deref())
             .map_err(io::Error::other)?;
         Ok(stream)
     }
