@@ -16,6 +16,8 @@ use crate::Stream;
 
 /// The most that an unauthenticated peer can have buffered of an incomplete handshake message.
 const MAX_INPUT_BYTES: usize = 64 << 10;
+/// rustls parses all rejected early data again on each call, so its cost is quadratic in this count.
+pub(super) const MAX_HANDSHAKE_RECORDS: usize = 128;
 
 /// A stream, and its peer's certificates.
 pub(crate) type TlsConnection<S> = (TlsStream<S>, Option<Vec<CertificateDer<'static>>>);
@@ -71,6 +73,7 @@ async fn run_handshake<Data>(
     let (mut input, mut output) = (Vec::new(), Vec::new());
     // rustls sees each header before its body is read, so a peer without TLS is refused at once.
     let mut body_bytes = None;
+    let mut record_count = 0;
     loop {
         let status = process_records(connection, &mut input);
         let consumed_count = status.discard;
@@ -79,7 +82,9 @@ async fn run_handshake<Data>(
         match step {
             Ok(Step::Continues) => {}
             Ok(Step::Finished) => return socket.write_all(&output).await,
-            Ok(Step::NeedsInput) if input.len() > MAX_INPUT_BYTES => {
+            Ok(Step::NeedsInput)
+                if input.len() > MAX_INPUT_BYTES || record_count > MAX_HANDSHAKE_RECORDS =>
+            {
                 return Err(to_io_error(InvalidMessage::HandshakePayloadTooLarge.into()));
             }
             Ok(Step::NeedsInput) => {
@@ -88,6 +93,7 @@ async fn run_handshake<Data>(
                 input.resize(start + body_bytes.unwrap_or(HEADER_BYTES), 0);
                 socket.read_exact(&mut input[start..]).await?;
                 if body_bytes.take().is_none() {
+                    record_count += 1;
                     body_bytes =
                         get_record_length(&input[start..]).map(|length| length - HEADER_BYTES);
                 }

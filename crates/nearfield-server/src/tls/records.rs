@@ -1,5 +1,7 @@
 //! The record protocol of RFC 8446 section 5 after the handshake, for `TLS_AES_128_GCM_SHA256`.
 
+use std::time::{Duration, Instant};
+
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
@@ -13,6 +15,9 @@ const MAX_CONTENT_BYTES: usize = 1 << 14;
 pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CONTENT_BYTES + 256;
 /// Below the 2^24.5 records that section 5.5 allows for AES-GCM.
 pub(super) const RECORDS_PER_KEY: u64 = if cfg!(test) { 100 } else { 1 << 23 };
+/// Limits the records without application data. Readers yield after a number of data bytes, so such
+/// records would occupy the event loop, and each key update also costs a key derivation.
+pub(super) const MAX_CONTROL_RECORDS_PER_SECOND: u32 = 256;
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -34,7 +39,7 @@ pub(super) fn get_record_length(input: &[u8]) -> Option<usize> {
 
 /// The key of one direction.
 #[repr(C)]
-struct TrafficKey {
+pub(super) struct TrafficKey {
     sequence: u64,
     iv: [u8; 12],
     /// ring stores the expanded key inline, where aws-lc would allocate it.
@@ -42,17 +47,21 @@ struct TrafficKey {
 }
 
 impl TrafficKey {
-    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
+    pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(Error::General("the cipher is not AES-128-GCM".into()));
         };
-        Ok(Self {
+        Ok(Self::from_parts(sequence, key.as_ref(), iv.as_ref()))
+    }
+
+    pub fn from_parts(sequence: u64, key: &[u8], iv: &[u8]) -> Self {
+        Self {
             sequence,
-            iv: iv.as_ref().try_into().expect("an IV has 12 bytes"),
+            iv: iv.try_into().expect("an IV has 12 bytes"),
             cipher: LessSafeKey::new(
-                UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has 16 bytes"),
+                UnboundKey::new(&AES_128_GCM, key).expect("the key has 16 bytes"),
             ),
-        })
+        }
     }
 
     #[inline]
@@ -66,7 +75,7 @@ impl TrafficKey {
     }
 
     #[inline]
-    fn encrypt_record(&mut self, content_type: u8, content: &[u8], output: &mut Ciphertext) {
+    pub fn encrypt_record(&mut self, content_type: u8, content: &[u8], output: &mut Ciphertext) {
         let [high, low] = ((content.len() + 1 + TAG_BYTES) as u16).to_be_bytes();
         let header = [APPLICATION_DATA, 3, 3, high, low];
         output.extend_from_slice(&header);
@@ -107,13 +116,36 @@ pub(super) enum KeySchedule {
     Server(KernelConnection<ServerConnectionData>),
 }
 
+/// The state that records with application data never access.
+struct ControlState {
+    schedule: KeySchedule,
+    window_start: Instant,
+    /// The control records received since `window_start`.
+    record_count: u32,
+}
+
+impl ControlState {
+    fn count_record(&mut self) -> Result<(), Error> {
+        if self.window_start.elapsed() >= Duration::from_secs(1) {
+            (self.window_start, self.record_count) = (Instant::now(), 0);
+        }
+        self.record_count += 1;
+        if self.record_count > MAX_CONTROL_RECORDS_PER_SECOND {
+            return Err(Error::General(format!(
+                "over {MAX_CONTROL_RECORDS_PER_SECOND} records without application data in 1 s"
+            )));
+        }
+        Ok(())
+    }
+}
+
 #[repr(C)]
 pub(super) struct RecordLayer {
     /// The peer has asked for a new sending key.
     is_update_requested: bool,
     /// The peer has sent `close_notify`.
     is_input_closed: bool,
-    schedule: Box<KeySchedule>,
+    control: Box<ControlState>,
     receive_key: TrafficKey,
     send_key: TrafficKey,
 }
@@ -123,7 +155,11 @@ impl RecordLayer {
         Ok(Self {
             is_update_requested: false,
             is_input_closed: false,
-            schedule: schedule.into(),
+            control: Box::new(ControlState {
+                schedule,
+                window_start: Instant::now(),
+                record_count: 0,
+            }),
             receive_key: TrafficKey::new(secrets.rx)?,
             send_key: TrafficKey::new(secrets.tx)?,
         })
@@ -164,7 +200,7 @@ impl RecordLayer {
 
     #[cold]
     fn update_send_key(&mut self, output: &mut Ciphertext) -> Result<(), Error> {
-        let next_key = TrafficKey::new(match &mut *self.schedule {
+        let next_key = TrafficKey::new(match &mut self.control.schedule {
             KeySchedule::Client(schedule) => schedule.update_tx_secret()?,
             KeySchedule::Server(schedule) => schedule.update_tx_secret()?,
         })?;
@@ -175,13 +211,11 @@ impl RecordLayer {
     }
 
     /// Decrypts the whole records in `buffer`, and moves their data to its start. Returns the
-    /// length of that data, and the incomplete record that ends `buffer`.
+    /// length of that data, and the incomplete record that ends `buffer`. The input must be open.
     #[inline]
     pub fn decrypt_data<'a>(&mut self, buffer: &'a mut [u8]) -> Result<(usize, &'a [u8]), Error> {
         let (mut start, mut data_length) = (0, 0);
-        while let Some(length) = get_record_length(&buffer[start..])
-            && !self.is_input_closed
-        {
+        while let Some(length) = get_record_length(&buffer[start..]) {
             if length > MAX_RECORD_BYTES {
                 return Err(Error::PeerSentOversizedRecord);
             }
@@ -189,12 +223,17 @@ impl RecordLayer {
                 break;
             };
             match self.receive_key.decrypt_record(record)? {
-                (APPLICATION_DATA, content) => {
+                (APPLICATION_DATA, content @ [_, ..]) => {
                     let (content_start, count) = (start + HEADER_BYTES, content.len());
                     buffer.copy_within(content_start..content_start + count, data_length);
                     data_length += count;
                 }
-                (content_type, content) => self.handle_control_record(content_type, content)?,
+                (content_type, content) => {
+                    self.handle_control_record(content_type, content)?;
+                    if self.is_input_closed {
+                        return Ok((data_length, &[]));
+                    }
+                }
             }
             start += length;
         }
@@ -203,7 +242,9 @@ impl RecordLayer {
 
     #[cold]
     fn handle_control_record(&mut self, content_type: u8, content: &[u8]) -> Result<(), Error> {
-        match (content_type, content, &mut *self.schedule) {
+        self.control.count_record()?;
+        match (content_type, content, &mut self.control.schedule) {
+            (APPLICATION_DATA, [], _) => {}
             (HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, request @ (0 | 1)], schedule) => {
                 self.receive_key = TrafficKey::new(match schedule {
                     KeySchedule::Client(schedule) => schedule.update_rx_secret()?,

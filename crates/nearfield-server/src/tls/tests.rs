@@ -1,16 +1,22 @@
-//! Each test's peer is rustls's own record layer.
+//! Most tests use the record layer of rustls as their peer.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_config::NodeConfig;
 use nearfield_security::{CredentialsDirectory, NodeTls, get_role_name};
 use nearfield_wire::Role;
-use rustls::{AlertDescription, Error};
+use rustls::{AlertDescription, ClientConnection, Error, InvalidMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::records::{HEADER_BYTES, MAX_RECORD_BYTES, RECORDS_PER_KEY};
+use super::handshake::MAX_HANDSHAKE_RECORDS;
+use super::records::{
+    Ciphertext, HEADER_BYTES, MAX_CONTROL_RECORDS_PER_SECOND, MAX_RECORD_BYTES, RECORDS_PER_KEY,
+    TrafficKey,
+};
 use super::*;
 use crate::Stream;
 
@@ -20,6 +26,12 @@ const LARGE_PIPE_BYTES: usize = 1 << 20;
 /// The length of a record with one byte of data.
 const RECORD_BYTES: usize = 23;
 const KEY_UPDATE_BYTES: usize = 27;
+// These are `TLSInnerPlaintext` values: the content, and then its type.
+const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0, 22];
+const CLOSE_NOTIFY: &[u8] = &[1, 0, 21];
+const USER_CANCELED: &[u8] = &[1, 90, 21];
+const EMPTY_DATA: &[u8] = &[23];
+const DATA: &[u8] = &[b'a', 23];
 
 fn create_node_tls() -> Result<NodeTls> {
     let directory = tempfile::tempdir()?;
@@ -55,6 +67,30 @@ fn encrypt_record(peer: &mut RustlsClient, data: &[u8]) -> Result<Vec<u8>> {
     std::io::Write::write_all(&mut connection.writer(), data)?;
     connection.write_tls(&mut record)?;
     Ok(record)
+}
+
+/// Returns a server whose peer has sent each `TLSInnerPlaintext` in `plaintexts` under one key.
+async fn receive_plaintexts(plaintexts: &[&[u8]]) -> Result<TlsStream<DuplexStream>> {
+    let (stream, peer) = accept_rustls(LARGE_PIPE_BYTES).await?;
+    let (mut socket, connection) = peer.into_inner();
+    let mut key = TrafficKey::new(connection.dangerous_extract_secrets()?.tx)?;
+    let mut records = Ciphertext::new();
+    for plaintext in plaintexts {
+        let (last_byte, prefix) = plaintext.split_last().unwrap();
+        key.encrypt_record(*last_byte, prefix, &mut records);
+    }
+    socket.write_all(&records).await?;
+    Ok(stream)
+}
+
+async fn check_handshake_is_too_large(input: &[u8]) -> Result<()> {
+    let (mut client, server) = duplex(LARGE_PIPE_BYTES);
+    client.write_all(input).await?;
+    client.shutdown().await?;
+    let outcome = accept_tls(create_node_tls()?.device_server, server).await;
+    let error: Error = outcome.err().unwrap().downcast()?;
+    assert_eq!(error, InvalidMessage::HandshakePayloadTooLarge.into());
+    Ok(())
 }
 
 async fn read_tls_error(stream: &mut impl Stream) -> Result<Error> {
@@ -213,17 +249,128 @@ async fn peer_without_tls_is_refused_after_five_bytes() -> Result<()> {
 
 #[tokio::test]
 async fn handshake_message_in_endless_fragments_is_refused() -> Result<()> {
-    let (mut client, server) = duplex(LARGE_PIPE_BYTES);
-    client.write_all(&[22, 3, 3, 0, 4, 1, 0, 255, 255]).await?;
-    client
-        .write_all(&[22, 3, 3, 0, 1, 0].repeat(20_000))
-        .await?;
-    client.shutdown().await?;
-    let outcome = accept_tls(create_node_tls()?.device_server, server).await;
-    let error: Error = outcome.err().unwrap().downcast()?;
-    assert_eq!(
-        error,
-        rustls::InvalidMessage::HandshakePayloadTooLarge.into()
-    );
+    let large_fragment = [&[22, 3, 3, 3, 0][..], &[0; 768]].concat();
+    for fragments in [
+        [22, 3, 3, 0, 1, 0].repeat(20_000),
+        large_fragment.repeat(85),
+    ] {
+        let first_fragment = vec![22, 3, 3, 0, 4, 1, 0, 255, 255];
+        check_handshake_is_too_large(&[first_fragment, fragments].concat()).await?;
+    }
     Ok(())
+}
+
+#[tokio::test]
+async fn early_data_in_too_many_records_is_refused() -> Result<()> {
+    let mut input = Vec::new();
+    ClientConnection::new(create_node_tls()?.node_client, get_role_name("node"))?
+        .write_tls(&mut input)?;
+    let early_data_extension = [0, 42, 0, 0];
+    // The lengths of the record, the ClientHello and its extensions, which follow the cipher suites.
+    for index in [3, 7, 80 + usize::from(input[77])] {
+        let length = (input.len() + early_data_extension.len() - index - 2) as u16;
+        input[index..index + 2].copy_from_slice(&length.to_be_bytes());
+    }
+    input.extend(early_data_extension);
+    input.extend([23, 3, 3, 0, 0].repeat(MAX_HANDSHAKE_RECORDS));
+    check_handshake_is_too_large(&input).await
+}
+
+#[tokio::test]
+async fn node_listener_refuses_a_certificate_of_another_authority() -> Result<()> {
+    let (tls, (client, server)) = (create_node_tls()?, duplex(LARGE_PIPE_BYTES));
+    let mut config = Arc::unwrap_or_clone(tls.node_client);
+    let other_config = create_node_tls()?.node_client;
+    config.client_auth_cert_resolver = other_config.client_auth_cert_resolver.clone();
+    let (accepted, connected) = tokio::join!(
+        accept_tls(tls.node_server, server),
+        connect_tls(config.into(), get_role_name("node"), client),
+    );
+    let server_error = accepted.err().unwrap().downcast()?;
+    assert!(matches!(server_error, Error::InvalidCertificate(_)));
+    let client_error = read_tls_error(&mut connected?.0).await?;
+    assert!(matches!(client_error, Error::AlertReceived(_)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn key_updates_are_limited_in_each_second() -> Result<()> {
+    let (mut stream, mut peer) = accept_rustls(LARGE_PIPE_BYTES).await?;
+    for multiple in [1, 1, 3] {
+        let update_count = MAX_CONTROL_RECORDS_PER_SECOND as usize * multiple;
+        for _ in 0..update_count {
+            peer.get_mut().1.refresh_traffic_keys()?;
+            peer.write_u8(1).await?;
+        }
+        peer.flush().await?;
+        let outcome = stream.read_exact(&mut vec![0; update_count]).await;
+        assert_eq!(outcome.is_ok(), multiple == 1);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn ignored_records_are_limited() -> Result<()> {
+    for plaintext in [EMPTY_DATA, USER_CANCELED] {
+        for multiple in [1, 3] {
+            let record_count = MAX_CONTROL_RECORDS_PER_SECOND as usize * multiple;
+            let plaintexts = [vec![plaintext; record_count], vec![DATA]].concat();
+            let outcome = receive_plaintexts(&plaintexts).await?.read_u8().await;
+            assert_eq!(outcome.is_ok(), multiple == 1);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn padding_and_records_after_close_notify_are_discarded() -> Result<()> {
+    let mut stream = receive_plaintexts(&[&[7, 0, 23, 0, 0], DATA, CLOSE_NOTIFY, DATA]).await?;
+    let mut received = Vec::new();
+    stream.read_to_end(&mut received).await?;
+    assert_eq!(received, [7, 0, b'a']);
+    Ok(())
+}
+
+#[tokio::test]
+async fn authentic_records_with_invalid_content_are_refused() -> Result<()> {
+    let unexpected = Error::from(InvalidMessage::UnexpectedMessage("after the handshake"));
+    let two_key_updates = [&KEY_UPDATE[..5], KEY_UPDATE].concat();
+    for (plaintext, expected) in [
+        (&[0, 0][..], &InvalidMessage::InvalidContentType.into()),
+        (&[23; (1 << 14) + 2], &Error::PeerSentOversizedRecord),
+        (&two_key_updates, &unexpected),
+        (&[24, 0, 0, 1, 2, 22], &unexpected), // An undefined `request_update`.
+        (&[4, 0, 0, 0, 22], &unexpected),     // A session ticket from a client.
+        (&[1, 20], &unexpected),              // `change_cipher_spec`.
+    ] {
+        let mut stream = receive_plaintexts(&[plaintext, DATA]).await?;
+        assert_eq!(&read_tls_error(&mut stream).await?, expected);
+        let next_error = stream.read_u8().await.unwrap_err();
+        assert_eq!(next_error.kind(), ErrorKind::ConnectionAborted);
+    }
+    Ok(())
+}
+
+#[test]
+fn nonce_contains_the_whole_sequence_number() {
+    let sequence = u64::from_be_bytes([1, 2, 3, 4, 5, 6, 7, 8]);
+    let equivalent_iv = [0, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8];
+    let [record, expected] = [(sequence, [0; 12]), (0, equivalent_iv)].map(|(sequence, iv)| {
+        let mut key = TrafficKey::from_parts(sequence, &[0; 16], &iv);
+        let mut record = Ciphertext::new();
+        key.encrypt_record(23, b"a", &mut record);
+        record
+    });
+    assert_eq!(record, expected);
+}
+
+#[tokio::test]
+async fn client_follows_the_key_updates_of_its_server() -> Result<()> {
+    let (tls, (client, server)) = (create_node_tls()?, duplex(LARGE_PIPE_BYTES));
+    let ((mut server, _), (mut client, _)) = tokio::try_join!(
+        accept_tls(tls.node_server, server),
+        connect_tls(tls.node_client, get_role_name("node"), client),
+    )?;
+    check_transfer(&mut server, &mut client, (252, MAX_RECORD_BYTES)).await
 }
