@@ -3,7 +3,9 @@
 
 import argparse
 import json
+import os
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -16,6 +18,8 @@ from typing import Any
 OCR_FUNCTION = "/port/ocr-container-id"
 READY_TIMEOUT_S = 120
 CONNECT_ALLOWANCE_S = 10
+STOP_DURATION_S = 0.03
+RUN_DURATION_S = 0.02
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,7 +33,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=int, default=120, help="seconds of load")
     parser.add_argument("--up", default="", help="more options, as in --up='--secure'")
     parser.add_argument("--bench", default="", help="more options, as in --bench='--seed 1'")
-    parser.add_argument("--fault", help="applied half-way, as in 'pause compute-7'")
+    faults = parser.add_mutually_exclusive_group()
+    faults.add_argument("--fault", help="applied half-way, as in 'pause compute-7'")
+    faults.add_argument("--slow", metavar="NODE", help="stopped 30 ms of each 50 from half-way")
     parser.add_argument("--report", type=Path, help="file for the full JSON report")
     return parser.parse_args()
 
@@ -54,17 +60,31 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[str]:
                 cluster.terminate()
 
 
+def slow_down_node(directory: str, name: str, end_time: float) -> None:
+    nodes = json.loads(Path(directory, "cluster.json").read_bytes())["nodes"]
+    group = os.getpgid(next(node["pid"] for node in nodes if node["name"] == name))
+    while time.time() < end_time:
+        os.killpg(group, signal.SIGSTOP)
+        time.sleep(STOP_DURATION_S)
+        os.killpg(group, signal.SIGCONT)
+        time.sleep(RUN_DURATION_S)
+
+
 def run_load(arguments: argparse.Namespace, directory: str) -> tuple[int, bytes]:
     """Returns the exit code and the JSON report of `nearfield bench`."""
     command = [arguments.binary, "bench", "--json", "--data-dir", directory]
     command += ["--devices", arguments.devices, "--rate", arguments.rate]
     command += ["--duration", f"{arguments.duration}s", *shlex.split(arguments.bench)]
     start_time = int(time.time()) + CONNECT_ALLOWANCE_S
-    if arguments.fault:
+    has_fault = arguments.fault or arguments.slow
+    if has_fault:
         command += ["--start-at", str(start_time)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
-        if arguments.fault:
+        if has_fault:
             time.sleep(start_time + arguments.duration / 2 - time.time())
+        if arguments.slow:
+            slow_down_node(directory, arguments.slow, start_time + arguments.duration)
+        if arguments.fault:
             fault = [arguments.binary, "fault", "--data-dir", directory, *arguments.fault.split()]
             subprocess.run(fault, check=True, stdout=subprocess.DEVNULL)
         output, _ = bench.communicate()

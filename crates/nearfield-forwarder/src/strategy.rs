@@ -95,20 +95,24 @@ impl<'a> Selector<'a> {
                 (
                     hop.get_health(),
                     self.route.get_cost(index),
+                    hop.slowness.is_slow(self.now),
                     self.compute_rank(hop),
                 )
             })
             .map(|(index, _)| index)
     }
 
-    /// Tries the replica, then the least-loaded nodes of the zone, then other zones.
+    /// Tries the replica, then the least-loaded nodes of the zone, then other zones. A slow node
+    /// is the zone's last choice.
     ///
     /// Next hops that have just reported no free slot are skipped, so under overload a request goes
     /// straight to a queue and costs one Interest.
     #[inline]
     fn select_free_slot(&self, placement: Placement) -> Option<HopIndex> {
         if placement == Placement::InZoneReplica
-            && let Some(replica) = self.select_replica(|candidate| self.may_have_slot(candidate))
+            && let Some(replica) = self.select_replica(|candidate| {
+                self.may_have_slot(candidate) && !candidate.1.slowness.is_slow(self.now)
+            })
         {
             return Some(replica);
         }
@@ -168,7 +172,11 @@ impl<'a> Selector<'a> {
                 // Routers report no slots, so among them the rank alone decides.
                 let free_slots = (locality == Locality::Direct)
                     .then(|| hop.get_free_slots(self.entry.target.class));
-                (Reverse(free_slots), self.compute_rank(hop))
+                (
+                    hop.slowness.is_slow(self.now),
+                    Reverse(free_slots),
+                    self.compute_rank(hop),
+                )
             })
             .map(|(index, _)| index)
     }

@@ -91,6 +91,7 @@ impl MetricWriter<'_> {
         self.write_interest_metrics(counters.requests, counters.merged, counters.identity_mismatches)?;
         self.write_counter("cache_hits", "Requests answered from the content store.", counters.cache_hits)?;
         self.write_counter("failovers", "Pending entries moved to another next hop.", counters.failovers)?;
+        self.write_counter("slow_next_hops", "Times that a next hop was avoided for late results.", counters.slow_next_hops)?;
         self.write_gauge("pit_entries", "Pending entries.", router.pit_entries)?;
         self.write_gauge("content_store_bytes", "Size of the content store.", router.content_store_bytes)?;
         self.write_gauge("next_hops", "Connected next hops.", router.next_hops)

@@ -61,6 +61,7 @@ pub struct RouterCounters {
     pub cache_hits: u64,
     pub identity_mismatches: u64,
     pub failovers: u64,
+    pub slow_next_hops: u64,
     /// Failures that the failure log lost to its rate limit, or to a slow or full disk.
     pub unlogged_failures: u64,
 }

@@ -94,6 +94,7 @@ impl Router {
                     cache_hits: statistics.cache_hits,
                     identity_mismatches: statistics.identity_mismatches,
                     failovers: statistics.failovers,
+                    slow_next_hops: statistics.slow_next_hops,
                     ..RouterCounters::default()
                 },
                 ..RouterStatus::default()

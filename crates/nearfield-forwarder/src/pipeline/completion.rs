@@ -2,7 +2,7 @@
 
 use nearfield_transfer::send_to;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
-use nearfield_wire::link::decode_token;
+use nearfield_wire::link::{FunctionClass, decode_token};
 use nearfield_wire::{Content, Data, ErrorCode, Failure, Nack, Outbox, Time};
 
 use super::Forwarder;
@@ -12,7 +12,7 @@ use crate::replier::{Reply, Request};
 use crate::strategy::Choice;
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
-use crate::table::next_hop::HopIndex;
+use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
 
 /// A result is cached for this fraction of its retention, so that a chain of three caches outlasts
@@ -37,11 +37,28 @@ impl<O: Observer> Forwarder<O> {
         if data.identity != self.pit.get(id).get_identity() {
             return self.reject_reply(now, id, hop, "the result of a different request", out);
         }
+        self.record_latency(now, id, hop);
         match data.content {
             Content::Inline(bytes) => {
                 self.finish_entry(now, id, Ok(ResultContent::Inline(bytes)), out)
             }
             Content::Reference(reference) => self.start_result_fetch(now, id, hop, reference, out),
+        }
+    }
+
+    /// Only the first attempts of short functions within the zone are comparable.
+    #[inline]
+    fn record_latency(&mut self, now: Time, id: EntryId, hop: HopIndex) {
+        let entry = self.pit.get(id);
+        if let Some(waiter) = &entry.first_waiter
+            && entry.target.class == FunctionClass::Short
+            && entry.get_attempts().is_empty()
+            && self.fib.get_hop(hop).locality == Locality::Direct
+            && self
+                .fib
+                .record_latency(now, hop, &entry.target, now - waiter.arrived_at)
+        {
+            self.replier.statistics.slow_next_hops += 1;
         }
     }
 

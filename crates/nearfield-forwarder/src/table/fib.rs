@@ -1,6 +1,7 @@
 //! The forwarding information base, rebuilt from the next hops' announcements.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
@@ -8,7 +9,8 @@ use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE};
 use nearfield_wire::{FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
-use super::next_hop::{HopIndex, Locality, NextHop};
+use super::latency::LatencyPercentile;
+use super::next_hop::{Health, HopIndex, Locality, NextHop};
 use super::target::Target;
 
 /// The next hops of one function.
@@ -22,6 +24,7 @@ pub struct Route {
     /// Whether any next hop lists the function, with or without a cost.
     is_listed: bool,
     is_listed_directly: bool,
+    latency: LatencyPercentile,
 }
 
 impl Route {
@@ -190,6 +193,39 @@ impl Fib {
         self.confirmed_at = self.confirmed_at.max(sent_at);
     }
 
+    /// Records that `hop` took `latency` for a result. Returns whether that marks it as slow.
+    #[inline]
+    pub fn record_latency(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        target: &Target,
+        latency: Duration,
+    ) -> bool {
+        let is_late = target
+            .route_index
+            .is_some_and(|index| self.routes[index].latency.record_latency(now, latency));
+        let is_slow =
+            self.get_hop_mut(hop).slowness.record_result(now, is_late) && self.has_timely_half(now);
+        if is_slow {
+            self.get_hop_mut(hop).slowness.mark_slow(now);
+        }
+        is_slow
+    }
+
+    /// If most direct next hops are late, the cause is shared, and avoiding them would overload the rest.
+    #[cold]
+    fn has_timely_half(&self, now: Time) -> bool {
+        let list_direct_hops = || {
+            self.iter_hops()
+                .filter(|(_, hop)| hop.locality == Locality::Direct)
+        };
+        let timely_count = list_direct_hops()
+            .filter(|(_, hop)| hop.get_health() == Health::Healthy && hop.slowness.is_timely(now))
+            .count();
+        2 * timely_count >= list_direct_hops().count()
+    }
+
     /// Whether the active versions are recent enough to answer from the content store.
     #[inline]
     pub fn has_version_lease(&self, now: Time) -> bool {
@@ -249,6 +285,7 @@ impl Fib {
                 costs: Vec::new(),
                 is_listed: false,
                 is_listed_directly: false,
+                latency: LatencyPercentile::default(),
             });
         }
         let route = &mut self.routes[index];

@@ -5,6 +5,7 @@ pub mod content_store;
 pub mod entry;
 pub mod face;
 pub mod fib;
+mod latency;
 mod lists;
 pub mod next_hop;
 pub mod pit;

@@ -6,6 +6,7 @@ use nearfield_wire::link::{Announcement, FunctionClass};
 use nearfield_wire::{FaceId, Peer, Time, compute_sha256};
 
 use super::congestion::CongestionDetector;
+use super::latency::SlownessDetector;
 use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT, SUSPECTED_PROBE_INTERVAL};
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
@@ -54,6 +55,7 @@ pub struct NextHop {
     /// The last reply, or the Interest that ended an idle period.
     pub silent_since: Time,
     pub congestion: CongestionDetector,
+    pub slowness: SlownessDetector,
     loads: [Load; 2],
 }
 
@@ -69,6 +71,7 @@ impl NextHop {
             unanswered_probe: None,
             silent_since: Time::ZERO,
             congestion: CongestionDetector::default(),
+            slowness: SlownessDetector::default(),
             loads: Default::default(),
         }
     }

@@ -12,5 +12,6 @@ mod network;
 mod peers;
 mod placement;
 mod random_events;
+mod slow_hops;
 mod stock_clients;
 mod versions;
