@@ -9,7 +9,7 @@ use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE};
 use nearfield_wire::{FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
-use super::latency::LatencyPercentile;
+use super::latency::RouteLatency;
 use super::next_hop::{Health, HopIndex, Locality, NextHop};
 use super::target::Target;
 
@@ -24,7 +24,7 @@ pub struct Route {
     /// Whether any next hop lists the function, with or without a cost.
     is_listed: bool,
     is_listed_directly: bool,
-    latency: LatencyPercentile,
+    latency: RouteLatency,
 }
 
 impl Route {
@@ -66,6 +66,9 @@ impl Fib {
     pub fn remove_hop(&mut self, index: HopIndex) {
         self.replace_shards(index, &[]);
         self.hops[index.0 as usize] = None;
+        for route in &mut self.routes {
+            route.latency.remove_hop(index);
+        }
         self.rebuild();
     }
 
@@ -204,7 +207,7 @@ impl Fib {
     ) -> bool {
         let is_late = target
             .route_index
-            .is_some_and(|index| self.routes[index].latency.record_latency(now, latency));
+            .is_some_and(|index| self.routes[index].latency.record_result(hop, latency));
         let is_slow =
             self.get_hop_mut(hop).slowness.record_result(now, is_late) && self.has_timely_half(now);
         if is_slow {
@@ -285,7 +288,7 @@ impl Fib {
                 costs: Vec::new(),
                 is_listed: false,
                 is_listed_directly: false,
-                latency: LatencyPercentile::default(),
+                latency: RouteLatency::default(),
             });
         }
         let route = &mut self.routes[index];

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-/// A result is late if it takes a quarter longer than its function's 90th percentile, and this much.
-const MIN_EXCESS_LATENCY: Duration = Duration::from_millis(5);
-/// The percentile takes one sample per interval, so that a slow next hop is detected before its
-/// results have raised it.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+use super::next_hop::HopIndex;
+
+/// A result is late if it exceeds the usual 90th percentile by a quarter, and by this much.
+const MIN_EXCESS_LATENCY_US: u32 = 5_000;
+const RESULTS_PER_MEDIAN: u64 = 32;
 /// A sample below the estimate lowers it by one part in a divisor, which grows through this range.
 const STEP_DIVISORS: std::ops::Range<u32> = 8..512;
 
@@ -24,30 +24,66 @@ const MIN_LATE_PERIOD: Duration = Duration::from_millis(250);
 const MIN_AVOIDANCE: Duration = Duration::from_secs(1);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(16);
 
-/// A running estimate of the 90th percentile of one function's latency.
-#[derive(Debug, Default)]
-pub struct LatencyPercentile {
-    estimate: Duration,
+/// A running estimate of the 90th percentile of a latency.
+#[derive(Clone, Copy, Debug, Default)]
+struct Percentile {
+    estimate_us: u32,
     sample_count: u32,
-    next_sample_time: Time,
 }
 
-impl LatencyPercentile {
+impl Percentile {
+    #[inline]
+    fn add_sample(&mut self, latency_us: u32) {
+        let divisor = STEP_DIVISORS.start + self.sample_count;
+        let step_us = self.estimate_us / divisor + 1;
+        self.estimate_us = match self.sample_count {
+            0 => latency_us,
+            _ if latency_us > self.estimate_us => {
+                self.estimate_us.saturating_add(step_us.saturating_mul(9))
+            }
+            _ => self.estimate_us.saturating_sub(step_us),
+        };
+        self.sample_count += u32::from(divisor < STEP_DIVISORS.end);
+    }
+}
+
+/// The latency of one function through each next hop.
+#[derive(Debug, Default)]
+pub struct RouteLatency {
+    /// By hop index.
+    percentiles: Vec<Percentile>,
+    /// The lower median of `percentiles`, which slow next hops do not raise.
+    usual_us: u32,
+    result_count: u64,
+}
+
+impl RouteLatency {
     /// Returns whether a result that took `latency` is late.
     #[inline]
-    pub fn record_latency(&mut self, now: Time, latency: Duration) -> bool {
-        if self.next_sample_time <= now {
-            self.next_sample_time = now + SAMPLE_INTERVAL;
-            let divisor = STEP_DIVISORS.start + self.sample_count;
-            let step = self.estimate / divisor + Duration::from_micros(1);
-            self.estimate = match self.sample_count {
-                0 => latency,
-                _ if latency > self.estimate => self.estimate + 9 * step,
-                _ => self.estimate.saturating_sub(step),
-            };
-            self.sample_count += u32::from(divisor < STEP_DIVISORS.end);
+    pub fn record_result(&mut self, hop: HopIndex, latency: Duration) -> bool {
+        let (index, latency_us) = (
+            hop.0 as usize,
+            latency.as_micros().try_into().unwrap_or(u32::MAX),
+        );
+        if self.percentiles.len() <= index {
+            self.percentiles.resize(index + 1, Percentile::default());
         }
-        latency > self.estimate + MIN_EXCESS_LATENCY.max(self.estimate / 4)
+        self.percentiles[index].add_sample(latency_us);
+        if self.result_count.is_multiple_of(RESULTS_PER_MEDIAN) {
+            let sampled = self
+                .percentiles
+                .iter()
+                .filter(|percentile| percentile.sample_count > 0);
+            let mut estimates: Vec<_> = sampled.map(|percentile| percentile.estimate_us).collect();
+            let median_index = (estimates.len() - 1) / 2;
+            self.usual_us = *estimates.select_nth_unstable(median_index).1;
+        }
+        self.result_count += 1;
+        latency_us.saturating_sub(self.usual_us) > MIN_EXCESS_LATENCY_US.max(self.usual_us / 4)
+    }
+
+    pub fn remove_hop(&mut self, hop: HopIndex) {
+        self.percentiles.get_mut(hop.0 as usize).map(std::mem::take);
     }
 }
 

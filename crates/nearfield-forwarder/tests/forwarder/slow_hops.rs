@@ -16,17 +16,14 @@ struct Load {
 }
 
 impl Load {
-    /// Returns the zone after 5 s in which every job has taken 20 ms.
     fn new(router_count: usize, compute_count: usize) -> Self {
         let (network, zone) = create_zone(router_count, compute_count);
-        let mut load = Self {
+        Self {
             network,
             zone,
             step: 0,
             running: Vec::new(),
-        };
-        load.run_seconds(5, |_, _| 20);
-        load
+        }
     }
 
     /// `get_runtime_ms` takes the indexes of a job's zone router and compute node. Returns the job
@@ -90,6 +87,7 @@ fn slow_down_first(index: usize) -> usize {
 #[test]
 fn slow_compute_node_is_avoided_until_it_recovers() {
     let mut load = Load::new(1, 4);
+    load.run_seconds(5, |_, _| 20);
     let (_, job_count) = load.run_seconds(30, |_, node| slow_down_first(node));
     assert!(
         job_count < 30 * CALLS_PER_SECOND / 4 / 10,
@@ -125,6 +123,7 @@ fn slow_node_serves_when_no_other_can() {
 #[test]
 fn shared_slowdown_marks_no_next_hop() {
     let mut load = Load::new(2, 2);
+    load.run_seconds(5, |_, _| 20);
     load.run_seconds(10, |_, _| 60);
     assert_eq!(load.count_slow_next_hops(), 0);
 }
