@@ -36,3 +36,15 @@ and in a position-independent executable each process has a private, cold copy.
 - Profile-guided optimization is `deploy/build-profiled.sh`. A committed profile would go stale with every change of the
   code or the compiler.
 - Fat LTO is not used.
+
+## Direct calls
+
+The guess about the global offset table could be tested without giving up address randomization. rustc calls through that table only when
+it has asked for full RELRO itself. With `-Crelro-level=partial` it emits ordinary calls, which the linker resolves directly, and `-z now`
+restores full RELRO; `readelf` shows `BIND_NOW`, with both tables in the read-only segment. Indirect calls fell from 106,218 to 25,556.
+
+| Clusters at once, with TLS | Compute cores | Edge cores | Kept |
+|---|---|---|---|
+| Direct calls | 1.60, 1.61 → 1.51, 1.53 | 0.71, 0.73 → 0.69, 0.71 | yes |
+| Then fat LTO | 1.75, 1.75, 1.61 → 1.76, 1.81, 1.63 | No gain | no |
+| Then huge pages for the heap | 1.75, 1.75, 1.61 → 1.73, 1.71, 1.60 | 0.80, 0.80, 0.78 → 0.77, 0.75, 0.75 | no: p99 rose by 4.1 and 2.4 ms in the two quiet rounds |

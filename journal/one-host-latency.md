@@ -65,7 +65,7 @@ add over 3 ms at p99, and so does a fraction of a core of steal.
 | Affinity groups of four cores | No gain |
 | Normal scheduling for the busiest processes only | No gain |
 | ring instead of aws-lc, whose key contexts are 4% of the samples with TLS | Compute 1.72, 1.81 → 1.86, 1.87 cores, beside 1.55 and 1.59 without TLS. I had expected its inline keys to save a cache miss per record. |
-| rustls's unbuffered interface with one shared buffer | Not built. rustls's own code is 5% of the samples, so it could save at most half of the cost of TLS. |
+| rustls's unbuffered interface with one shared buffer | Not built. rustls's own code is 5% of the samples, so it could save at most half of the cost of TLS. [tls-records.md](tls-records.md) corrects that. |
 
 ## A stall of 200 ms
 
