@@ -50,6 +50,10 @@ impl Task {
         TaskOutput { key, value }
     }
 
+    pub fn get_content_length(&self) -> usize {
+        self.content.len()
+    }
+
     pub(crate) fn is_small(&self) -> bool {
         self.content.len() <= MAX_INLINE_TASK_BYTES
     }

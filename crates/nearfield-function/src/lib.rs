@@ -18,22 +18,3 @@ pub type FunctionResult = Result<bytes::Bytes, String>;
 
 /// Why this node could not hand an execution to its function.
 type StartError = String;
-
-/// Work on more input than this would delay the event loop by over about 0.1 ms.
-const MAX_INLINE_INPUT_BYTES: usize = 8 << 10;
-
-/// Runs `work`, whose cost is proportional to `input_bytes`, on another thread if it is large.
-async fn offload_if_large<T: Send + 'static>(
-    input_bytes: usize,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if input_bytes <= MAX_INLINE_INPUT_BYTES {
-        return work();
-    }
-    offload_work(work).await
-}
-
-async fn offload_work<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let task = tokio::task::spawn_blocking(work);
-    task.await.expect("offloaded work does not panic")
-}

@@ -7,11 +7,10 @@ use std::rc::Rc;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
 use nearfield_function::{Execution, Runner};
-use nearfield_server::spawn_task;
+use nearfield_server::{offload_work, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
 use crate::kill_timer::KillTimer;
 use crate::store::quarantine_store;
@@ -41,9 +40,9 @@ impl Driver {
                 });
             }
             Action::RunTask(task) => {
-                let (output, on_output) =
-                    (spawn_blocking(|| task.run()), self.on_task_output.clone());
-                spawn_task(async move { on_output(output.await.expect("a task does not panic")) });
+                let output = offload_work(task.get_content_length(), || task.run());
+                let on_output = self.on_task_output.clone();
+                spawn_task(async move { on_output(output.await) });
             }
             Action::SetKillTimer(Some(expiry)) => self.kill_timer.arm(expiry),
             Action::SetKillTimer(None) => self.kill_timer.disarm(),

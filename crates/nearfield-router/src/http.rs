@@ -6,7 +6,6 @@ mod call;
 mod event_stream;
 mod input;
 mod multipart;
-mod offload;
 mod websocket;
 
 use std::rc::Rc;
@@ -15,16 +14,14 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
 use nearfield_monitor::failures::{FAILURES_PATH, FailureQuery};
 use nearfield_monitor::serve_node_endpoint;
-use nearfield_server::Caller;
 use nearfield_server::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
 };
+use nearfield_server::{Caller, offload_work};
 use nearfield_wire::{ErrorCode, Failure, Role};
 use serde::de::DeserializeOwned;
 
 pub(crate) use budget::UploadBudget;
-pub(crate) use input::MAX_EVENT_LOOP_BYTES;
-pub(crate) use offload::offload_work;
 
 use crate::failure_log::search_log;
 use crate::router::Router;

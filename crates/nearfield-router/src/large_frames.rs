@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use nearfield_forwarder::PreparedFrame;
+use nearfield_server::{MAX_EVENT_LOOP_BYTES, offload_work};
 use nearfield_wire::{Channel, FaceId, Time};
 
-use crate::http::{MAX_EVENT_LOOP_BYTES, offload_work};
 use crate::router::Router;
 
 #[inline]

@@ -9,6 +9,7 @@ mod clock;
 mod handshake;
 pub mod http;
 mod node;
+mod offload;
 mod reactor;
 mod runtime;
 mod socket;
@@ -20,10 +21,11 @@ pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
 pub use clock::read_clock;
 pub use handshake::{DeviceCredentials, connect_device};
 pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
+pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{
-    Runtime, Task, consume_budget, create_runtime, create_work_spawner, request_batch_scheduling,
-    request_short_time_slice, sleep_until, spawn_scoped_task, spawn_task,
+    Runtime, Task, consume_budget, create_runtime, request_short_time_slice, sleep_until,
+    spawn_scoped_task, spawn_task,
 };
 pub use socket::{BoxedStream, Socket, Stream};
 pub use yielding_stream::{YieldingStream, grow_buffer};

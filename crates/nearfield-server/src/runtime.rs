@@ -20,13 +20,13 @@ use std::time::Duration;
 
 pub use async_task::Task;
 use async_task::{ScheduleInfo, WithInfo};
-use nearfield_transfer::WorkSpawner;
 use slab::Slab;
 
 use poller::Poller;
 pub(crate) use poller::{Direction, Registration};
 use queue::RunQueue;
-pub use scheduling::{request_batch_scheduling, request_short_time_slice};
+pub(crate) use scheduling::request_batch_scheduling;
+pub use scheduling::request_short_time_slice;
 pub(crate) use timers::Timer;
 use timers::TimerQueue;
 pub use timers::sleep_until;
@@ -187,12 +187,6 @@ impl Drop for Runtime {
 /// Lets events accumulate until `interval` after this turn began, unless a task has work left.
 pub(crate) fn delay_next_poll(interval: Duration) {
     with_event_loop(|event_loop| event_loop.poll_delay.set(Some(interval)));
-}
-
-/// Returns a spawner onto the blocking threads of this thread's runtime.
-pub fn create_work_spawner() -> WorkSpawner {
-    let handle = tokio::runtime::Handle::current();
-    WorkSpawner::new(move |work| drop(handle.spawn_blocking(work)))
 }
 
 /// Yields now and then, so that a loop which always finds work does not starve the other tasks.

@@ -16,12 +16,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_config::FunctionConfig;
+use nearfield_server::offload_if_large;
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::offload_if_large;
 use crate::runner::{Event, EventCallback};
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;

@@ -7,15 +7,16 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use bytes::Bytes;
-use nearfield_server::{YieldingStream, grow_buffer, spawn_task};
+use nearfield_server::{YieldingStream, grow_buffer, offload_if_large, spawn_task};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::ChildStdout;
+use tokio::task::spawn_blocking;
 
 use super::diagnostics::Diagnostics;
 use super::{Launcher, ProcessTree, convert_params_to_json, reaper};
 use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult, StartError, offload_if_large, offload_work};
+use crate::{Execution, FunctionResult, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
@@ -57,7 +58,7 @@ impl Program {
         }
         .await;
         if let Some(blob_directory) = blob_directory {
-            tokio::task::spawn_blocking(|| fs::remove_dir_all(blob_directory));
+            spawn_blocking(|| fs::remove_dir_all(blob_directory));
         }
         result
     }
@@ -75,8 +76,9 @@ impl Program {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
         if let Some(directory) = blob_directory {
-            let directory = offload_work(move || write_blobs(&directory, &execution.blobs))
+            let directory = spawn_blocking(move || write_blobs(&directory, &execution.blobs))
                 .await
+                .expect("`write_blobs` does not panic")
                 .map_err(|error| format!("cannot write the program's blobs: {error}"))?;
             command.env(BLOB_DIRECTORY_VARIABLE, directory);
         }

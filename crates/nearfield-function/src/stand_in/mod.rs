@@ -9,13 +9,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_server::{read_clock, sleep_until};
+use nearfield_server::{offload_if_large, read_clock, sleep_until};
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 use sha2::{Digest, Sha256};
 
+use crate::FunctionResult;
 use crate::progress::{ProgressReporter, REPORT_INTERVAL};
-use crate::{FunctionResult, offload_if_large};
 pub(crate) use host::StandInHost;
 
 /// What one execution of a stand-in does, in the order of the fields.

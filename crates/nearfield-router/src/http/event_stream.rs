@@ -12,9 +12,9 @@ use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use nearfield_forwarder::{LocalEvent, LocalReply, LocalResult};
 use nearfield_server::http::{Response, create_response};
+use nearfield_server::offload_if_large;
 use serde_json::json;
 
-use super::offload::offload_if_large;
 use crate::call::Call;
 
 pub(super) const EVENT_STREAM_TYPE: &str = "text/event-stream";

@@ -5,18 +5,16 @@ use futures_util::future::try_join;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, header};
 use nearfield_forwarder::Params;
+use nearfield_server::{MAX_EVENT_LOOP_BYTES, offload_if_large, offload_work};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::{BodyReader, check_size};
 use super::budget::Reservation;
 use super::multipart::{Blobs, MultipartParser, convert_error};
-use super::offload::{offload_if_large, offload_work};
 
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
-/// A larger body is parsed and hashed on another thread, so that it delays no other request.
-pub(crate) const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
 
 pub(super) struct Input {
     pub params: InputParams,

@@ -1,15 +1,20 @@
 //! Keeps work on large buffers off the event loop. See `journal/http-uploads.md`.
 
-use nearfield_server::request_batch_scheduling;
+use nearfield_transfer::WorkSpawner;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::JoinHandle;
 
+use crate::runtime::request_batch_scheduling;
+
+/// Parsing or hashing a larger buffer would delay the event loop by over about 0.1 ms.
+pub const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
 /// The boundary between the two size classes.
 const LARGE_BUFFER_BYTES: usize = 1 << 20;
 const THREADS_PER_SIZE_CLASS: usize = 4;
 
 /// Runs `work` on another thread. Work on a small `byte_count` never queues behind large work.
-pub(crate) async fn offload_work<T: Send + 'static>(
+pub async fn offload_work<T: Send + 'static>(
     byte_count: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
@@ -17,22 +22,37 @@ pub(crate) async fn offload_work<T: Send + 'static>(
     let permit = PERMITS[usize::from(byte_count > LARGE_BUFFER_BYTES)]
         .acquire()
         .await;
-    let task = spawn_blocking(move || {
+    let task = spawn_work(&Handle::current(), move || {
         let _permit = permit;
-        request_batch_scheduling();
         work()
     });
     task.await.expect("a panic aborts the process")
 }
 
 /// Runs `work` on the event loop if `byte_count` is small, and otherwise on another thread.
-pub(super) async fn offload_if_large<T: Send + 'static>(
+pub async fn offload_if_large<T: Send + 'static>(
     byte_count: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if byte_count <= super::MAX_EVENT_LOOP_BYTES {
+    if byte_count <= MAX_EVENT_LOOP_BYTES {
         work()
     } else {
         offload_work(byte_count, work).await
     }
+}
+
+/// Returns a spawner onto the same threads, for a state machine that cannot await.
+pub fn create_work_spawner() -> WorkSpawner {
+    let runtime = Handle::current();
+    WorkSpawner::new(move |work| drop(spawn_work(&runtime, work)))
+}
+
+fn spawn_work<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    runtime.spawn_blocking(|| {
+        request_batch_scheduling();
+        work()
+    })
 }
