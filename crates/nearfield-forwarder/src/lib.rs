@@ -21,7 +21,9 @@ mod table;
 mod timing;
 
 pub use config::{ForwarderConfig, Limits, Placement};
-pub use local::{LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, Params};
+pub use local::{
+    LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, Params, PartialUploadId,
+};
 pub use params::PreparedFrame;
 pub use pipeline::Forwarder;
 pub use statistics::{Observer, ReplyRecord, Statistics};

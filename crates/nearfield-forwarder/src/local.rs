@@ -12,6 +12,11 @@ slotmap::new_key_type! {
     pub struct LocalFace;
 }
 
+/// A blob that is served while it arrives. See
+/// [`Forwarder::start_partial_upload`](crate::Forwarder::start_partial_upload).
+#[derive(Clone, Copy, Debug)]
+pub struct PartialUploadId(pub(crate) u64);
+
 /// The parameters of a [`LocalRequest`].
 #[derive(Clone, Debug)]
 pub enum Params<'a> {

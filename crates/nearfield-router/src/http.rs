@@ -1,11 +1,13 @@
 //! A router's HTTP routes. `nearfield_server::http` has already checked the origin and the credential.
 
+mod append_buffer;
 mod body;
 mod budget;
 mod call;
 mod event_stream;
 mod input;
 mod multipart;
+mod partial_upload;
 mod websocket;
 
 use std::rc::Rc;

@@ -93,10 +93,21 @@ impl<O: Observer> Forwarder<O> {
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
-            None => self.create_entry(last_progress, waiter, request, short_hash, scope),
+            None => {
+                let creator = waiter.face.clone();
+                self.create_entry(
+                    last_progress,
+                    creator,
+                    Some(waiter),
+                    request,
+                    short_hash,
+                    scope,
+                )
+            }
         };
         if let Some(owner) = owner {
             self.store_uploads(id, &owner, uploads);
+            self.interrupt_partial_upload(id, out);
         }
         self.schedule_expiry(now, id);
         if pending.is_none() {
@@ -118,17 +129,20 @@ impl<O: Observer> Forwarder<O> {
     }
 
     fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {
-        self.replier.statistics.merged += 1;
+        let extension = self.pit.get_mut(id).ensure_extension();
+        let is_first = std::mem::take(&mut extension.awaits_first_waiter);
+        self.replier.statistics.merged += u64::from(!is_first);
         self.faces.add_usage(&waiter.face, WAITER_USAGE);
         self.pit.get_mut(id).merge_waiter(waiter);
         id
     }
 
     #[inline]
-    fn create_entry(
+    pub(super) fn create_entry(
         &mut self,
         last_progress: Time,
-        waiter: Waiter,
+        creator: Rc<Face>,
+        first_waiter: Option<Waiter>,
         request: Request<'_>,
         short_hash: u32,
         scope: InterestFlags,
@@ -139,11 +153,11 @@ impl<O: Observer> Forwarder<O> {
             short_hash,
             scope,
             is_final_attempt: false,
-            creator: waiter.face.clone(),
+            creator,
             last_progress,
             has_progress: false,
             awaits_first_route: false,
-            first_waiter: Some(waiter),
+            first_waiter,
             extension: None,
         };
         self.faces.add_usage(&entry.creator, entry.get_usage());
@@ -170,7 +184,7 @@ impl<O: Observer> Forwarder<O> {
 
     /// Returns the name and value of a limit that one more request with `new_bytes` would exceed.
     #[inline]
-    fn find_exceeded_limit(
+    pub(super) fn find_exceeded_limit(
         &self,
         face: &Face,
         pending: Option<EntryId>,

@@ -9,6 +9,7 @@ mod forwarding;
 mod liveness;
 mod local_faces;
 mod lookup;
+mod partial_uploads;
 mod progress;
 mod refusal;
 mod result_fetch;

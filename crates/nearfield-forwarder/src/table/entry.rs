@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use nearfield_transfer::PartialSource;
 use nearfield_wire::{
     FaceId, Failure, IdentityRef, InterestFlags, Sha256Digest, Time, compute_parameters_digest,
 };
@@ -58,6 +59,10 @@ pub struct Extension {
     pub last_refusal: Option<Failure>,
     /// Large parameters and blobs that the router serves for requesters that cannot.
     pub uploads: BTreeMap<Sha256Digest, Upload>,
+    /// A blob that the entry's creator is still receiving.
+    pub partial_upload: Option<Box<PartialSource<FaceId>>>,
+    /// The entry was created for a partial upload, so its next waiter does not count as merged.
+    pub awaits_first_waiter: bool,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     pub is_fetching_result: bool,

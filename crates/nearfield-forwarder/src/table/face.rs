@@ -116,7 +116,13 @@ impl FaceTable {
         face.usage.update(update);
     }
 
-    fn create_face(&mut self, id: Option<FaceId>, peer: &Peer, hop: Option<HopIndex>) -> Rc<Face> {
+    /// Returns a face that shares the usage of `peer`, and is not in the table.
+    pub fn create_face(
+        &mut self,
+        id: Option<FaceId>,
+        peer: &Peer,
+        hop: Option<HopIndex>,
+    ) -> Rc<Face> {
         if self.usage_by_name.len() >= self.prune_length {
             self.usage_by_name
                 .retain(|_, usage| usage.strong_count() > 0);

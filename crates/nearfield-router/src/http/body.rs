@@ -1,19 +1,23 @@
 //! Reads a request body within a size limit and the upload budget.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use nearfield_server::grow_buffer;
 use nearfield_wire::{ErrorCode, Failure};
 
+use super::append_buffer::AppendBuffer;
 use super::budget::Reservation;
 
-/// Every batch but the last is larger. Growing a larger buffer would copy for too long.
+/// Every batch but the last is larger.
 const BATCH_BYTES: usize = 1 << 20;
 
 pub(super) struct BodyReader<'a, 'b> {
     body: &'a mut Incoming,
     reservation: &'a mut Reservation<'b>,
     max_bytes: usize,
+    /// The `Content-Length`.
+    pub declared_bytes: Option<usize>,
     pub received_bytes: usize,
     pub is_complete: bool,
 }
@@ -25,8 +29,9 @@ impl<'a, 'b> BodyReader<'a, 'b> {
         reservation: &'a mut Reservation<'b>,
         mut max_bytes: usize,
     ) -> Result<Self, Failure> {
-        if let Some(length) = body.size_hint().exact() {
-            let declared_bytes = length.try_into().unwrap_or(usize::MAX);
+        let declared_bytes =
+            (body.size_hint().exact()).map(|length| length.try_into().unwrap_or(usize::MAX));
+        if let Some(declared_bytes) = declared_bytes {
             check_size("the request body", declared_bytes, max_bytes)?;
             reservation.grow_to(declared_bytes)?;
             max_bytes = declared_bytes;
@@ -35,32 +40,33 @@ impl<'a, 'b> BodyReader<'a, 'b> {
             body,
             reservation,
             max_bytes,
+            declared_bytes,
             received_bytes: 0,
             is_complete: false,
         })
     }
 
     pub async fn read_to_end(&mut self) -> Result<Bytes, Failure> {
-        let mut buffer = BytesMut::new();
+        let mut buffer = Vec::new();
         while let Some(chunk) = self.read_chunk().await? {
             if buffer.is_empty() && self.body.is_end_stream() {
                 return Ok(chunk);
             }
-            self.append_chunk(&mut buffer, &chunk);
+            grow_buffer(&mut buffer, chunk.len(), self.max_bytes);
+            buffer.extend_from_slice(&chunk);
         }
-        Ok(buffer.freeze())
+        Ok(buffer.into())
     }
 
-    /// Batches from one `buffer` are adjacent in one allocation, so `BytesMut::unsplit` joins them
-    /// without a copy. The last batch owns the spare capacity.
-    pub async fn read_batch(&mut self, buffer: &mut BytesMut) -> Result<BytesMut, Failure> {
-        while buffer.len() <= BATCH_BYTES {
-            let Some(chunk) = self.read_chunk().await? else {
-                return Ok(std::mem::take(buffer));
-            };
-            self.append_chunk(buffer, &chunk);
+    /// Appends the next batch to `buffer`, and returns the whole body so far.
+    pub async fn read_batch(&mut self, buffer: &mut AppendBuffer) -> Result<Bytes, Failure> {
+        let batch_end = self.received_bytes + BATCH_BYTES;
+        while self.received_bytes <= batch_end
+            && let Some(chunk) = self.read_chunk().await?
+        {
+            buffer.append_chunk(&chunk, self.max_bytes);
         }
-        Ok(buffer.split())
+        Ok(buffer.share_content())
     }
 
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
@@ -84,14 +90,6 @@ impl<'a, 'b> BodyReader<'a, 'b> {
         check_size("the request body", self.received_bytes, self.max_bytes)?;
         self.reservation.grow_to(self.received_bytes)?;
         Ok(Some(chunk))
-    }
-
-    fn append_chunk(&self, buffer: &mut BytesMut, chunk: &[u8]) {
-        if self.received_bytes > BATCH_BYTES {
-            // The capacity for the rest of the body costs no memory until it is written.
-            buffer.reserve(chunk.len() + self.max_bytes - self.received_bytes);
-        }
-        buffer.extend_from_slice(chunk);
     }
 }
 

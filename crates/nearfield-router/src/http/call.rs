@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
 use super::input::{Input, read_input};
+use super::partial_upload::PartialUpload;
 use super::{CALL_PATH, parse_query};
 use crate::call::Call;
 use crate::router::Router;
@@ -91,15 +92,14 @@ async fn start_call(
     }
     let deadline = Instant::now() + parse_timeout(parse_query(&head.uri)?)?;
     let mut reservation = router.upload_budget.create_reservation(&peer.name);
-    let Input { params, blobs } =
-        timeout_at(deadline, read_input(&head.headers, body, &mut reservation))
-            .await
-            .map_err(|_| {
-                Failure::new(
-                    ErrorCode::DeadlineExceeded,
-                    "the request body was not read by the deadline",
-                )
-            })??;
+    let mut upload = PartialUpload::new(&router.reactor, peer, function);
+    let input = read_input(&head.headers, body, &mut reservation, &mut upload);
+    let Input { params, blobs } = timeout_at(deadline, input).await.map_err(|_| {
+        Failure::new(
+            ErrorCode::DeadlineExceeded,
+            "the request body was not read by the deadline",
+        )
+    })??;
     let request = LocalRequest {
         token: 0,
         function,

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::{FutureExt, stream};
 use memchr::memmem;
 use multer::Multipart;
@@ -24,13 +24,22 @@ pub(super) type Blobs = Vec<(Sha256Digest, Bytes)>;
 
 pub(super) struct MultipartParser {
     boundary: String,
-    content: BytesMut,
+    content: Bytes,
     section: Section,
     section_start: usize,
     /// The current section does not end before this offset. A blob is hashed up to it.
     scan_offset: usize,
     params: Vec<Range<usize>>,
     blobs: Vec<(Sha256Digest, Range<usize>)>,
+}
+
+/// A blob that is still arriving.
+pub(super) struct PartialBlob<'a> {
+    /// The request's encoded parameters.
+    pub params: &'a [u8],
+    pub prefix: Bytes,
+    /// The length if only the final boundary's line follows the blob.
+    pub expected_length: usize,
 }
 
 enum Section {
@@ -45,7 +54,7 @@ impl MultipartParser {
     pub fn new(boundary: String) -> Self {
         Self {
             boundary,
-            content: BytesMut::new(),
+            content: Bytes::new(),
             section: Section::Preamble,
             section_start: 0,
             scan_offset: 0,
@@ -54,8 +63,9 @@ impl MultipartParser {
         }
     }
 
-    pub fn append_batch(&mut self, batch: BytesMut) -> Result<(), Failure> {
-        self.content.unsplit(batch);
+    /// Continues with `prefix`, which is the whole body so far.
+    pub fn parse_prefix(&mut self, prefix: Bytes) -> Result<(), Failure> {
+        self.content = prefix;
         let delimiter = format!("{CRLF}--{}", self.boundary);
         let dash_boundary = &delimiter[CRLF.len()..];
         while !self.has_final_boundary() {
@@ -80,8 +90,22 @@ impl MultipartParser {
         Ok(())
     }
 
-    /// Returns the encoded parameters and the blobs.
-    pub fn into_parts(self) -> Result<(Bytes, Blobs), Failure> {
+    /// Returns the current part if it is the first blob and follows the parameters.
+    pub fn find_partial_blob(&self, body_length: usize) -> Option<PartialBlob<'_>> {
+        let (Section::Blob(_), [params], []) = (&self.section, &self.params[..], &self.blobs[..])
+        else {
+            return None;
+        };
+        let trailer = format!("{CRLF}--{}--{CRLF}", self.boundary);
+        Some(PartialBlob {
+            params: &self.content[params.clone()],
+            prefix: self.content.slice(self.section_start..self.scan_offset),
+            expected_length: body_length.checked_sub(self.section_start + trailer.len())?,
+        })
+    }
+
+    /// Returns the encoded parameters and the blobs. The body's buffer has `capacity` bytes.
+    pub fn into_parts(self, capacity: usize) -> Result<(Bytes, Blobs), Failure> {
         if !self.has_final_boundary() {
             return Err(convert_error(multer::Error::IncompleteStream));
         }
@@ -94,8 +118,8 @@ impl MultipartParser {
             )
         })?;
         // Slices keep the whole buffer allocated, and the forwarder's limits count only them.
-        let should_copy = self.content.capacity() - blob_bytes > blob_bytes / 8;
-        let content = self.content.freeze();
+        let should_copy = capacity - blob_bytes > blob_bytes / 8;
+        let content = self.content;
         let blobs = self.blobs.into_iter().map(|(sha256, range)| {
             if should_copy {
                 (sha256, Bytes::copy_from_slice(&content[range]))

@@ -12,10 +12,12 @@ const BODY: &[u8] = b"preamble\r\n--edge \t\r\n\
 
 fn parse_batches<'a>(batches: impl IntoIterator<Item = &'a [u8]>) -> Option<(Bytes, Blobs)> {
     let mut parser = MultipartParser::new(BOUNDARY.into());
+    let mut prefix = Vec::new();
     for batch in batches {
-        parser.append_batch(batch.into()).ok()?;
+        prefix.extend(batch);
+        parser.parse_prefix(prefix.clone().into()).ok()?;
     }
-    parser.into_parts().ok()
+    parser.into_parts(prefix.len()).ok()
 }
 
 async fn parse_with_multer(body: Vec<u8>) -> Option<(Bytes, Blobs)> {
@@ -77,6 +79,6 @@ fn truncated_and_mutated_bodies_have_the_same_outcome_as_in_multer() {
 #[test]
 fn part_without_headers_is_refused() {
     let mut parser = MultipartParser::new(BOUNDARY.into());
-    let outcome = parser.append_batch("--edge\r\n\r\nfirst\r\n\r\nsecond\r\n--edge--".into());
+    let outcome = parser.parse_prefix("--edge\r\n\r\nfirst\r\n\r\nsecond\r\n--edge--".into());
     assert_eq!(outcome.unwrap_err().code, ErrorCode::InvalidParams);
 }
