@@ -1,5 +1,7 @@
 //! Keeps work on large buffers off the event loop. See `journal/http-uploads.md`.
 
+mod yield_timer;
+
 use nearfield_transfer::WorkSpawner;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -53,6 +55,6 @@ fn spawn_work<T: Send + 'static>(
 ) -> JoinHandle<T> {
     runtime.spawn_blocking(|| {
         request_batch_scheduling();
-        work()
+yield_timer::run_with_yields(work)
     })
 }

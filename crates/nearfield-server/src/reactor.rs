@@ -26,7 +26,7 @@ pub use links::Links;
 
 use crate::authenticator::Authenticator;
 use crate::runtime::{Timer, delay_next_poll};
-use crate::yielding_stream::{BYTES_PER_TURN, yield_core};
+use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{Stream, Task, read_clock, spawn_scoped_task, spawn_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
@@ -259,7 +259,7 @@ impl<E: Endpoint + 'static> FaceReader<E> {
                 delay_next_poll(interval);
             }
         }
-        yield_core();
+        crate::yield_core_after_turn();
         Poll::Ready(true)
     }
 }

@@ -25,8 +25,8 @@ use slab::Slab;
 use poller::Poller;
 pub(crate) use poller::{Direction, Registration};
 use queue::RunQueue;
-pub(crate) use scheduling::request_batch_scheduling;
-pub use scheduling::request_short_time_slice;
+pub use scheduling::{request_batch_scheduling, request_short_time_slice, yield_core_after_turn};
+pub(crate) use scheduling::set_time_slice;
 pub(crate) use timers::Timer;
 use timers::TimerQueue;
 pub use timers::sleep_until;
@@ -136,6 +136,7 @@ impl Runtime {
                 budget.set(TASK_BUDGET);
                 task.run();
             }
+            scheduling::yield_core_if_requested();
             let may_block = queue.try_park();
             if let Some(interval) = poll_delay.take()
                 && may_block

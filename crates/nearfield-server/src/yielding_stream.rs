@@ -21,12 +21,6 @@ pub fn grow_buffer(buffer: &mut Vec<u8>, additional_bytes: usize, max_bytes: usi
     }
 }
 
-/// Ends a turn of copying. Another event loop on the same core, which may have a small request,
-/// runs first.
-pub(crate) fn yield_core() {
-    std::thread::yield_now();
-}
-
 /// A stream whose task yields after each 128 KiB, even if the peer keeps up with it.
 pub struct YieldingStream<S> {
     stream: S,
@@ -49,7 +43,7 @@ impl<S: Unpin> YieldingStream<S> {
     ) -> Poll<io::Result<usize>> {
         if self.byte_count >= BYTES_PER_TURN {
             self.byte_count = 0;
-            yield_core();
+            crate::yield_core_after_turn();
             context.waker().wake_by_ref();
             return Poll::Pending;
         }

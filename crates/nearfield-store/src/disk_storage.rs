@@ -1,5 +1,6 @@
 //! The event loop's side of the store.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ pub struct DiskStorage {
     tree: Arc<TreeReader>,
     /// Whether flushing the current segment may release disk space.
     has_buffered_deletions: bool,
+    has_copied_segment: Cell<bool>,
     log: LogWriter,
     has_log_reserve: bool,
     /// Whether the last `write_log` had no disk space for its records.
@@ -89,6 +91,7 @@ impl DiskStorage {
         let mut storage = Self {
             tree: tree.reader.clone(),
             has_buffered_deletions,
+            has_copied_segment: Cell::new(false),
             log,
             has_log_reserve: false,
             is_log_blocked: false,
@@ -111,6 +114,11 @@ impl DiskStorage {
         self.tree.is_fully_indexed()
     }
 
+    /// Returns whether a segment of a large outcome was read or written since the previous call.
+    pub fn take_segment_activity(&self) -> bool {
+        self.has_copied_segment.take()
+    }
+
     pub fn get_usage(&self) -> DiskUsage {
         let mut usage = self.maintenance.space.get_usage();
         if !self.has_log_reserve {
@@ -126,6 +134,12 @@ impl DiskStorage {
             .map_err(|error| StorageError::Io(format!("cannot start thread {name}: {error}")))?;
         self.threads.push(thread);
         Ok(())
+    }
+
+    fn record_access(&self, table: Table) {
+        if table == Table::Segments {
+            self.has_copied_segment.set(true);
+        }
     }
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<()> {
@@ -162,6 +176,7 @@ impl DiskStorage {
 
 impl Storage for DiskStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
+self.record_access(table);
         let key = encode_key(table, key);
         let mut record = self.log.buffer.find_record(&key);
         if record.is_none() && self.maintenance.is_flushing() {
@@ -174,6 +189,7 @@ impl Storage for DiskStorage {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<()> {
+self.record_access(table);
         self.write_entry(table, key, Some(value))
     }
 
