@@ -69,7 +69,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     let runner = Runner::new(options, move |event| {
         let result = match event {
             Event::Finished { result, .. } => result,
-            Event::NotStarted { error, .. } => Err(error),
+            Event::NotStarted { error, .. } => Err(error.to_string()),
             _ => return,
         };
         let _ = sender.send((result, Instant::now()));

@@ -17,4 +17,16 @@ pub use stand_in::ocr::derive_container_number;
 pub type FunctionResult = Result<bytes::Bytes, String>;
 
 /// Why this node could not hand an execution to its function.
-type StartError = String;
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum StartError {
+    #[error("disk full: no space for the program's blobs")]
+    DiskFull,
+    #[error("{0}")]
+    Other(String),
+}
+
+impl From<String> for StartError {
+    fn from(message: String) -> Self {
+        Self::Other(message)
+    }
+}

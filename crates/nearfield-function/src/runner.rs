@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_server::spawn_task;
 
-use crate::FunctionResult;
+use crate::{FunctionResult, StartError};
 use crate::process::{Launcher, Program, WorkerPool};
 use crate::progress::ProgressReporter;
 use crate::stand_in::{self, StandIn, StandInHost};
@@ -41,7 +41,7 @@ pub enum Event {
     Progress { id: u64, fraction: Option<f32> },
     /// The last event of an execution that the function never received, because of a fault on this
     /// node. It says nothing about the request, so it must not be saved.
-    NotStarted { id: u64, error: String },
+    NotStarted { id: u64, error: StartError },
     /// The last event of every other execution. The function has stopped working on it.
     Finished { id: u64, result: FunctionResult },
     /// The function's command cannot start, for the reason in `error`, or can start again if that

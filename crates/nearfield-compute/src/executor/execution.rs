@@ -57,12 +57,22 @@ impl<S: Storage> Executor<S> {
         message: String,
         out: &mut impl Outbox,
     ) {
+        let failure = Failure::new(ErrorCode::Unavailable, message);
+        self.cancel_execution(now, id, Reply::Failure(failure), out);
+    }
+
+    /// The function never received the execution, because the disk has no space for its blobs.
+    pub fn handle_execution_disk_full(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
+        self.cancel_execution(now, id, Reply::Busy(Refusal::BlobDiskFull), out);
+    }
+
+    fn cancel_execution(&mut self, now: Time, id: u64, reply: Reply, out: &mut impl Outbox) {
         if let Some(key) = self.executions.remove(&id) {
             self.engine.cancel_operation(now, key);
             self.finish_job(
                 now,
                 key,
-                Reply::Failure(Failure::new(ErrorCode::Unavailable, message)),
+                reply,
                 out,
             );
             self.process_events(now, out);

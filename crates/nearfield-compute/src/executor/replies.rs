@@ -44,12 +44,14 @@ pub(super) enum Refusal {
     DiskFull,
     #[error("disk full: the request's replicas have no space for new results")]
     ReplicaDiskFull,
+    #[error("disk full: the compute node has no space for the program's blobs")]
+    BlobDiskFull,
 }
 
 impl Refusal {
     fn to_failure(self, class: FunctionClass) -> Failure {
         let retry_after_ms = match (self, class) {
-            (Self::DiskFull | Self::ReplicaDiskFull, _) => 5000,
+            (Self::DiskFull | Self::ReplicaDiskFull | Self::BlobDiskFull, _) => 5000,
             // The node is cut off rather than loaded, so the caller should try another edge router.
             (Self::LeaseLow, _) => return Failure::new(ErrorCode::Unavailable, self.to_string()),
             (Self::NoSlot, FunctionClass::Long) => 1000,

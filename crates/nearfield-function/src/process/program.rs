@@ -68,7 +68,7 @@ impl Program {
         &self,
         execution: Execution,
         blob_directory: Option<PathBuf>,
-    ) -> Result<(ProcessTree, String), String> {
+    ) -> Result<(ProcessTree, String), StartError> {
         let input = convert_params_to_json(execution.params).await? + "\n";
         let mut command = self.launcher.build_command();
         command
@@ -79,7 +79,7 @@ impl Program {
             let directory = spawn_blocking(move || write_blobs(&directory, &execution.blobs))
                 .await
                 .expect("`write_blobs` does not panic")
-                .map_err(|error| format!("cannot write the program's blobs: {error}"))?;
+                .map_err(convert_write_error)?;
             command.env(BLOB_DIRECTORY_VARIABLE, directory);
         }
         Ok((self.launcher.spawn_process(command).await?, input))
@@ -116,7 +116,7 @@ impl Program {
         match process.wait_for_exit().await {
             Ok(status) if status.success() => Ok(Ok(result)),
             Ok(status) if reaper::is_start_failure(status, &diagnostics.get_tail()) => {
-                Err(diagnostics.get_tail())
+                Err(diagnostics.get_tail().into())
             }
             status => Ok(Err(diagnostics.describe_exit("the program", status))),
         }
@@ -151,6 +151,13 @@ fn write_blobs(directory: &Path, blobs: &[([u8; 32], Bytes)]) -> io::Result<Path
     std::path::absolute(directory)
 }
 
+fn convert_write_error(error: io::Error) -> StartError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StartError::DiskFull,
+        _ => format!("cannot write the program's blobs: {error}").into(),
+    }
+}
+
 /// Marks the function as unavailable until its executable is installed.
 async fn report_missing_executable(launcher: Rc<Launcher>) {
     let config = &launcher.config;
@@ -175,4 +182,17 @@ async fn report_missing_executable(launcher: Rc<Launcher>) {
         tokio::time::sleep(EXECUTABLE_CHECK_INTERVAL).await;
     }
     launcher.report_availability(None);
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::errno::Errno;
+
+    use super::*;
+
+    #[test]
+    fn only_a_write_without_space_reports_a_full_disk() {
+        let is_disk_full = |errno: Errno| convert_write_error(errno.into()) == StartError::DiskFull;
+        assert_eq!([Errno::ENOSPC, Errno::EDQUOT, Errno::EIO].map(is_disk_full), [true, true, false]);
+    }
 }
