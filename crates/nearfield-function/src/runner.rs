@@ -7,10 +7,10 @@ use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_server::spawn_task;
 
-use crate::{FunctionResult, StartError};
 use crate::process::{Launcher, Program, WorkerPool};
 use crate::progress::ProgressReporter;
 use crate::stand_in::{self, StandIn, StandInHost};
+use crate::{FunctionResult, StartError};
 
 pub struct RunnerOptions {
     pub node_name: String,

@@ -102,7 +102,9 @@ impl Endpoint for Driver {
             }
         }
         self.node.handle_batch_end(now, out);
-if (self.node.get_storage()).is_some_and(DiskStorage::take_segment_activity) { yield_core_after_turn(); }
+        if (self.node.get_storage()).is_some_and(DiskStorage::take_segment_activity) {
+            yield_core_after_turn();
+        }
         while let Some(action) = self.node.poll_action() {
             self.perform_action(action);
         }

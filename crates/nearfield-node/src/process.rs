@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
-use nearfield_function::{StartError, Event, Runner, RunnerOptions};
+use nearfield_function::{Event, Runner, RunnerOptions, StartError};
 use nearfield_server::{Links, NodeContext, Reactor, create_work_spawner, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
@@ -153,11 +153,11 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
             });
         }
         Event::NotStarted { id, error } => {
-            update_executor(reactor, |executor, now, links| {
-                match error {
-StartError::DiskFull => executor.handle_execution_disk_full(now, id, links),
-StartError::Other(message) => executor.handle_execution_not_started(now, id, message, links),
-}
+            update_executor(reactor, |executor, now, links| match error {
+                StartError::DiskFull => executor.handle_execution_disk_full(now, id, links),
+                StartError::Other(message) => {
+                    executor.handle_execution_not_started(now, id, message, links)
+                }
             });
         }
         Event::Finished { id, result } => {

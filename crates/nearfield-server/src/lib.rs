@@ -24,8 +24,8 @@ pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{
-    Runtime, Task, consume_budget, create_runtime, request_batch_scheduling, request_short_time_slice, yield_core_after_turn, sleep_until,
-    spawn_scoped_task, spawn_task,
+    Runtime, Task, consume_budget, create_runtime, request_batch_scheduling,
+    request_short_time_slice, sleep_until, spawn_scoped_task, spawn_task, yield_core_after_turn,
 };
 pub use socket::{BoxedStream, Socket, Stream};
 pub use yielding_stream::{YieldingStream, grow_buffer};

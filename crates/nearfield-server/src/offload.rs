@@ -55,6 +55,6 @@ fn spawn_work<T: Send + 'static>(
 ) -> JoinHandle<T> {
     runtime.spawn_blocking(|| {
         request_batch_scheduling();
-yield_timer::run_with_yields(work)
+        yield_timer::run_with_yields(work)
     })
 }

@@ -176,7 +176,7 @@ impl DiskStorage {
 
 impl Storage for DiskStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
-self.record_access(table);
+        self.record_access(table);
         let key = encode_key(table, key);
         let mut record = self.log.buffer.find_record(&key);
         if record.is_none() && self.maintenance.is_flushing() {
@@ -189,7 +189,7 @@ self.record_access(table);
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<()> {
-self.record_access(table);
+        self.record_access(table);
         self.write_entry(table, key, Some(value))
     }
 

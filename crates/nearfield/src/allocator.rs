@@ -58,7 +58,14 @@ pub fn start_purge_thread() -> anyhow::Result<()> {
 unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
     let advise_range = |offset: usize, byte_count: usize| {
         // SAFETY: the range lies within the caller's.
-        unsafe { libc::syscall(libc::SYS_madvise, address.wrapping_byte_add(offset), byte_count, advice) as c_int }
+        unsafe {
+            libc::syscall(
+                libc::SYS_madvise,
+                address.wrapping_byte_add(offset),
+                byte_count,
+                advice,
+            ) as c_int
+        }
     };
     if !IS_PURGE_THREAD.get() {
         return advise_range(0, length);
@@ -84,7 +91,13 @@ mod tests {
         let start = buffer.as_ptr().align_offset(MARGIN_BYTES);
         IS_PURGE_THREAD.set(true);
         // SAFETY: the range is whole pages of `buffer`, for which zeros are valid.
-        let status = unsafe { madvise(buffer[start..].as_mut_ptr().cast(), length, libc::MADV_DONTNEED) };
+        let status = unsafe {
+            madvise(
+                buffer[start..].as_mut_ptr().cast(),
+                length,
+                libc::MADV_DONTNEED,
+            )
+        };
         assert_eq!(status, 0);
         for (index, byte) in buffer.into_iter().enumerate() {
             assert_eq!(byte == 0, (start..start + length).contains(&index));

@@ -69,12 +69,7 @@ impl<S: Storage> Executor<S> {
     fn cancel_execution(&mut self, now: Time, id: u64, reply: Reply, out: &mut impl Outbox) {
         if let Some(key) = self.executions.remove(&id) {
             self.engine.cancel_operation(now, key);
-            self.finish_job(
-                now,
-                key,
-                reply,
-                out,
-            );
+            self.finish_job(now, key, reply, out);
             self.process_events(now, out);
         }
     }

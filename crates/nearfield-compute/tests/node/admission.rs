@@ -220,23 +220,27 @@ fn job_table_is_bounded_while_the_replicas_are_silent() {
 
 #[test]
 fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
-for expected_code in [ErrorCode::Unavailable, ErrorCode::Busy] {
-    let mut cluster = Cluster::new();
-    let token = cluster.send_interest(0, &create_plain_identity(1));
-    let host = &mut cluster.hosts[0];
-    let executor = host.node.get_executor_mut().unwrap();
-let (now, id, out) = (cluster.now, host.executions[0].id, &mut host.out);
-match expected_code {
-ErrorCode::Busy => executor.handle_execution_disk_full(now, id, out),
-_ => executor.handle_execution_not_started(now, id, "too many open files".into(), out),
-}
-    cluster.advance_time(10);
-    assert_eq!(cluster.get_reply(token), Some(Reply::Failure(expected_code)));
-    cluster.assert_idle();
+    for expected_code in [ErrorCode::Unavailable, ErrorCode::Busy] {
+        let mut cluster = Cluster::new();
+        let token = cluster.send_interest(0, &create_plain_identity(1));
+        let host = &mut cluster.hosts[0];
+        let executor = host.node.get_executor_mut().unwrap();
+        let (now, id, out) = (cluster.now, host.executions[0].id, &mut host.out);
+        match expected_code {
+            ErrorCode::Busy => executor.handle_execution_disk_full(now, id, out),
+            _ => executor.handle_execution_not_started(now, id, "too many open files".into(), out),
+        }
+        cluster.advance_time(10);
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(expected_code))
+        );
+        cluster.assert_idle();
 
-    cluster.send_interest(1, &create_plain_identity(1));
-    assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
-}}
+        cluster.send_interest(1, &create_plain_identity(1));
+        assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
+    }
+}
 
 #[test]
 fn node_whose_workers_are_starting_accepts_only_a_final_attempt() {

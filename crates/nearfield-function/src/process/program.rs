@@ -193,6 +193,9 @@ mod tests {
     #[test]
     fn only_a_write_without_space_reports_a_full_disk() {
         let is_disk_full = |errno: Errno| convert_write_error(errno.into()) == StartError::DiskFull;
-        assert_eq!([Errno::ENOSPC, Errno::EDQUOT, Errno::EIO].map(is_disk_full), [true, true, false]);
+        assert_eq!(
+            [Errno::ENOSPC, Errno::EDQUOT, Errno::EIO].map(is_disk_full),
+            [true, true, false]
+        );
     }
 }

@@ -73,7 +73,10 @@ fn arm_timer() {
     };
     // SAFETY: `TIMER` is null, or points to a valid timer on this thread's stack.
     unsafe {
-        if let Some(&timer) = TIMER.with(|pointer| pointer.load(Ordering::SeqCst)).as_ref() {
+        if let Some(&timer) = TIMER
+            .with(|pointer| pointer.load(Ordering::SeqCst))
+            .as_ref()
+        {
             libc::timer_settime(timer, 0, &expiry, null_mut());
         }
     }
@@ -96,7 +99,9 @@ mod tests {
 
     #[test]
     fn signals_repeat_during_the_work_and_end_with_it() {
-        assert!(run_with_yields(|| (0..5).all(|_| is_wait_interrupted(30_000))));
+        assert!(run_with_yields(
+            || (0..5).all(|_| is_wait_interrupted(30_000))
+        ));
         assert!(!is_wait_interrupted(5));
     }
 }

@@ -178,3 +178,47 @@ fn large_chunked_bodies_arrive_intact_while_other_uploads_are_stalled() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn request_is_forwarded_before_its_blob_has_arrived() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let (params, blob) = create_input(5_000_000);
+    let body = encode_parts(&[("params", &params), ("blob", &blob)]);
+    let (prefix, suffix) = body.split_at(4_000_000);
+    let mut stream = send_head(&cluster, FAULT_FUNCTION, &[CONTENT_TYPE], body.len())?;
+    stream.write_all(prefix)?;
+    // This function declares no blob field, so it starts without the blob.
+    let count_executions = || anyhow::Ok(cluster.find_executions(str::from_utf8(&params)?)?.len());
+    wait_until("the function starts", TIMEOUT, || {
+        Ok(count_executions()? == 1)
+    })?;
+    stream.write_all(suffix)?;
+    assert_eq!(read_reply(stream)?.status, 200);
+    assert_eq!(count_executions()?, 1);
+    Ok(())
+}
+
+#[test]
+fn reply_does_not_depend_on_whether_the_first_blob_is_the_named_one() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let other = &vec![7; 4_000_000][..];
+    for index in 0..4 {
+        let (params, blob) = create_input(5_000_000 + index);
+        let (params_part, blob_part) = (("params", &params[..]), ("blob", &blob[..]));
+        let corrupt = post_parts(&cluster, &[params_part, ("blob", other)])?;
+        assert_failure(&corrupt, 424, "missing-blob", r#""retryable":true"#);
+
+        let mut body = match index {
+            0 => encode_parts(&[params_part, ("other", other), blob_part]),
+            1 => encode_parts(&[params_part, blob_part, ("other", other)]),
+            _ => encode_parts(&[params_part, blob_part]),
+        };
+        if index == 2 {
+            body.truncate(body.len() - "\r\n".len());
+        }
+        let reply = read_reply(send_call(&cluster, ECHO_FUNCTION, &[CONTENT_TYPE], body)?)?;
+        assert_eq!(reply.status, 200, "body {index}: {}", reply.get_text());
+        assert!(reply.body == blob, "the echo of body {index} differs");
+    }
+    Ok(())
+}
