@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 from random import Random
@@ -22,6 +23,8 @@ KIND_WEIGHTS = {
     "large-result": 1,
 }
 BURST_SIZE = 6
+# In bytes; on and beside the boundaries of segments and TLS records.
+BULK_SIZES = [1 << 20, (2 << 20) + 1, 3_333_333, (6 << 20) - 1]
 STOP_FILE = "stop"
 
 
@@ -50,6 +53,13 @@ class LoadGenerator:
             self._repeat_action(1, self._send_medium_plan),
             self._repeat_action(5, self._send_stall),
             self._repeat_action(max(self._options.plan_duration / 10, 3), self._send_full_plan),
+        )
+        await asyncio.gather(*self._tasks)
+
+    async def generate_bulk_load(self) -> None:
+        await asyncio.gather(
+            self._repeat_action(2, self._send_bulk_blob),
+            self._repeat_action(3, self._request_bulk_result),
         )
         await asyncio.gather(*self._tasks)
 
@@ -99,6 +109,15 @@ class LoadGenerator:
         # A device with NDN's default lifetime, which retries throughout the execution.
         self._start_call(key, 4, 20)
 
+    def _send_bulk_blob(self, tick: int) -> None:
+        for _ in range(2):
+            self._start_call(f"bulk-blob/{tick}/{BULK_SIZES[tick % len(BULK_SIZES)]}", 20, 5)
+
+    def _request_bulk_result(self, tick: int) -> None:
+        """Even ticks request a new result, and odd ticks one of the last 20."""
+        index = tick // 2 - tick % 2 * self._random.randrange(20)
+        self._start_call(f"bulk-result/{index}/{BULK_SIZES[index % len(BULK_SIZES)]}", 20, 5)
+
     def _start_call(self, key: str, deadline: float, attempt_count: int) -> None:
         task = asyncio.create_task(self._client.call_with_retries(key, deadline, attempt_count))
         self._tasks.add(task)
@@ -110,17 +129,19 @@ class LoadGenerator:
             self._tasks.discard(task)
 
 
-def run_load_process(options: LoadOptions) -> None:
+def run_load_process(options: LoadOptions, is_bulk: bool) -> None:
     async def generate_load() -> None:
-        await LoadGenerator(options).generate_load()
+        generator = LoadGenerator(options)
+        await (generator.generate_bulk_load() if is_bulk else generator.generate_load())
 
     asyncio.run(generate_load())
 
 
 def run_load(options: LoadOptions, process_count: int) -> None:
+    """Bulk transfers get an additional process, because they block its event loop."""
     (options.history_directory / STOP_FILE).unlink(missing_ok=True)
-    with ProcessPoolExecutor(process_count, get_context("spawn")) as pool:
-        list(pool.map(run_load_process, [options] * process_count))
+    with ProcessPoolExecutor(process_count + 1, get_context("spawn")) as pool:
+        list(pool.map(partial(run_load_process, options), [True] + [False] * process_count))
 
 
 async def send_crash_requests(target: Target, history_directory: Path) -> None:

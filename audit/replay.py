@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from random import Random
 
 from audit.client import Client
 from audit.records import Call, read_records
@@ -41,6 +42,8 @@ def replay_keys(target: Target, history_directory: Path, keys: list[str]) -> Non
 
 def run_replay(target: Target, history_directory: Path, version: str, process_count: int) -> None:
     keys = select_keys(history_directory, version)
+    # In recorded order, the bulk requests are adjacent and would exceed `max_transfer_bytes`.
+    Random(0).shuffle(keys)
     partitions = [keys[index::process_count] for index in range(process_count)]
     with ProcessPoolExecutor(process_count) as pool:
         list(pool.map(partial(replay_keys, target, history_directory), partitions))

@@ -33,11 +33,23 @@ def get_kind(key: str) -> str:
     return key.partition("/")[0]
 
 
+def build_blob_request(key: str, blob: bytes) -> Request:
+    digest = hashlib.sha256(blob).hexdigest()
+    return Request(key, BLOB_FUNCTION, {"run_ms": 20, "image": digest}, blob)
+
+
 def build_request(key: str) -> Request:
-    """ARGUMENT is a plan's runtime in milliseconds, or an index into NEAR_IDENTICAL_VALUES."""
+    """ARGUMENT is a `plan`'s runtime in ms, a bulk size in bytes, or a near-identical index."""
     kind, name, argument = key.split("/")
     if kind == "plan":
         return Request(key, LONG_FUNCTION, {"name": name, "run_ms": int(argument)})
+    if kind == "bulk-blob":
+        return build_blob_request(key, hashlib.shake_128(name.encode()).digest(int(argument)))
+    if kind in ("bulk-result", "bulk-plan"):
+        function, run_ms = (LONG_FUNCTION, 4000) if kind == "bulk-plan" else (SHORT_FUNCTION, 20)
+        return Request(
+            key, function, {"name": name, "run_ms": run_ms, "result_bytes": int(argument)}
+        )
     params: dict[str, object] = {
         "name": name,
         "run_ms": 20,
@@ -58,8 +70,7 @@ def build_request(key: str) -> Request:
             return Request(key, SHORT_FUNCTION, params | {"result_bytes": 150_000})
         case "blob":
             blob = hashlib.shake_128(name.encode()).digest(150_000) + argument.encode()
-            digest = hashlib.sha256(blob).hexdigest()
-            return Request(key, BLOB_FUNCTION, {"run_ms": 20, "image": digest}, blob)
+            return build_blob_request(key, blob)
         case "stall":
             return Request(key, LONG_FUNCTION, params | {"run_ms": 500, "stall_ms": 5000})
         case "crash":
