@@ -10,6 +10,7 @@ from audit.administration import Administrator
 from audit.clock import Clock
 from audit.functions import SHORT_FUNCTION, format_functions_file
 from audit.history import load_history
+from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_crash_requests
 from audit.local import LocalAudit
 from audit.probes import run_probes
@@ -51,6 +52,11 @@ def build_parser() -> ArgumentParser:
     mark.add_argument("--no-reruns", action="store_true", help="every executor keeps its lease")
     mark.add_argument("--rerun-within", type=float, help="seconds until lost work must run again")
     mark.add_argument("--available-after", type=float, help="seconds until `unavailable` must end")
+    links = add_command("links", "Record the TCP counters of this machine's links", history)
+    for role, port in (("zone-router", 7400), ("compute", 7500)):
+        links.add_argument(f"--{role}-ports", type=int, nargs="+", default=[port], help="NDN ports")
+    links.add_argument("--edges", nargs="+", default=(), help="HTTP addresses on this machine")
+    links.add_argument("--seconds", type=float, default=60, help="duration of the recording")
     add_command("crash", "Send two requests that kill their executors", history, target)
     add_command("replay", "Repeat every recorded request", history, target, processes, version)
     probe = add_command("probe", "Probe the idle cluster; revoke an edge", history, target, binary)
@@ -87,6 +93,9 @@ def run_command(arguments: Namespace) -> bool:
             arguments.time = Clock(directory).get_time()
             values = {field.name: getattr(arguments, field.name) for field in fields(Phase)}
             Recorder(directory).append_record(Phase(**values))
+        case "links":
+            ports = NdnPorts(arguments.zone_router_ports, arguments.compute_ports)
+            record_links(directory, ports, arguments.edges, arguments.seconds)
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))
         case "replay":

@@ -8,7 +8,18 @@ from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
-from audit.records import Call, Finish, Heartbeat, Phase, Probe, Stall, Start, read_records
+from audit.network import Network
+from audit.records import (
+    Call,
+    Finish,
+    Heartbeat,
+    LinkSample,
+    Phase,
+    Probe,
+    Stall,
+    Start,
+    read_records,
+)
 
 Item = TypeVar("Item")
 
@@ -29,6 +40,7 @@ class History:
     heartbeats: list[Heartbeat]
     phases: list[Phase]
     probes: list[Probe]
+    link_samples: list[LinkSample]
     # The clients and nodes competed for CPU time, so timing checks are coarse or skipped.
     is_shared_host: bool = False
 
@@ -77,6 +89,10 @@ class History:
         return latest
 
     @cached_property
+    def network(self) -> Network:
+        return Network(self.link_samples)
+
+    @cached_property
     def _timeline(self) -> tuple[list[float], list[Phase]]:
         phases = [Phase("unmarked", 0), *sorted(self.phases, key=lambda phase: phase.time)]
         return [phase.time for phase in phases], phases
@@ -102,5 +118,6 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         heartbeats=list(read_records(directory, Heartbeat)),
         phases=list(read_records(directory, Phase)),
         probes=list(read_records(directory, Probe)),
+        link_samples=list(read_records(directory, LinkSample)),
         is_shared_host=is_shared_host,
     )

@@ -41,6 +41,7 @@ class Call:
     longest_silence: float = 0  # The longest interval without a progress event.
     silence_ended_at: float = 0
     silence_lag: float = 0  # As `client_lag`, for the `client.LAG_WINDOW` up to `silence_ended_at`.
+    progressed_at: float = 0  # When the last progress event arrived.
     # The last fraction that exceeded its predecessor, and when it arrived.
     fraction: float = 0
     advanced_at: float = 0
@@ -118,7 +119,22 @@ class Probe:
     actual: str
 
 
-Record = Call | Start | Stall | Finish | Heartbeat | Phase | Probe
+@dataclass(slots=True)
+class LinkSample:
+    """The cumulative counters of one end of a TCP link, read between the two times."""
+
+    process: str  # An edge router's HTTP address; for other nodes, as `Start.executor`.
+    local_address: str
+    remote_address: str
+    started_at: float
+    ended_at: float
+    written_bytes: int  # Accepted by the kernel from the process.
+    received_bytes: int  # Received in order by the kernel, including unread bytes.
+    retransmitted_bytes: int
+    is_replica_link: bool = False  # Both ends are compute nodes; otherwise one is a zone router.
+
+
+Record = Call | Start | Stall | Finish | Heartbeat | Phase | Probe | LinkSample
 RecordType = TypeVar("RecordType", bound=Record)
 
 

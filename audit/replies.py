@@ -38,6 +38,8 @@ async def read_events(
                 call.silence_ended_at = arrival_time
             previous_time = arrival_time
             name, _, data = event.partition(b"\ndata: ")
+            if name == b"event: progress":
+                call.progressed_at = arrival_time
             if name == b"event: error":
                 set_error(call, data)
             elif name == b"event: result":

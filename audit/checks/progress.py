@@ -2,13 +2,14 @@
 
 from collections.abc import Iterator
 
-from audit.checks.verdict import CLOCK_TOLERANCE, Verdict, get_host_lag
+from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict, get_host_lag
 from audit.history import History
+from audit.network import measure_notice_delay, measure_report_delay
 from audit.records import Call
 from audit.workload import build_request
 
 PROGRESS_TIMEOUT = 3
-# docs/guarantees.md: the notice is at most 0.2 s late.
+# docs/guarantees.md: the notice is at most 0.2 s late, apart from network delay.
 NOTICE_LIMIT = PROGRESS_TIMEOUT + 0.2
 
 
@@ -49,8 +50,38 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
         if len(starts) != 1 or (stall := stalls.get(starts[0].execution_id)) is None:
             continue
         end_time = min(call.ended_at - call.read_delay, stall.time + stall.duration)
-        waited = end_time - max(call.sent_at, stall.time)
+        start_time = max(call.sent_at, stall.time)
+        waited = end_time - start_time
         if waited > 0:
             limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call.client_lag)
-            violation = f"pending for {waited:.3f} s of a stall" if waited > limit else ""
-            yield Verdict(call.ended_at, (call, stall), violation)
+            if waited > limit:
+                limit += measure_network_delay(history, call, starts[0].executor, start_time)
+            violation = f"pending for {waited:.3f} s of a stall; the limit is {limit:.3f} s"
+            yield Verdict(call.ended_at, (call, stall), violation if waited > limit else "")
+
+
+def measure_network_delay(history: History, call: Call, executor: str, start_time: float) -> float:
+    """Sums the delays of the last report and of the notice, for a stall from `start_time`."""
+    routes = history.network.find_routes(executor, call.edge)
+    interval = start_time, find_last_report_arrival(history, call, start_time) + CLOCK_TOLERANCE
+    report_delay = max((measure_report_delay(route, interval) for route in routes), default=0)
+    interval = (
+        start_time + PROGRESS_TIMEOUT + report_delay,
+        start_time + NOTICE_LIMIT + report_delay,
+    )
+    latest_arrival = call.ended_at - call.read_delay + CLOCK_TOLERANCE
+    notice_delays = (measure_notice_delay(route, interval, latest_arrival) for route in routes)
+    return report_delay + max(notice_delays, default=0)
+
+
+def find_last_report_arrival(history: History, call: Call, start_time: float) -> float:
+    """Uses the streamed calls that shared `call`'s entry from `start_time`, or else its end."""
+    arrivals = (
+        other.progressed_at
+        for other in history.calls_by_key[call.key]
+        if other.streamed
+        and other.edge == call.edge
+        and other.sent_at <= start_time
+        and abs(other.ended_at - call.ended_at) < DELIVERY_TOLERANCE
+    )
+    return max(arrivals, default=call.ended_at)

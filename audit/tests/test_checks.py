@@ -80,6 +80,7 @@ def build_history() -> History:
             Probe("idle", "pending", "0", "0"),
             Probe("lifecycle", "reset", "new", "new"),
         ],
+        link_samples=[],
     )
 
 
