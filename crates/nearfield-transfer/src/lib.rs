@@ -34,7 +34,9 @@ pub use partial_source::PartialSource;
 pub use source::{Offers, serve_range};
 
 /// The largest segment. A small packet waits for at most one segment in a sender's queue.
-pub const SEGMENT_BYTES: usize = 64 << 10;
+///
+/// With its headers it fits in one of the kernel's 64 KiB packets. A full 64 KiB would need two.
+pub const SEGMENT_BYTES: usize = (64 << 10) - 512;
 
 /// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
 /// relaying routers.
@@ -44,7 +46,7 @@ pub const WINDOW_BYTES: u32 = 512 << 10;
 const MAX_UNASSEMBLED_BYTES: u32 = 4 * WINDOW_BYTES;
 
 /// The window is refilled once it has room for this much.
-const REFILL_BYTES: u32 = 256 << 10;
+const REFILL_BYTES: u32 = 4 * SEGMENT_BYTES as u32;
 
 /// A transfer that receives no segment for this long moves to another source.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use super::HashedBuffer;
 use crate::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES};
 
 /// A thread is woken only for this much work, or for the last segment.
-const MIN_BATCH_BYTES: usize = 256 << 10;
+const MIN_BATCH_BYTES: usize = REFILL_BYTES as usize;
 
 const _: () = assert!(MIN_BATCH_BYTES < (MAX_UNASSEMBLED_BYTES - REFILL_BYTES) as usize);
 
