@@ -21,8 +21,8 @@ use crate::runtime::set_time_slice;
 
 /// Its default action is to do nothing, and the kernel sends it only to the owner of a socket.
 const YIELD_SIGNAL: Signal = Signal::SIGURG;
-/// The time from the end of one yield to the next.
-const YIELD_INTERVAL: Duration = Duration::from_micros(250);
+/// The time from the end of one yield to the next. Timer interrupts are slow in a virtual machine.
+const YIELD_INTERVAL: Duration = Duration::from_micros(500);
 
 thread_local! {
     /// Null outside [`run_with_yields`].
