@@ -1,7 +1,7 @@
 //! What the engine reports to the node that embeds it.
 
 use nearfield_control::Step;
-use nearfield_wire::Key;
+use nearfield_wire::{Key, Time};
 
 use crate::{MAX_ATTEMPTS, Outcome};
 
@@ -42,6 +42,19 @@ pub enum Event {
     },
     /// A reconfiguration step to report to the controllers.
     Step(Step),
+    /// It belongs to no operation, and may arrive after the node has left the election.
+    Upload(Key, UploadEvent),
+}
+
+/// What the other nodes in an upload election have done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadEvent {
+    /// Another node's pull advanced at this time.
+    Advanced(Time),
+    /// No node is left to wait for. This node must repeat its lookup before it pulls.
+    WaitEnded,
+    /// Another node has the inputs, and runs the function.
+    Claimed,
 }
 
 impl Event {
@@ -55,7 +68,7 @@ impl Event {
             | Self::NotFound { key }
             | Self::Failed { key, .. }
             | Self::Reset { key, .. } => Some(*key),
-            Self::Step(_) => None,
+            Self::Step(_) | Self::Upload(..) => None,
         }
     }
 }

@@ -27,7 +27,7 @@ mod topology;
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label};
 pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
-pub use event::{Event, FailureReason, ResetResult};
+pub use event::{Event, FailureReason, ResetResult, UploadEvent};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 pub use outcome::{Outcome, OutcomeKind};

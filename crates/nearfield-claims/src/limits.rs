@@ -84,11 +84,35 @@ pub const OBSERVER_COUNT: usize = 6;
 /// A recorded gap report allows bypassing the replica for this long after it was first sent.
 pub const GAP_REPORT_VALIDITY: Duration = Duration::from_millis(750);
 
+/// The nodes in an upload election repeat their statuses to each other this often.
+pub const UPLOAD_STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that sends no status for this long is dropped from the election.
+pub const UPLOAD_PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A puller that has not advanced for this long lets another node take over. It tries another of
+/// its own devices first, after 1 s.
+pub const UPLOAD_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that has seen no pull advance for this long stops waiting, whatever its peers' statuses.
+pub const MAX_UPLOAD_WAIT: Duration = Duration::from_secs(2);
+/// An announcement is renewed every `MAINTENANCE_INTERVAL`.
+pub const UPLOAD_ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(2);
+/// The most identities for which a replica keeps announcements. Others may upload once per zone.
+pub const MAX_UPLOAD_ANNOUNCEMENTS: usize = 1 << 16;
+
 const _: () = assert!(
     QUORUM_TIMEOUT.as_millis() + 2 * RETRANSMIT_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis()
 );
 const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() <= HOLDER_TIMEOUT.as_millis());
 const _: () = assert!(2 * RETRANSMIT_INTERVAL.as_millis() < GAP_REPORT_VALIDITY.as_millis());
+const _: () = assert!(4 * UPLOAD_STATUS_INTERVAL.as_millis() < UPLOAD_PEER_TIMEOUT.as_millis());
+const _: () = assert!(
+    UPLOAD_STALL_TIMEOUT.as_millis() + 4 * UPLOAD_STATUS_INTERVAL.as_millis()
+        < MAX_UPLOAD_WAIT.as_millis()
+);
+const _: () = assert!(
+    MAX_UPLOAD_WAIT.as_millis() + 3 * PROGRESS_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis()
+);
+const _: () =
+    assert!(2 * MAINTENANCE_INTERVAL.as_millis() <= UPLOAD_ANNOUNCEMENT_LIFETIME.as_millis());
 const _: () = assert!(CHANGE_LOG_CAPACITY.is_multiple_of(CHANGE_LOG_CHECKPOINT_INTERVAL));
 const _: () = assert!(2 * MAX_RECENT_WRITES as u64 <= CHANGE_LOG_CAPACITY);
 const _: () = assert!(FETCH_BYTES + 2 * MAX_INLINE_BYTES < MAX_FRAME_BYTES);

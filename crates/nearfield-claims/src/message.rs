@@ -34,6 +34,36 @@ pub(crate) enum Message {
     Step(Step, StepMessage),
     /// A message about a gap, with the number of its reporter's latest report.
     Gap(Gap, u64, GapMessage),
+    /// The election of the node that pulls an identity's inputs. Release 0.2.0 ignores it.
+    Upload(Key, UploadMessage),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum UploadMessage {
+    /// To each replica, just before a lookup: the sender needs the inputs.
+    Announce,
+    /// Extends an announcement. It has no reply.
+    Renew,
+    /// The reply to `Announce`, sent only if there are other announcers.
+    Announcers(Vec<NodeId>),
+    Status(UploadStatus),
+    /// The sender's pull advanced `age` ago.
+    Progress {
+        age: Duration,
+    },
+    /// The sender is not in the election. With `has_claim`, it runs the function.
+    Left {
+        has_claim: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum UploadStatus {
+    /// The sender will pull, unless another node pulls or precedes it.
+    Candidate,
+    Pulling,
+    /// The sender's pull has failed or stopped advancing, so nobody waits for it.
+    Idle,
 }
 
 /// Outcomes in a range of shards that `reporter` may have reported without `replica` knowing.

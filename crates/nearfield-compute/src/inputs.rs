@@ -5,7 +5,7 @@ use std::str::Split;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use nearfield_canonical::Value;
-use nearfield_wire::{ErrorCode, Failure, Sha256Digest};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Sha256Digest};
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 
@@ -18,7 +18,7 @@ const CACHE_ENTRY_BYTES: u64 = 256;
 /// The inputs of one job, complete or not.
 #[derive(Debug, Default)]
 pub(crate) struct Inputs {
-    /// `None` while the parameters are being fetched.
+    /// `None` until the parameters have been fetched.
     pub params: Option<Bytes>,
     pub blobs: Vec<(Sha256Digest, Bytes)>,
     pub blob_bytes: u64,
@@ -26,6 +26,8 @@ pub(crate) struct Inputs {
     pub pending_digests: Vec<Sha256Digest>,
     /// Blob fetches in progress.
     pub fetch_count: usize,
+    /// Why the waiters could not supply the inputs. It is their reply unless another node can.
+    pub failure: Option<Failure>,
 }
 
 impl Inputs {
@@ -59,6 +61,35 @@ pub(crate) fn create_blob_cache(capacity_bytes: u64) -> BlobCache {
         FixedState::default(),
         DefaultLifecycle::default(),
     )
+}
+
+/// Where a job's inputs are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum InputLocation {
+    Interest,
+    /// The blob cache has them all, or the parameters are invalid. No upload follows.
+    Node,
+    Devices,
+}
+
+/// Locates the inputs of `identity`, whose function names its blobs in `fields`.
+pub(crate) fn locate_inputs(
+    identity: IdentityRef<'_>,
+    fields: &[String],
+    cache: &BlobCache,
+) -> InputLocation {
+    if identity.get_params_reference().is_some() {
+        return InputLocation::Devices;
+    } else if fields.is_empty() {
+        return InputLocation::Interest;
+    }
+    match list_blob_digests(identity.params, fields) {
+        Ok(digests) if digests.is_empty() => InputLocation::Interest,
+        Ok(digests) if digests.iter().any(|digest| cache.peek(digest).is_none()) => {
+            InputLocation::Devices
+        }
+        _ => InputLocation::Node,
+    }
 }
 
 /// Checks that `params` are canonical, and returns the distinct digests in its `fields`.

@@ -26,6 +26,8 @@ pub(crate) enum Phase {
     Attached,
     /// Waits for a slot, and repeats its lookup meanwhile.
     Queued,
+    /// Waits for another node that pulls the inputs.
+    AwaitingUpload,
     /// Pulls large parameters and blobs from a waiter.
     Fetching,
     Claiming,
@@ -63,7 +65,7 @@ pub(crate) struct Job {
     pub slot: Option<Slot>,
     pub queue_policy: QueuePolicy,
     pub was_deferred: bool,
-    /// Present from the first fetch until the function returns.
+    /// Present from the upload election, or else the first fetch, until the function returns.
     pub inputs: Option<Box<Inputs>>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
     /// this node would restart the waiters' progress timeout.
@@ -91,6 +93,18 @@ impl Job {
     pub fn set_phase(&mut self, now: Time, phase: Phase) {
         self.phase = phase;
         self.phase_started_at = now;
+    }
+
+    pub fn lacks_inputs(&self) -> bool {
+        self.inputs
+            .as_ref()
+            .is_some_and(|inputs| !inputs.is_complete())
+    }
+
+    pub fn has_failed_pull(&self) -> bool {
+        self.inputs
+            .as_ref()
+            .is_some_and(|inputs| inputs.failure.is_some())
     }
 
     pub fn record_advance(&mut self, time: Time, fraction: Option<f32>) {

@@ -10,6 +10,7 @@
 //! ```
 //!
 //! A lookup or a claim may instead find a saved outcome, or attach to another node's execution.
+//! Of the nodes that need the same inputs, one fetches them while the others wait.
 //!
 //! This crate is sans-IO: it reads no clock, opens no socket and runs no function. The process in
 //! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO

@@ -111,6 +111,11 @@ impl Links {
             && !self.is_suspected(node)
     }
 
+    /// Returns whether `node` is suspected and has no face. One that was never dialed is not.
+    pub fn is_disconnected(&self, node: NodeId) -> bool {
+        self.is_suspected(node) && self.links[node.to_index()].faces.is_empty()
+    }
+
     pub fn is_suspected(&self, node: NodeId) -> bool {
         self.get_suspicion_start(node).is_some()
     }

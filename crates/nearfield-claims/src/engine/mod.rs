@@ -12,6 +12,7 @@ mod membership;
 mod operations;
 mod reconfiguration;
 mod report;
+mod uploads;
 mod wakeup;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -61,6 +62,7 @@ pub struct Engine<S> {
     /// When to sync the writes that nothing waits for.
     sync_deadline: Time,
     downloads: downloads::Downloads,
+    uploads: uploads::Uploads,
     catch_up: catch_up::CatchUp,
     gaps: gaps::Gaps,
     /// Since when each copyset has had no quorum of voters in the map.
@@ -104,6 +106,7 @@ impl<S: Storage> Engine<S> {
             unsynced_messages: Vec::new(),
             sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),
+            uploads: uploads::Uploads::default(),
             catch_up: catch_up::CatchUp::new(incarnation),
             outage_starts: BTreeMap::new(),
             steps: reconfiguration::Steps::default(),
@@ -173,6 +176,7 @@ impl<S: Storage> Engine<S> {
             engine.expire_operation_timers()?;
             engine.run_maintenance()?;
             engine.expire_download_timers()?;
+            engine.expire_upload_timers();
             engine
                 .gaps
                 .permits
@@ -261,6 +265,10 @@ impl<S: Storage> Engine<S> {
             Message::Step(step, message) => self.handle_step_message(sender, step, message),
             Message::Gap(gap, number, message) => {
                 self.handle_gap_message(sender.node, gap, number, message)
+            }
+            Message::Upload(key, message) => {
+                self.handle_upload_message(sender.node, key, message);
+                Ok(())
             }
         }
     }

@@ -13,6 +13,8 @@ pub struct Statistics {
     pub operations: usize,
     /// Transfers of large outcomes to this node.
     pub downloads: usize,
+    /// This node's upload elections, plus the identities for which it keeps announcements.
+    pub upload_entries: usize,
     /// Identities for which this replica has a grant of a holder that is not dead.
     pub live_grants: usize,
     /// Identities with unfinished claims, including crashed attempts that nobody has repeated.
@@ -78,6 +80,7 @@ impl<S: Storage> Engine<S> {
         Statistics {
             operations: self.operations.len(),
             downloads: self.downloads.len(),
+            upload_entries: self.uploads.count_entries(),
             live_grants: iter_records()
                 .filter(|(_, record)| record.iter_live_grants(map).next().is_some())
                 .count(),

@@ -1,6 +1,6 @@
 //! Turns Interests into jobs, and decides whether a job claims, looks up, queues or is refused.
 
-use nearfield_claims::Storage;
+use nearfield_claims::{Engine, Storage};
 use nearfield_config::FunctionClass;
 use nearfield_transfer::send_to;
 use nearfield_wire::link::decode_token;
@@ -10,6 +10,7 @@ use nearfield_wire::{
 
 use super::replies::{Refusal, Reply};
 use super::{Executor, get_job};
+use crate::inputs::{InputLocation, locate_inputs};
 use crate::job::{Job, Phase, QueuePolicy, Waiter};
 
 /// What the replicas have said about a job's identity.
@@ -60,6 +61,11 @@ impl<S: Storage> Executor<S> {
                 if job.phase == Phase::Fetching {
                     self.fetcher
                         .add_source(now, &key, face, token, &mut send_to(out));
+                } else if let Some(inputs) = &mut job.inputs
+                    && inputs.failure.take().is_some()
+                {
+                    // The new waiter may have what the earlier ones lacked.
+                    self.engine.restore_upload_candidacy(now, key);
                 }
                 return;
             }
@@ -95,7 +101,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         key: Key,
-        lookup: Lookup,
+        mut lookup: Lookup,
         out: &mut impl Outbox,
     ) {
         let refusal = self.find_refusal(now);
@@ -115,9 +121,16 @@ impl<S: Storage> Executor<S> {
                 let function = self.catalog.get_installed(index);
                 let has_inputs = match &job.inputs {
                     Some(inputs) => inputs.is_complete(),
+                    None if job.slot.is_none() => false,
                     None => {
-                        function.blobs.is_empty()
-                            && job.identity.as_ref().get_params_reference().is_none()
+                        let location =
+                            locate_inputs(job.identity.as_ref(), &function.blobs, &self.blob_cache);
+                        if location == InputLocation::Devices {
+                            job.inputs = Some(Box::default());
+                            self.engine.join_upload_election(now, key);
+                            lookup = Lookup::Needed;
+                        }
+                        location == InputLocation::Interest
                     }
                 };
                 // A claim finds a saved outcome too, so the common case needs no separate lookup.
@@ -144,12 +157,10 @@ impl<S: Storage> Executor<S> {
             if is_overloaded && job.slot.is_none() && job.advanced_at.is_none() {
                 return self.finish_job(now, key, Reply::Busy(Refusal::Overloaded), out);
             }
-            job.set_phase(now, Phase::LookingUp);
-            let has_started = self.engine.start_lookup(now, key, job.identity.clone());
-            return assert!(has_started, "a job has one operation at a time");
+            return start_lookup(&mut self.engine, now, key, job);
         }
         if job.slot.is_some() {
-            return self.start_fetching(now, key, out);
+            return self.acquire_inputs(now, key, out);
         }
         let Some(index) = job.function_index else {
             let identity = job.identity.as_ref();
@@ -180,7 +191,11 @@ impl<S: Storage> Executor<S> {
             QueuePolicy::Always => true,
         };
         if may_queue && refusal.is_none() {
-            job.set_phase(now, Phase::Queued);
+            // Other nodes must not wait for a candidate that has no slot.
+            if job.lacks_inputs() {
+                self.release_resources(key, out);
+            }
+            get_job(&mut self.jobs, key).set_phase(now, Phase::Queued);
             self.scheduler.enqueue_job(key, index);
         } else {
             self.finish_job(
@@ -219,4 +234,10 @@ impl<S: Storage> Executor<S> {
             }
         }
     }
+}
+
+pub(super) fn start_lookup(engine: &mut Engine<impl Storage>, now: Time, key: Key, job: &mut Job) {
+    job.set_phase(now, Phase::LookingUp);
+    let has_started = engine.start_lookup(now, key, job.identity.clone());
+    assert!(has_started, "a job has one operation at a time");
 }

@@ -95,6 +95,7 @@ impl<S: Storage> Executor<S> {
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
         match event {
             Event::Step(step) => self.steps.push(step),
+            Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
             Event::Granted { key, attempt } => self.start_execution(now, key, attempt),
             Event::Attached { key } => {
                 self.counters.merged += 1;
@@ -104,8 +105,11 @@ impl<S: Storage> Executor<S> {
             Event::Progress { key, fraction } => {
                 get_job(&mut self.jobs, key).record_advance(now, fraction)
             }
-            Event::NotFound { key } if self.jobs[&key].phase == Phase::Queued => {}
-            Event::NotFound { key } => self.advance_job(now, key, Lookup::Missed, out),
+            Event::NotFound { key } => match &self.jobs[&key] {
+                job if job.phase == Phase::Queued => {}
+                job if job.has_failed_pull() => self.acquire_inputs(now, key, out),
+                _ => self.advance_job(now, key, Lookup::Missed, out),
+            },
             Event::Saved { key, outcome } => {
                 if !matches!(self.jobs[&key].phase, Phase::Attached | Phase::Saving) {
                     self.counters.storage_hits += 1;
@@ -157,10 +161,11 @@ impl<S: Storage> Executor<S> {
         let id = self.counters.executions_started;
         self.executions.insert(id, key);
         let (params, blobs) = match &mut job.inputs {
-            Some(inputs) => (
-                inputs.params.clone().expect("inputs precede the claim"),
-                mem::take(&mut inputs.blobs),
-            ),
+            Some(inputs) => {
+                self.engine.leave_upload_election(key, true);
+                let params = inputs.params.clone().expect("inputs precede the claim");
+                (params, mem::take(&mut inputs.blobs))
+            }
             None => (
                 Bytes::copy_from_slice(job.identity.as_ref().params),
                 Vec::new(),

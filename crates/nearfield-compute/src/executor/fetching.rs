@@ -48,14 +48,19 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match event {
-            FetchEvent::Advanced { key } => get_job(&mut self.jobs, key).record_advance(now, None),
+            FetchEvent::Advanced { key } => self.record_fetch_advance(now, key),
             FetchEvent::Finished {
                 key,
                 digest,
                 result,
             } => match result {
                 Ok(content) => self.accept_content(now, key, digest, content, out),
-                Err(error) => self.finish_job(now, key, convert_fetch_error(&digest, error), out),
+                Err(error) => match convert_fetch_error(&digest, error) {
+                    Reply::Failure(failure) if failure.code == ErrorCode::MissingBlob => {
+                        self.handle_missing_input(now, key, failure, out)
+                    }
+                    reply => self.finish_job(now, key, reply, out),
+                },
             },
         }
     }
@@ -121,7 +126,7 @@ impl<S: Storage> Executor<S> {
         content: Bytes,
         out: &mut impl Outbox,
     ) {
-        get_job(&mut self.jobs, key).record_advance(now, None);
+        self.record_fetch_advance(now, key);
         let inputs = self.get_inputs(key);
         if inputs.params.is_some() {
             inputs.fetch_count -= 1;
@@ -172,7 +177,20 @@ impl<S: Storage> Executor<S> {
         Ok(())
     }
 
-    fn get_inputs(&mut self, key: Key) -> &mut Inputs {
+    fn record_fetch_advance(&mut self, now: Time, key: Key) {
+        get_job(&mut self.jobs, key).record_advance(now, None);
+        self.engine.report_upload_progress(now, key);
+    }
+
+    /// Frees a job's inputs and ends their fetches.
+    pub(super) fn discard_inputs(&mut self, key: Key, out: &mut impl Outbox) {
+        if let Some(inputs) = get_job(&mut self.jobs, key).inputs.take() {
+            self.input_bytes -= inputs.get_byte_count();
+            self.fetcher.cancel(&key, &mut send_to(out));
+        }
+    }
+
+    pub(super) fn get_inputs(&mut self, key: Key) -> &mut Inputs {
         get_job(&mut self.jobs, key).inputs.get_or_insert_default()
     }
 }

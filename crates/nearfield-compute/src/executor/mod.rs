@@ -7,6 +7,7 @@ mod replies;
 mod routers;
 mod sweep;
 mod tasks;
+mod uploads;
 
 use std::collections::VecDeque;
 

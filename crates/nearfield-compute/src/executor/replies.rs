@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use nearfield_claims::Storage;
 use nearfield_config::FunctionClass;
-use nearfield_transfer::send_to;
 use nearfield_wire::link::MAX_INLINE_RESULT_BYTES;
 use nearfield_wire::{
     BlobReference, Content, Data, ErrorCode, Failure, Key, Nack, Outbox, Signature, Time,
@@ -101,9 +100,9 @@ impl<S: Storage> Executor<S> {
         if job.phase == Phase::Queued {
             self.scheduler.remove_job(key);
         }
-        if let Some(inputs) = job.inputs.take() {
-            self.input_bytes -= inputs.get_byte_count();
-            self.fetcher.cancel(&key, &mut send_to(out));
+        if job.inputs.is_some() {
+            self.discard_inputs(key, out);
+            self.engine.leave_upload_election(key, false);
         }
     }
 

@@ -18,7 +18,8 @@ const MIN_REPORTED_AGE: Duration = Duration::from_millis(200);
 /// A router has freed its PIT entry well before a waiter has gone this long without progress.
 const WAITER_TIMEOUT: Duration = Duration::from_millis(3500);
 
-/// A fetch keeps its slot for this long, so that a slow device cannot keep a slot idle.
+/// A fetch, or the wait for another node's, keeps its slot for this long, so that a slow device
+/// cannot keep a slot idle.
 const SLOT_RESERVATION: Duration = Duration::from_millis(500);
 
 /// The most fetches that continue without a slot. Further slow ones keep theirs.
@@ -102,7 +103,7 @@ impl<S: Storage> Executor<S> {
             if job.waiters.is_empty()
                 && matches!(
                     job.phase,
-                    Phase::LookingUp | Phase::Attached | Phase::Claiming
+                    Phase::LookingUp | Phase::Attached | Phase::AwaitingUpload | Phase::Claiming
                 )
             {
                 abandoned_keys.push(*key);
@@ -144,7 +145,8 @@ impl<S: Storage> Executor<S> {
             .jobs
             .values_mut()
             .filter(|job| {
-                job.phase == Phase::Fetching && now - job.phase_started_at >= SLOT_RESERVATION
+                matches!(job.phase, Phase::Fetching | Phase::AwaitingUpload)
+                    && now - job.phase_started_at >= SLOT_RESERVATION
             })
             .collect();
         slow_jobs.sort_by_key(|job| job.slot.is_some());

@@ -1,68 +1,38 @@
 //! Three nodes with instant links and disks, one router each, and a controller that renews leases.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_claims::MemoryStorage;
-use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, Statistics, Task};
-use nearfield_config::{ComputeSettings, FunctionConfig, FunctionKind};
-use nearfield_control::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
-use nearfield_transfer::serve_range;
-use nearfield_wire::link::{
-    Announcement, LinkMessage, ProgressReport, TransferMessage, decode_token,
-};
+use nearfield_claims::describe_message;
+use nearfield_config::ComputeSettings;
+use nearfield_control::{ClusterMap, ControlMessage, NodeDescriptor};
 use nearfield_wire::*;
+
+pub use crate::host::{Host, Reply};
 
 pub const PLAIN: &str = "/plain";
 pub const WITH_BLOBS: &str = "/with-blobs";
 /// Installed on node 0 only.
 pub const RESTRICTED: &str = "/restricted";
 
-const NODE_COUNT: usize = 3;
+pub const NODE_COUNT: usize = 3;
 /// Peer indexes. Lower ones are the compute nodes.
-const ROUTER: usize = 3;
-const CONTROLLER: usize = 4;
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Reply {
-    Result(Vec<u8>),
-    Reference(BlobReference),
-    Failure(ErrorCode),
-}
-
-/// A node, and everything that it has sent to its router and its driver.
-pub struct Host {
-    pub node: ComputeNode<MemoryStorage>,
-    pub out: MemoryOutbox,
-    pub is_paused: bool,
-    pub replies: BTreeMap<u64, Reply>,
-    pub progress: Vec<ProgressReport>,
-    pub announcement: Announcement,
-    pub segments: Vec<u8>,
-    pub executions: Vec<Execution>,
-    /// The tasks that were started while `are_tasks_paused`.
-    pub tasks: Vec<Task>,
-    pub are_tasks_paused: bool,
-    pub kill_timer: Option<Time>,
-    /// What the devices behind the router can upload. They never answer a request for a `None`.
-    pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
-    pub upload_count: usize,
-    inbox: VecDeque<(usize, Vec<u8>)>,
-}
+pub const ROUTER: usize = 3;
+pub const CONTROLLER: usize = 4;
 
 pub struct Cluster {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub renews_leases: bool,
+    pub election_message_count: usize,
     last_token: u64,
 }
 
-fn get_face(peer_index: usize) -> FaceId {
+pub fn get_face(peer_index: usize) -> FaceId {
     slotmap::KeyData::from_ffi(peer_index as u64).into()
 }
 
-fn get_name(peer_index: usize) -> String {
+pub fn get_name(peer_index: usize) -> String {
     format!("node-{peer_index}")
 }
 
@@ -116,6 +86,7 @@ impl Cluster {
             now,
             hosts,
             renews_leases: true,
+            election_message_count: 0,
             last_token: 0,
         };
         cluster.advance_time(10);
@@ -168,6 +139,14 @@ impl Cluster {
             .unwrap()
             .handle_execution_progress(self.now, id, Some(fraction));
         self.advance_time(0);
+    }
+
+    /// Reports to every other node that its connection to the node has closed.
+    pub fn close_faces_to_node(&mut self, node_index: usize) {
+        for host in &mut self.hosts {
+            host.node
+                .handle_close(self.now, get_face(node_index), &mut host.out);
+        }
     }
 
     pub fn get_reply(&self, token: u64) -> Option<Reply> {
@@ -246,183 +225,14 @@ impl Cluster {
                     });
                 }
             }
-            _ => self.hosts[target].inbox.push_back((source, frame)),
-        }
-    }
-}
-
-impl Host {
-    fn new(
-        now: Time,
-        descriptor: NodeDescriptor,
-        map: &Arc<ClusterMap>,
-        settings: ComputeSettings,
-    ) -> Self {
-        let declare =
-            |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
-        let own_name = descriptor.name.clone();
-        let config = ComputeConfig {
-            work_spawner: None,
-            descriptor,
-            controllers: vec![get_name(CONTROLLER)],
-            launch: Launch::default(),
-            dead_host_locks: Vec::new(),
-            settings,
-            functions: vec![
-                declare(PLAIN),
-                FunctionConfig {
-                    blobs: vec!["images".into()],
-                    ..declare(WITH_BLOBS)
-                },
-                FunctionConfig {
-                    nodes: Some(vec![get_name(0)]),
-                    ..declare(RESTRICTED)
-                },
-            ],
-            seed: 1,
-        };
-        let mut host = Self {
-            node: ComputeNode::new(now, config, MemoryStorage::new()).unwrap(),
-            out: MemoryOutbox::default(),
-            is_paused: false,
-            replies: BTreeMap::new(),
-            progress: Vec::new(),
-            announcement: Announcement::default(),
-            segments: Vec::new(),
-            executions: Vec::new(),
-            tasks: Vec::new(),
-            are_tasks_paused: false,
-            kill_timer: None,
-            blobs: BTreeMap::new(),
-            upload_count: 0,
-            inbox: VecDeque::new(),
-        };
-        let roles = [Role::Compute; NODE_COUNT]
-            .into_iter()
-            .chain([Role::ZoneRouter, Role::Controller]);
-        for (index, role) in roles
-            .enumerate()
-            .filter(|(index, _)| get_name(*index) != own_name)
-        {
-            host.node.handle_open(
-                now,
-                get_face(index),
-                &Peer::new_node(get_name(index), role, ""),
-                &mut host.out,
-            );
-        }
-        host.push_control_message(&ControlMessage::Snapshot(map.clone()));
-        host
-    }
-
-    pub fn get_statistics(&self) -> Statistics {
-        self.node.get_executor().unwrap().get_statistics()
-    }
-
-    pub fn push_transfer_message(&mut self, message: TransferMessage<'_>) {
-        self.push_frame(ROUTER, |buffer| {
-            LinkMessage::Transfer(message).encode(buffer)
-        });
-    }
-
-    fn push_control_message(&mut self, message: &ControlMessage) {
-        self.push_frame(CONTROLLER, |buffer| {
-            encode_message(buffer, Channel::Control, message)
-        });
-    }
-
-    fn push_frame(&mut self, source: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        let mut frame = Vec::new();
-        write(&mut frame);
-        self.inbox.push_back((source, frame));
-    }
-
-    fn run_batch(&mut self, now: Time) -> Vec<(FaceId, Vec<u8>)> {
-        if self.is_paused {
-            return Vec::new();
-        }
-        for (source, frame) in self.inbox.drain(..) {
-            self.node
-                .handle_frame(now, get_face(source), &frame, &mut self.out);
-        }
-        self.node.handle_batch_end(now, &mut self.out);
-        while let Some(id) = self.node.get_storage().unwrap().get_pending_sync() {
-            self.node.get_storage_mut().unwrap().complete_sync(id);
-            self.node
-                .get_executor_mut()
-                .unwrap()
-                .handle_sync_completed(now, id);
-            self.node.handle_batch_end(now, &mut self.out);
-        }
-        while let Some(action) = self.node.poll_action() {
-            match action {
-                Action::SetKillTimer(time) => self.kill_timer = time,
-                Action::RunTask(task) if self.are_tasks_paused => self.tasks.push(task),
-                Action::RunTask(task) => self.run_task(now, task),
-                Action::StartExecution(execution) => {
-                    assert!(
-                        self.kill_timer.is_some(),
-                        "an execution started without a kill timer"
-                    );
-                    self.executions.push(execution);
+            (_, packet) => {
+                if let Packet::Message(Channel::Replica, payload) = packet
+                    && describe_message(payload).contains("Upload(")
+                {
+                    self.election_message_count += 1;
                 }
-                action => panic!("unexpected action {action:?}"),
+                self.hosts[target].inbox.push_back((source, frame));
             }
-        }
-        std::mem::take(&mut self.out.frames)
-    }
-
-    pub fn run_task(&mut self, now: Time, task: Task) {
-        let executor = self.node.get_executor_mut().unwrap();
-        executor.handle_task_output(now, task.run(), &mut self.out);
-        self.node.handle_batch_end(now, &mut self.out);
-    }
-
-    fn record_packet(&mut self, packet: Packet<'_>) {
-        let (token, reply) = match packet {
-            Packet::Data(Data {
-                token,
-                content: Content::Inline(bytes),
-                ..
-            }) => (token, Reply::Result(bytes.into())),
-            Packet::Data(Data {
-                token,
-                content: Content::Reference(reference),
-                ..
-            }) => (token, Reply::Reference(reference)),
-            Packet::Nack(nack) => (nack.token, Reply::Failure(nack.parse_failure().code)),
-            Packet::Message(_, payload) => {
-                return self.record_link_message(LinkMessage::decode(payload).unwrap());
-            }
-            packet => panic!("unexpected packet {packet:?}"),
-        };
-        assert_eq!(
-            self.replies.insert(decode_token(token).unwrap(), reply),
-            None,
-            "a second reply"
-        );
-    }
-
-    fn record_link_message(&mut self, message: LinkMessage<'_>) {
-        match message {
-            LinkMessage::Announcement(announcement) => self.announcement = announcement,
-            LinkMessage::Progress(reports) => self.progress.extend(reports),
-            LinkMessage::Transfer(TransferMessage::Segment(segment)) => {
-                self.segments.extend(segment.bytes)
-            }
-            LinkMessage::Transfer(TransferMessage::Request(request)) => {
-                self.upload_count += usize::from(request.offset == 0);
-                let blob = self.blobs.get(&request.digest).cloned();
-                if blob != Some(None) {
-                    serve_range(
-                        (),
-                        &request,
-                        blob.flatten().as_deref(),
-                        &mut |(), message| self.push_transfer_message(message),
-                    );
-                }
-            }
-            _ => {}
         }
     }
 }

@@ -2,6 +2,8 @@
 
 mod admission;
 mod cluster;
+mod host;
 mod lease;
 mod progress;
 mod transfers;
+mod uploads;

@@ -11,12 +11,12 @@ fn offer_blob(cluster: &mut Cluster, content: &[u8]) -> Sha256Digest {
     digest
 }
 
-fn create_blob_identity(digests: &[Sha256Digest]) -> Identity {
+pub fn create_blob_identity(digests: &[Sha256Digest]) -> Identity {
     let digests = Vec::from_iter(digests.iter().map(hex::encode));
     create_json_identity(WITH_BLOBS, &format!(r#"{{"images": {digests:?}}}"#))
 }
 
-fn create_large_params() -> Vec<u8> {
+pub fn create_large_params() -> Vec<u8> {
     let json = format!(r#"{{"manifest": "{}"}}"#, "x".repeat(2 << 20));
     nearfield_canonical::canonicalize_json(json.as_bytes()).unwrap()
 }

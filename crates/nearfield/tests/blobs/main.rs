@@ -13,12 +13,15 @@ use nearfield_wire::Role;
 use crate::uplink::{FAULT_OFFSET, Fault, ProxiedDevice};
 
 const IMAGE_BYTES: usize = 8_000_000;
+const EDGE_COUNT: usize = 3;
+const TIMEOUT: Duration = Duration::from_secs(10);
 
-fn start_cluster() -> Result<LocalCluster> {
+/// Starts `EDGE_COUNT` edge routers and three compute nodes.
+fn start_cluster(zone_count: usize) -> Result<LocalCluster> {
     let functions = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/blobs/functions.toml");
     let options = [
-        "--zones=1",
-        "--edge-routers=2",
+        &format!("--zones={zone_count}"),
+        &format!("--edge-routers={EDGE_COUNT}"),
         "--compute-nodes=3",
         "--functions",
         functions,
@@ -33,15 +36,33 @@ fn create_request(fill_byte: u8) -> Result<(Request, Blob)> {
     Ok((Request::new("/test/hash-image", params)?, image))
 }
 
+#[track_caller]
+fn assert_one_copy(devices: &[ProxiedDevice]) {
+    let uploaded_bytes: usize = devices.iter().map(ProxiedDevice::get_uploaded_bytes).sum();
+    assert!(
+        (IMAGE_BYTES..IMAGE_BYTES * 5 / 4).contains(&uploaded_bytes),
+        "{uploaded_bytes} bytes were uploaded"
+    );
+}
+
 fn count_executions(cluster: &LocalCluster) -> Result<f64> {
     cluster.sum_metric(&[Role::Compute], "nearfield_executions_started_total")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn fifty_devices_upload_one_copy_and_a_missing_blob_uses_no_attempt() -> Result<()> {
-    let cluster = start_cluster()?;
+    check_single_upload(1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fifty_devices_in_three_zones_upload_one_copy() -> Result<()> {
+    check_single_upload(3).await
+}
+
+async fn check_single_upload(zone_count: usize) -> Result<()> {
+    let cluster = start_cluster(zone_count)?;
     let devices = (0..50)
-        .map(|index| ProxiedDevice::connect(&cluster, index % 2, None))
+        .map(|index| ProxiedDevice::connect(&cluster, index % EDGE_COUNT, None))
         .collect::<Result<Vec<_>>>()?;
     let (bare_request, image) = create_request(1)?;
     for _ in 0..3 {
@@ -65,18 +86,14 @@ async fn fifty_devices_upload_one_copy_and_a_missing_blob_uses_no_attempt() -> R
             .iter()
             .all(|result| result.content.starts_with(image.to_hex_digest().as_bytes()))
     );
-    let uploaded_bytes: usize = devices.iter().map(ProxiedDevice::get_uploaded_bytes).sum();
-    assert!(
-        (IMAGE_BYTES..IMAGE_BYTES * 5 / 4).contains(&uploaded_bytes),
-        "{uploaded_bytes} bytes were uploaded"
-    );
+    assert_one_copy(&devices);
     assert_eq!(count_executions(&cluster)?, 1.0);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn another_device_takes_over_a_faulty_upload() -> Result<()> {
-    let cluster = start_cluster()?;
+    let cluster = start_cluster(1)?;
     for (fault, is_resumed) in [
         (Fault::Close, true),
         (Fault::Stall, true),
@@ -87,17 +104,15 @@ async fn another_device_takes_over_a_faulty_upload() -> Result<()> {
         let (release, gate) = std::sync::mpsc::channel();
         let first = ProxiedDevice::connect(&cluster, 0, Some((fault, gate)))?;
         let second = ProxiedDevice::connect(&cluster, 1, None)?;
-        let timeout = Duration::from_secs(10);
         let count_merges = || cluster.sum_metric(&[Role::ZoneRouter], "nearfield_merged_total");
         let merge_count = count_merges()?;
 
         let _first_call = first.client.start_call(request.clone());
-        wait_until("the first upload", timeout, || {
+        wait_until("the first upload", TIMEOUT, || {
             Ok(first.get_uploaded_bytes() > FAULT_OFFSET)
         })?;
-        let second_client = second.client.clone();
-        let second_call = tokio::spawn(async move { second_client.call(request).await });
-        wait_until("the second request", timeout, || {
+        let second_call = second.spawn_call(&request);
+        wait_until("the second request", TIMEOUT, || {
             Ok(count_merges()? > merge_count)
         })?;
         release.send(())?;
@@ -119,8 +134,48 @@ async fn another_device_takes_over_a_faulty_upload() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn one_other_zone_takes_over_a_faulty_upload() -> Result<()> {
+    let cluster = start_cluster(3)?;
+    for fault in [Fault::Close, Fault::Stall, Fault::FlipBit] {
+        let (request, image) = create_request(fault as u8)?;
+        let request = request.with_blob(image.clone())?;
+        let (release, gate) = std::sync::mpsc::channel();
+        let first = ProxiedDevice::connect(&cluster, 0, Some((fault, gate)))?;
+        let others = [
+            ProxiedDevice::connect(&cluster, 1, None)?,
+            ProxiedDevice::connect(&cluster, 2, None)?,
+        ];
+        let count_interests = || cluster.sum_metric(&[Role::Compute], "nearfield_interests_total");
+        let interest_count = count_interests()?;
+
+        let first_call = first.spawn_call(&request);
+        wait_until("the first upload", TIMEOUT, || {
+            Ok(first.get_uploaded_bytes() > FAULT_OFFSET)
+        })?;
+        let mut calls = Vec::from_iter(others.iter().map(|device| device.spawn_call(&request)));
+        wait_until("every zone has the request", TIMEOUT, || {
+            Ok(count_interests()? >= interest_count + 3.0)
+        })?;
+        release.send(())?;
+
+        // After the other faults, the first device has no working connection.
+        calls.extend(matches!(fault, Fault::FlipBit).then_some(first_call));
+        for call in calls {
+            assert!(
+                call.await??
+                    .content
+                    .starts_with(image.to_hex_digest().as_bytes())
+            );
+        }
+        assert_one_copy(&others);
+    }
+    assert_eq!(count_executions(&cluster)?, 3.0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn corrupt_upload_gives_missing_blob_and_is_not_saved() -> Result<()> {
-    let cluster = start_cluster()?;
+    let cluster = start_cluster(1)?;
     let (request, image) = create_request(1)?;
     let request = request.with_blob(image)?;
     let (release, gate) = std::sync::mpsc::channel();

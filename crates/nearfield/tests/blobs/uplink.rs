@@ -8,8 +8,9 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 
 use anyhow::Result;
-use nearfield_client::{Client, ClientConfig};
+use nearfield_client::{CallResult, Client, ClientConfig, Failure, Request};
 use nearfield_local::harness::LocalCluster;
+use tokio::task::JoinHandle;
 
 /// The number of uploaded bytes after which the fault happens.
 pub const FAULT_OFFSET: usize = 2_000_000;
@@ -57,6 +58,11 @@ impl ProxiedDevice {
             client,
             uploaded_bytes,
         })
+    }
+
+    pub fn spawn_call(&self, request: &Request) -> JoinHandle<Result<CallResult, Failure>> {
+        let (client, request) = (self.client.clone(), request.clone());
+        tokio::spawn(async move { client.call(request).await })
     }
 
     pub fn get_uploaded_bytes(&self) -> usize {

@@ -1,0 +1,235 @@
+//! One compute node, with a driver and a router that record what it sends.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use nearfield_claims::MemoryStorage;
+use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, Statistics, Task};
+use nearfield_config::{ComputeSettings, FunctionConfig, FunctionKind};
+use nearfield_control::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
+use nearfield_transfer::serve_range;
+use nearfield_wire::link::{
+    Announcement, LinkMessage, ProgressReport, RangeRequest, TransferMessage, decode_token,
+};
+use nearfield_wire::*;
+
+use crate::cluster::{
+    CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_face, get_name,
+};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Result(Vec<u8>),
+    Reference(BlobReference),
+    Failure(ErrorCode),
+}
+
+/// A node, and everything that it has sent to its router and its driver.
+pub struct Host {
+    pub node: ComputeNode<MemoryStorage>,
+    pub out: MemoryOutbox,
+    pub is_paused: bool,
+    pub replies: BTreeMap<u64, Reply>,
+    pub progress: Vec<ProgressReport>,
+    pub announcement: Announcement,
+    pub segments: Vec<u8>,
+    pub executions: Vec<Execution>,
+    /// The tasks that were started while `are_tasks_paused`.
+    pub tasks: Vec<Task>,
+    pub are_tasks_paused: bool,
+    pub kill_timer: Option<Time>,
+    /// What the devices behind the router can upload. They never answer a request for a `None`.
+    pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
+    pub upload_count: usize,
+    /// The devices answer only in `serve_range_requests`.
+    pub are_uploads_paused: bool,
+    range_requests: Vec<RangeRequest>,
+    pub inbox: VecDeque<(usize, Vec<u8>)>,
+}
+
+impl Host {
+    pub fn new(
+        now: Time,
+        descriptor: NodeDescriptor,
+        map: &Arc<ClusterMap>,
+        settings: ComputeSettings,
+    ) -> Self {
+        let declare =
+            |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
+        let own_name = descriptor.name.clone();
+        let config = ComputeConfig {
+            work_spawner: None,
+            descriptor,
+            controllers: vec![get_name(CONTROLLER)],
+            launch: Launch::default(),
+            dead_host_locks: Vec::new(),
+            settings,
+            functions: vec![
+                declare(PLAIN),
+                FunctionConfig {
+                    blobs: vec!["images".into()],
+                    ..declare(WITH_BLOBS)
+                },
+                FunctionConfig {
+                    nodes: Some(vec![get_name(0)]),
+                    ..declare(RESTRICTED)
+                },
+            ],
+            seed: 1,
+        };
+        let mut host = Self {
+            node: ComputeNode::new(now, config, MemoryStorage::new()).unwrap(),
+            out: MemoryOutbox::default(),
+            is_paused: false,
+            replies: BTreeMap::new(),
+            progress: Vec::new(),
+            announcement: Announcement::default(),
+            segments: Vec::new(),
+            executions: Vec::new(),
+            tasks: Vec::new(),
+            are_tasks_paused: false,
+            kill_timer: None,
+            blobs: BTreeMap::new(),
+            upload_count: 0,
+            are_uploads_paused: false,
+            range_requests: Vec::new(),
+            inbox: VecDeque::new(),
+        };
+        let roles = [Role::Compute; NODE_COUNT]
+            .into_iter()
+            .chain([Role::ZoneRouter, Role::Controller]);
+        for (index, role) in roles
+            .enumerate()
+            .filter(|(index, _)| get_name(*index) != own_name)
+        {
+            host.node.handle_open(
+                now,
+                get_face(index),
+                &Peer::new_node(get_name(index), role, ""),
+                &mut host.out,
+            );
+        }
+        host.push_control_message(&ControlMessage::Snapshot(map.clone()));
+        host
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        self.node.get_executor().unwrap().get_statistics()
+    }
+
+    pub fn push_transfer_message(&mut self, message: TransferMessage<'_>) {
+        self.push_frame(ROUTER, |buffer| {
+            LinkMessage::Transfer(message).encode(buffer)
+        });
+    }
+
+    pub fn push_control_message(&mut self, message: &ControlMessage) {
+        self.push_frame(CONTROLLER, |buffer| {
+            encode_message(buffer, Channel::Control, message)
+        });
+    }
+
+    pub fn push_frame(&mut self, source: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let mut frame = Vec::new();
+        write(&mut frame);
+        self.inbox.push_back((source, frame));
+    }
+
+    pub fn run_batch(&mut self, now: Time) -> Vec<(FaceId, Vec<u8>)> {
+        if self.is_paused {
+            return Vec::new();
+        }
+        for (source, frame) in self.inbox.drain(..) {
+            self.node
+                .handle_frame(now, get_face(source), &frame, &mut self.out);
+        }
+        self.node.handle_batch_end(now, &mut self.out);
+        while let Some(id) = self.node.get_storage().unwrap().get_pending_sync() {
+            self.node.get_storage_mut().unwrap().complete_sync(id);
+            self.node
+                .get_executor_mut()
+                .unwrap()
+                .handle_sync_completed(now, id);
+            self.node.handle_batch_end(now, &mut self.out);
+        }
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::SetKillTimer(time) => self.kill_timer = time,
+                Action::RunTask(task) if self.are_tasks_paused => self.tasks.push(task),
+                Action::RunTask(task) => self.run_task(now, task),
+                Action::StartExecution(execution) => {
+                    assert!(
+                        self.kill_timer.is_some(),
+                        "an execution started without a kill timer"
+                    );
+                    self.executions.push(execution);
+                }
+                action => panic!("unexpected action {action:?}"),
+            }
+        }
+        std::mem::take(&mut self.out.frames)
+    }
+
+    pub fn run_task(&mut self, now: Time, task: Task) {
+        let executor = self.node.get_executor_mut().unwrap();
+        executor.handle_task_output(now, task.run(), &mut self.out);
+        self.node.handle_batch_end(now, &mut self.out);
+    }
+
+    pub fn serve_range_requests(&mut self) {
+        for request in std::mem::take(&mut self.range_requests) {
+            let blob = self.blobs.get(&request.digest).cloned();
+            if blob != Some(None) {
+                serve_range(
+                    (),
+                    &request,
+                    blob.flatten().as_deref(),
+                    &mut |(), message| self.push_transfer_message(message),
+                );
+            }
+        }
+    }
+
+    pub fn record_packet(&mut self, packet: Packet<'_>) {
+        let (token, reply) = match packet {
+            Packet::Data(Data {
+                token,
+                content: Content::Inline(bytes),
+                ..
+            }) => (token, Reply::Result(bytes.into())),
+            Packet::Data(Data {
+                token,
+                content: Content::Reference(reference),
+                ..
+            }) => (token, Reply::Reference(reference)),
+            Packet::Nack(nack) => (nack.token, Reply::Failure(nack.parse_failure().code)),
+            Packet::Message(_, payload) => {
+                return self.record_link_message(LinkMessage::decode(payload).unwrap());
+            }
+            packet => panic!("unexpected packet {packet:?}"),
+        };
+        assert_eq!(
+            self.replies.insert(decode_token(token).unwrap(), reply),
+            None,
+            "a second reply"
+        );
+    }
+
+    fn record_link_message(&mut self, message: LinkMessage<'_>) {
+        match message {
+            LinkMessage::Announcement(announcement) => self.announcement = announcement,
+            LinkMessage::Progress(reports) => self.progress.extend(reports),
+            LinkMessage::Transfer(TransferMessage::Segment(segment)) => {
+                self.segments.extend(segment.bytes)
+            }
+            LinkMessage::Transfer(TransferMessage::Request(request)) => {
+                self.upload_count += usize::from(request.offset == 0);
+                self.range_requests.push(request);
+                if !self.are_uploads_paused {
+                    self.serve_range_requests();
+                }
+            }
+            _ => {}
+        }
+    }
+}
