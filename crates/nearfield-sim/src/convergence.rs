@@ -37,6 +37,7 @@ impl Simulation {
         self.run_for(self.scenario.duration);
         self.wait_for_recovery();
         self.verify_final_state();
+        self.check_uploads();
     }
 
     pub fn wait_for_recovery(&mut self) {
@@ -258,6 +259,7 @@ fn list_table_sizes(process: &Process) -> Vec<(&'static str, u64)> {
                 ("identity mismatches", node.counters.identity_mismatches),
                 ("claim operations", claims.operations as u64),
                 ("downloads", claims.downloads as u64),
+                ("upload entries", claims.upload_entries as u64),
                 ("live grants", claims.live_grants as u64),
                 ("malformed messages", claims.malformed_messages),
             ]

@@ -58,6 +58,7 @@ pub fn draw_request(
     timeline: &mut Timeline,
     serial_number: usize,
     crashes_node: bool,
+    blob: Option<Blob>,
 ) -> (Request, u16) {
     let is_long = timeline.rng.random_ratio(1, 4);
     let runtime = timeline.draw_duration(if is_long { 0.1..=25.0 } else { 0.001..=0.3 });
@@ -68,10 +69,20 @@ pub fn draw_request(
         runtime,
         true,
         crashes_node,
+        blob,
     );
     (request, is_long.into())
 }
 
+/// Sometimes returns one of a few blobs, so that different identities share transfers.
+fn draw_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
+    rng.random_ratio(1, 8).then(|| {
+        let (byte, length) = choose_value(rng, &[(0, 1), (1, 300), (2, 300), (3, 70_000)]);
+        Blob::new(vec![byte; length]).expect("the blob is small")
+    })
+}
+
+/// The request attaches `blob`, or without one sometimes a shared blob.
 pub fn draw_request_with_runtime(
     rng: &mut SmallRng,
     serial_number: usize,
@@ -79,12 +90,9 @@ pub fn draw_request_with_runtime(
     runtime: Duration,
     may_stall: bool,
     crashes_node: bool,
+    blob: Option<Blob>,
 ) -> Request {
-    let blob = rng.random_ratio(1, 8).then(|| {
-        // Few distinct blobs, so that different identities share transfers.
-        let (byte, length) = choose_value(rng, &[(0, 1), (1, 300), (2, 300), (3, 70_000)]);
-        Blob::new(vec![byte; length]).expect("the blob is small")
-    });
+    let blob = blob.or_else(|| draw_shared_blob(rng));
     let params = json!({
         "serial_number": serial_number,
         "runtime_us": runtime.as_micros() as u64,

@@ -28,6 +28,7 @@ mod scenario;
 mod simulation;
 mod timeline;
 mod trace;
+mod uploads;
 mod workload;
 
 pub use report::{Coverage, Report, Suite, run_seed, run_suite_seed};

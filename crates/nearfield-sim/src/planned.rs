@@ -167,6 +167,7 @@ impl Simulation {
             runtime,
             false,
             false,
+            None,
         );
         let call = Call {
             subject_index: self.add_subject(request, is_long.into()),

@@ -11,6 +11,7 @@ use crate::host::{HostId, Process};
 use crate::promises::Exceptions;
 use crate::simulation::Simulation;
 use crate::trace::trace;
+use crate::uploads::Uploads;
 use crate::workload::{Call, LONG_DEADLINE};
 
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub struct Recorder {
     /// A hash of every delivered frame and its time.
     pub fingerprint: u64,
     pub exceptions: Exceptions,
+    pub uploads: Uploads,
     /// By call ID, the resends to another edge router that have not been answered.
     resend_counts: Vec<u32>,
 }

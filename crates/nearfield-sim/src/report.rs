@@ -69,6 +69,8 @@ pub enum Suite {
     Versions,
     /// The same, with requests that crash their nodes and losses of the replicas that granted them
     Attempts,
+    /// Random faults aimed at uploads, while several zones call each request with its own blob
+    Uploads,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
 }
@@ -84,11 +86,12 @@ pub fn run_suite_seed(suite: Suite, seed: u64, is_tracing: bool) -> Report {
     let scenario = match suite {
         Suite::Faults | Suite::Versions => Scenario::generate_random(&mut rng),
         Suite::Attempts => Scenario::generate_with_grantor_losses(&mut rng),
+        Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
     };
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
     let run_suite = || match suite {
-        Suite::Faults | Suite::Attempts => simulation.run_scenario(),
+        Suite::Faults | Suite::Attempts | Suite::Uploads => simulation.run_scenario(),
         Suite::Versions => {
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();

@@ -44,6 +44,8 @@ pub struct Scenario {
     pub fault_count: usize,
     /// How many more executions may lose two of the replicas that have granted them.
     pub grantor_loss_count: usize,
+    /// Every request has its own blob, and bursts of calls are larger.
+    pub has_contended_uploads: bool,
     /// If false, even a busy reply fails the run.
     pub allows_failures: bool,
 }
@@ -72,6 +74,7 @@ impl Scenario {
             fault_kinds: Vec::new(),
             fault_count: 0,
             grantor_loss_count: 0,
+            has_contended_uploads: false,
             allows_failures: true,
         }
     }

@@ -169,6 +169,7 @@ impl Simulation {
             Process::Router(router) if router.is_drained(now) => self.exit_process(id, "drained"),
             Process::Router(_) => {}
         }
+        self.fire_upload_triggers();
     }
 
     fn handle_input(
@@ -218,6 +219,10 @@ impl Simulation {
                     self.recorder
                         .exceptions
                         .record_delay(frame, time - due_time);
+                    let roles = [sender, host].map(|host| self.peers[host].role);
+                    self.recorder
+                        .uploads
+                        .record_frame(sender, host, roles, frame);
                     self.hosts[host].traffic.record_frame(frame);
                     self.hosts[sender].traffic.record_frame(frame);
                     with_endpoint!(&mut *process, |endpoint| endpoint

@@ -13,6 +13,7 @@ use crate::host::Input;
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
 use crate::trace::trace;
+use crate::uploads::draw_unique_blob;
 
 pub const LONG_DEADLINE: Duration = Duration::from_secs(120);
 
@@ -63,7 +64,11 @@ impl Simulation {
 
     pub fn create_subject(&mut self, crashes_node: bool) -> usize {
         let index = self.workload.subjects.len();
-        let (request, function) = draw_request(&mut self.timeline, index, crashes_node);
+        let blob = self
+            .scenario
+            .has_contended_uploads
+            .then(|| draw_unique_blob(&mut self.timeline.rng, index));
+        let (request, function) = draw_request(&mut self.timeline, index, crashes_node, blob);
         self.add_subject(request, function)
     }
 
@@ -110,7 +115,11 @@ impl Simulation {
     /// Schedules nearly simultaneous calls for one identity, starting after `delay`.
     pub fn schedule_burst(&mut self, subject_index: usize, delay: Duration) {
         let spread_seconds = choose_value(&mut self.timeline.rng, &[0.0, 0.005, 0.5]);
-        for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 4]) {
+        let call_counts = match self.scenario.has_contended_uploads {
+            true => [2, 3, 4, 6],
+            false => [1, 1, 2, 4],
+        };
+        for _ in 0..choose_value(&mut self.timeline.rng, &call_counts) {
             let is_short = self.timeline.rng.random_ratio(1, 4);
             let call = Call {
                 subject_index,

@@ -81,3 +81,13 @@ fn no_request_runs_a_third_time_after_its_grantors_are_lost() {
     });
     assert!(reports.sum::<u64>() >= 150);
 }
+
+#[test]
+fn zones_share_one_upload_and_take_it_over_after_faults() {
+    let reports = (0..200).into_par_iter().map(|seed| {
+        let report = run_suite_seed(Suite::Uploads, seed, false);
+        assert_eq!(report.failure, None, "seed {seed}");
+        report.coverage.get_count("upload", "to several nodes")
+    });
+    assert!(reports.sum::<u64>() >= 100);
+}

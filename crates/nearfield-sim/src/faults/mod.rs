@@ -65,6 +65,7 @@ impl FaultKind {
 /// A protocol step after which the next few messages decide whether work is lost or repeated.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Trigger {
+    UploadStart,
     ExecutionStart,
     ExecutionEnd,
     Seal,
@@ -123,15 +124,17 @@ impl Simulation {
         if self.timeline.rng.random() {
             return self.inject_fault(kind, shard, None);
         }
-        let trigger = choose_value(
-            &mut self.timeline.rng,
-            &[
+        let triggers: &[Trigger] = match self.scenario.has_contended_uploads {
+            true => &[Trigger::UploadStart],
+            false => &[
+                Trigger::UploadStart,
                 Trigger::ExecutionStart,
                 Trigger::ExecutionEnd,
                 Trigger::ExecutionEnd,
                 Trigger::Seal,
             ],
-        );
+        };
+        let trigger = choose_value(&mut self.timeline.rng, triggers);
         self.faults.armed.push((index, trigger, kind));
         self.schedule_fault_step(TRIGGER_TIMEOUT, move |simulation| {
             if simulation

@@ -1,0 +1,100 @@
+//! Records which compute nodes pull each input, and checks that one does unless something fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nearfield_client::Blob;
+use nearfield_wire::link::{LinkMessage, TransferMessage, decode_token};
+use nearfield_wire::{Channel, Key, Packet, Role};
+use rand::rngs::SmallRng;
+
+use crate::faults::Trigger;
+use crate::host::HostId;
+use crate::scenario::{Scenario, choose_value};
+use crate::simulation::Simulation;
+use crate::workload::LONG_DEADLINE;
+
+#[derive(Default)]
+pub struct Uploads {
+    /// The identity of each Interest, by zone router, compute node and PIT token.
+    interests: BTreeMap<(HostId, HostId, u64), Key>,
+    pullers: BTreeMap<Key, BTreeSet<HostId>>,
+    /// The pulls that have not fired [`Trigger::UploadStart`] yet.
+    new_pulls: Vec<(Key, HostId)>,
+}
+
+impl Uploads {
+    /// Notes a delivered frame. `roles` are those of its sender and its receiver.
+    pub fn record_frame(
+        &mut self,
+        sender: HostId,
+        receiver: HostId,
+        roles: [Role; 2],
+        frame: &[u8],
+    ) {
+        if roles == [Role::ZoneRouter, Role::Compute]
+            && let Ok(Packet::Interest(interest)) = Packet::parse(frame)
+            && let Some((identity, token)) =
+                interest.get_identity().zip(decode_token(interest.token))
+        {
+            self.interests
+                .insert((sender, receiver, token), identity.compute_key());
+        } else if roles == [Role::Compute, Role::ZoneRouter]
+            && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
+            && let Ok(LinkMessage::Transfer(TransferMessage::Request(request))) =
+                LinkMessage::decode(payload)
+        {
+            let key = self.interests[&(receiver, sender, request.token)];
+            if self.pullers.entry(key).or_default().insert(sender) {
+                self.new_pulls.push((key, sender));
+            }
+        }
+    }
+}
+
+impl Scenario {
+    /// Gives every request its own blob, and makes several zones call it at once.
+    pub fn generate_with_contended_uploads(rng: &mut SmallRng) -> Self {
+        let mut scenario = Self::generate_random(rng);
+        scenario.topology.zone_count = choose_value(rng, &[2, 3, 3, 4]);
+        scenario.topology.edge_count = 4;
+        scenario.topology.device_count = 6;
+        scenario.has_contended_uploads = true;
+        scenario
+    }
+}
+
+/// Returns a blob of one segment, two segments or two windows, which no other request names.
+pub fn draw_unique_blob(rng: &mut SmallRng, serial_number: usize) -> Blob {
+    let length = choose_value(rng, &[400, 400, 70_000, 70_000, 600_000]);
+    let pattern = (serial_number as u64).to_le_bytes();
+    Blob::new(pattern.repeat(length / pattern.len())).expect("the blob is small")
+}
+
+impl Simulation {
+    pub fn fire_upload_triggers(&mut self) {
+        while let Some((key, puller)) = self.recorder.uploads.new_pulls.pop() {
+            self.fire_trigger(Trigger::UploadStart, key.get_shard(), Some(puller));
+        }
+    }
+
+    pub fn check_uploads(&mut self) {
+        for (key, pullers) in &self.recorder.uploads.pullers {
+            let name = if pullers.len() == 1 {
+                "to one node"
+            } else {
+                "to several nodes"
+            };
+            self.recorder.coverage.increment("upload", name);
+            // A device stops serving its inputs at its call's deadline.
+            let has_short_call = self.workload.calls.iter().any(|call| {
+                self.workload.subjects[call.subject_index].key == *key
+                    && call.deadline < LONG_DEADLINE
+            });
+            assert!(
+                pullers.len() == 1 || self.scenario.fault_count > 0 || has_short_call,
+                "{} nodes pulled the inputs of {key:?} without a fault",
+                pullers.len()
+            );
+        }
+    }
+}
