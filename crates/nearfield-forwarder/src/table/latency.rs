@@ -91,7 +91,7 @@ impl RouteLatency {
 #[derive(Debug, Default)]
 pub struct SlownessDetector {
     score: u32,
-    /// When `score` was last zero.
+    /// When `score` was last zero, or the last avoidance ended.
     late_since: Time,
     slow_until: Time,
     avoidance: Duration,
@@ -110,7 +110,10 @@ impl SlownessDetector {
     /// Returns whether late results have persisted.
     #[inline]
     pub fn record_result(&mut self, now: Time, is_late: bool) -> bool {
-        if !is_late || self.is_slow(now) {
+        if self.is_slow(now) {
+            return false;
+        }
+        if !is_late {
             self.score = self.score.saturating_sub(1);
             return false;
         }
@@ -127,6 +130,8 @@ impl SlownessDetector {
             true => MAX_AVOIDANCE.min(2 * self.avoidance),
             false => MIN_AVOIDANCE,
         };
-        (self.slow_until, self.score) = (now + self.avoidance, 0);
+        self.slow_until = now + self.avoidance;
+        // Until its next results show otherwise, it is no alternative to another late next hop.
+        (self.score, self.late_since) = (SLOW_SCORE / 2, self.slow_until);
     }
 }
