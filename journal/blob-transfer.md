@@ -111,3 +111,95 @@ tried: `vmsplice` for the hand-over to a worker, which takes 0.55 ms per MB.
 
 An unmodified NDN client sends 16 MB in one Interest. Hashing and converting it on the edge's event loop
 stalled other devices for 87 to 147 ms. `PreparedFrame` does that work on another thread.
+
+## Tracing the slow requests
+
+`perf` recorded context switches, wakeups, `epoll_pwait` calls and samples. A script joined the 45 slowest OCR
+requests of a run with the event-loop turns that overlapped them, and split each turn into running, blocked, and
+waiting behind a named thread.
+
+The host was shared, so every run was restricted to some cores. On 12 cores the kernel spread the threads and the
+3.3 and 3.7 ms did not reproduce. Slow requests there mostly waited for the hypervisor to resume an idle virtual CPU.
+On three cores (results) and two (JSON) they did reproduce. That an unrestricted idle host behaves like those, by
+packing threads, is an inference.
+
+| Slow requests waited for | Length | Change |
+|---|---|---|
+| A core, behind another compute node that replicated a result. Sending and local copying never yielded. | to the next 4 ms tick | Yield after every turn that copies a segment, and only after its output is written |
+| A core, behind a hash or a parser on a pool thread | to the next tick | A timer's signal makes that thread yield. |
+| A core, behind `memory-purge`. Nodes that start together also purge together. | 2 to 4 ms, repeatedly for 25 ms | Purge 1 MiB at a time |
+| A core, behind the benchmark's HTTP client, which writes and frees 16 MB on a kernel without preemption | 1 to 9 ms | None: a real client is on another host |
+
+Blocking on a lock or the log, and page faults, were minor. With these changes, the benchmark's client is the largest
+cause for JSON: 17 to 31 ms of long waits per run, against 6 to 19 ms behind pool threads and 5 to 8 behind the worker.
+
+16 MB results on three cores, eight alternating runs each. The added p99 covers only the runs whose p99 without
+transfers was under 21.6 ms; the others ranged from -7.8 to 5.0 ms.
+
+| Option | Runs | MB/s | Added p99, ms | Kept |
+|---|---|---|---|---|
+| Before | 5 | 144 | 4.1 (3.8 to 9.2) | |
+| A: purge in steps, and `SCHED_BATCH` for all offloaded work | 7 | 153 | 3.8 (3.3 to 4.4) | yes |
+| B: A and a yield timer of 250 µs | 5 | 145 | 3.5 (3.2 to 5.3) | at 500 µs |
+| B, and a yield after every turn with segments | 5 | 155 | 1.5 (1.4 to 1.9) | yes |
+| C: B, and one local segment per turn | 4 | 128 | 2.8 (2.4 to 3.3) | no |
+| C, with the existing yields moved after the output | 2 | 134 | 3.3 (2.4 to 4.2) | |
+| The same, and a yield after sending segments | 5 | 133 | 2.2 (1.7 to 5.6) | |
+| The same, and a yield after storing segments | 4 | 124 | 2.9 (1.6 to 10.3) | |
+| The same, and two replica segments in flight | 5 | 133 | 1.6 (0.9 to 2.3) | no |
+
+Wrong guesses, from three or four runs each:
+
+- `SCHED_BATCH` alone, or a 100 µs slice for pool threads, gained nothing (3.2 → 3.4 and 3.8 ms).
+- `SCHED_IDLE` for pool threads would starve them on a busy host. Beside idle-priority spinners it halved the rate.
+- The thread that blocked JSON runs seemed to be the worker. It was the client, and a worker with `SCHED_BATCH`, at nice
+  0, 5 or 10, gained nothing that repeated.
+
+A yield after any turn above 150 µs also helped (3.4 → 2.8 ms), but a node that is saturated by small requests would pay
+for it. Explicit yields in the hash loops gave 3.2 ms alone, and cannot cover the parsers.
+
+## The roofline of a 64 MiB blob
+
+SHA-256 takes 50 ms (1,350 MB/s), and the hand-over to a worker, which must follow the verification and the claim, 15 to
+20 ms. The limit is thus about 1,000 MB/s. Filling a new buffer takes 45 ms, against 8 ms for a used one, and shared
+the hash's thread.
+
+| MB/s to a worker; each row includes those above | 12 cores, nine runs | 3 cores, three runs |
+|---|---|---|
+| Before | 795 (703 to 924) | 546 (519 to 569) |
+| The yields above, with the timer at 250 µs | 720 (650 to 795) | 578 (548 to 583) |
+| Segments of 63.5 KiB, meant to fit one kernel packet with their headers | 746 (587 to 828) | 603 (577 to 664) |
+| Hashing and copying on two threads | 788 (617 to 852) | 533 (518 to 597) |
+
+The timer's interrupts took about 5% of a hashing thread's samples, so its interval was doubled. The second thread helps only with
+spare cores. Together these changes leave the rate where it was: they pay for the yields.
+
+| Not kept | Result |
+|---|---|
+| `vmsplice` and `splice` to the worker's socket, in a C program | 21 ms on one core and 27 on several, against 20 and 15 ms for `write` |
+| `MADV_POPULATE_WRITE` before each copy, in the same program | 35 ms against 45. Not built, since the copy no longer delays the hash. |
+| Refill the window every 128 KiB | 773 → 747 MB/s |
+| A 1 MiB socket buffer to the worker | 773 → 728 MB/s |
+
+Not tried: a memfd, which needs a second worker protocol.
+
+## Against release 0.2
+
+Every alternating run of `--rounds 1 --phase-duration 3s`, with the new client in all. Other virtual machines raised the
+p99 without transfers from 21 ms to as much as 42 ms; * marks a run in which it exceeded 22.5 ms.
+[http-uploads.md](http-uploads.md#pulling-while-the-body-arrives) has the HTTP blobs.
+
+| MB/s; added p99, ms | Cores | Release | New |
+|---|---|---|---|
+| 16 MB result | 3 | 172, 203, 142; 3.4, 3.3, 4.3* | 215, 182, 126; 0.9, 1.5, 0.0* |
+| | 12 | 222, 196, 213; 0.4, 1.0, 0.5 | 195, 206, 223; 3.5, 1.0, 4.9 |
+| | 12 | 137, 157, 174, 150, 182, 196; 3.6*, -0.7*, 2.4*, 8.0*, 0.7*, 0.4* | 91, 139, 57, 180, 167, 216; -2.5*, 4.3*, 2.0*, 3.8*, 2.9*, 0.5 |
+| | 12 | 149, 191, 196, 203; 2.6*, 1.6, 1.6*, 0.6 | 193, 177, 189, 183; 0.8*, 4.4, 2.6, 3.4 |
+| 16 MB of JSON | 3 | 75, 70, 68; -6.1*, -0.9*, 5.7* | 63, 63, 80; 1.2*, 0.3*, -0.2* |
+| | 12 | 91, 93, 80; -1.3*, -1.3*, 1.6* | 77, 81, 85; 1.8, 1.2, -0.2 |
+| 64 MiB to a worker | 3 | 417, 454, 414; -1.5*, -8.3*, -4.5* | 414, 320, 485; 0.1*, -4.8*, -2.2* |
+| | 12 | 653, 780, 748; 1.6, 0.7, 0.6 | 784, 716, 804; 0.2, 1.1, 0.5 |
+
+The new code's 3.5 and 4.9 ms were not traced. In two later traces on 12 cores, long turns waited 317 and 516 ms for idle
+virtual CPUs to resume, and at most 1 ms behind pool or purge threads. On two cores, in separate quiet runs, JSON added 4.3 and 3.7 ms
+before, and 1.4, 1.3 and 1.8 ms after.

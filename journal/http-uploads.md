@@ -94,3 +94,31 @@ to be forwarded before its blobs are complete.
 Neither did the 3.7 ms of 16 MB of JSON, whose parser needs the whole body: it had 0.8 ms (-1.1 to 4.0) unchanged, 2.8 ms
 (0.2 to 4.6) with every pool as `SCHED_BATCH` and 0.5 ms (-2.2 to 1.9) at nice 10, all at 64 to 66 MB/s. In a scheduler
 trace of one such run, an event loop waited over 0.5 ms behind a pool thread only once.
+
+## Pulling while the body arrives
+
+The upload is limited by its hash (50 ms for 64 MiB), and the pull and hand-over take 85 ms or more, so in sequence they
+cannot pass 500 MB/s. But a segment states its blob's digest and length, and a multipart body reveals both only at its end.
+
+The edge router therefore predicts them: the only digest in the parameters, and the length that is left of `Content-Length`
+if this part is the last. It forwards the request in a PIT entry without a waiter, and serves each parsed batch to one
+transfer. The complete request is then submitted as before. It merges into that entry, and the executor continues from the
+verified upload. A wrong prediction, a stall or a refusal ends only the early attempt, so no reply depends on it.
+
+| Considered, not built | Why not |
+|---|---|
+| Attach the caller as a waiter at once | A slow upload would get `missing-blob`, or would need a retry that is counted twice. |
+| Skip the edge's hash | It only shortens the sequence, and a wrong prediction could not be repaired. |
+| Overlap several blobs | The executor fetches them in its own order, and their lengths cannot be predicted. |
+
+The hashing thread and the forwarder now both read the buffer while it grows, which `BytesMut` cannot express.
+`AppendBuffer` shares its prefixes instead.
+
+| 64 MiB, alternating runs: MB/s; added p99, ms | Before | After |
+|---|---|---|
+| This change alone, 12 cores, noisy host | 358, 373, 390; 0.4, -0.9, -1.1 | 583, 632, 654; 1.4, 0.2, -1.1 |
+| Release 0.2 and the final code, 12 cores, mostly quiet | 490, 487, 431, 475, 469, 499; 0.0, 0.2, 1.2, 0.6, 0.1, 0.4 | 817, 811, 686, 772, 759, 759; 0.0, 2.7, 0.6, 0.2, 0.9, 0.2 |
+| The same, noisy host | 393, 399, 431; 3.7, 2.5, 0.4 | 749, 459, 331; 1.3, 3.7, 5.9 |
+| The same, 3 cores | 328, 433, 462; 0.8, 1.7, 2.2 | 430, 389, 383; 1.3, 3.2, 1.7 |
+
+The overlap removes no work, so it gains nothing on three cores, which it keeps about 80% busy.
