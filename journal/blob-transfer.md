@@ -171,13 +171,15 @@ the hash's thread.
 | Segments of 63.5 KiB, meant to fit one kernel packet with their headers | 746 (587 to 828) | 603 (577 to 664) |
 | Hashing and copying on two threads | 788 (617 to 852) | 533 (518 to 597) |
 
-The timer's interrupts took about 5% of a hashing thread's samples, so its interval was doubled. The second thread helps only with
-spare cores. Together these changes leave the rate where it was: they pay for the yields.
+The timer's interrupts took about 5% of a hashing thread's samples, so its interval was doubled. The second thread (be5c544) was
+reverted. It helps only with spare cores, and seemed to raise the added p99 of 16 MB results on 12 cores: in five noisy runs,
+0.2, 3.9, 1.7, 2.4 and 2.3 ms with it, 0.8, -1.5, -0.9, 0.1 and 1.2 ms without it and with the 250 µs timer, and 0.8, 0.4,
+9.6, 4.3 and 1.3 ms for release 0.2.
 
 | Not kept | Result |
 |---|---|
 | `vmsplice` and `splice` to the worker's socket, in a C program | 21 ms on one core and 27 on several, against 20 and 15 ms for `write` |
-| `MADV_POPULATE_WRITE` before each copy, in the same program | 35 ms against 45. Not built, since the copy no longer delays the hash. |
+| `MADV_POPULATE_WRITE` before each copy, in the same program | 35 ms against 45. Not built: the transfer crate makes no system calls. |
 | Refill the window every 128 KiB | 773 → 747 MB/s |
 | A 1 MiB socket buffer to the worker | 773 → 728 MB/s |
 
@@ -185,7 +187,8 @@ Not tried: a memfd, which needs a second worker protocol.
 
 ## Against release 0.2
 
-Every alternating run of `--rounds 1 --phase-duration 3s`, with the new client in all. Other virtual machines raised the
+Every alternating run of `--rounds 1 --phase-duration 3s`, with the new client in all. "New" still had the second
+assembly thread. Other virtual machines raised the
 p99 without transfers from 21 ms to as much as 42 ms; * marks a run in which it exceeded 22.5 ms.
 [http-uploads.md](http-uploads.md#pulling-while-the-body-arrives) has the HTTP blobs.
 

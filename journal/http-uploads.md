@@ -117,7 +117,7 @@ The hashing thread and the forwarder now both read the buffer while it grows, wh
 | 64 MiB, alternating runs: MB/s; added p99, ms | Before | After |
 |---|---|---|
 | This change alone, 12 cores, noisy host | 358, 373, 390; 0.4, -0.9, -1.1 | 583, 632, 654; 1.4, 0.2, -1.1 |
-| Release 0.2 and the final code, 12 cores, mostly quiet | 490, 487, 431, 475, 469, 499; 0.0, 0.2, 1.2, 0.6, 0.1, 0.4 | 817, 811, 686, 772, 759, 759; 0.0, 2.7, 0.6, 0.2, 0.9, 0.2 |
+| Release 0.2 and c388746, 12 cores, mostly quiet | 490, 487, 431, 475, 469, 499; 0.0, 0.2, 1.2, 0.6, 0.1, 0.4 | 817, 811, 686, 772, 759, 759; 0.0, 2.7, 0.6, 0.2, 0.9, 0.2 |
 | The same, noisy host | 393, 399, 431; 3.7, 2.5, 0.4 | 749, 459, 331; 1.3, 3.7, 5.9 |
 | The same, 3 cores | 328, 433, 462; 0.8, 1.7, 2.2 | 430, 389, 383; 1.3, 3.2, 1.7 |
 

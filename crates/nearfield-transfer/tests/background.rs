@@ -103,21 +103,6 @@ fn fetch_requests_no_more_while_its_assembly_is_behind() {
 }
 
 #[test]
-fn fetch_waits_for_the_slower_of_hashing_and_copying() {
-    for delayed_index in 0..2 {
-        let mut fixture = Fixture::start(vec![create_content()]);
-        fixture.serve_requests();
-        let mut stages = Vec::from_iter(fixture.work.try_iter());
-        let delayed_work = stages.remove(delayed_index);
-        stages.into_iter().for_each(|work| work());
-        (0..10).for_each(|_| fixture.run_step());
-        assert!(fixture.served_bytes <= 4 * WINDOW_BYTES as usize);
-        delayed_work();
-        assert!(fixture.finish_fetch().unwrap() == create_content());
-    }
-}
-
-#[test]
 fn received_content_survives_the_close_of_its_link() {
     let mut fixture = Fixture::start(vec![create_content(); 2]);
     while fixture.served_bytes < CONTENT_BYTES {

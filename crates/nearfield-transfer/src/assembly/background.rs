@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use nearfield_wire::Sha256Digest;
-use sha2::{Digest as _, Sha256};
 
+use super::HashedBuffer;
 use crate::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES};
 
 /// A thread is woken only for this much work, or for the last segment.
@@ -35,36 +35,36 @@ impl fmt::Debug for WorkSpawner {
     }
 }
 
-/// Copying into new pages takes about as long as hashing, so the two run in parallel.
+/// Occupies a thread only while segments are queued, so a slow source occupies none.
 #[derive(Debug)]
 pub(crate) struct BackgroundAssembly {
-    buffer: Arc<Stage<Vec<u8>>>,
-    hasher: Arc<Stage<Sha256>>,
+    shared: Arc<Shared>,
     spawner: WorkSpawner,
     missing_bytes: usize,
 }
 
-/// Appends segments to a `T` in order. It occupies a thread only while segments are queued, so a
-/// slow source occupies none.
 #[derive(Debug)]
-struct Stage<T> {
-    append_bytes: fn(&mut T, &[u8]),
-    state: Mutex<State<T>>,
+struct Shared {
+    total_length: usize,
+    state: Mutex<State>,
 }
 
-#[derive(Debug)]
-struct State<T> {
-    queue: VecDeque<Bytes>,
+#[derive(Debug, Default)]
+struct State {
+    queue: VecDeque<Vec<u8>>,
     queued_bytes: usize,
-    /// `None` while a thread works on it.
-    output: Option<T>,
+    is_running: bool,
+    /// `None` before the first batch, and while a thread works on it.
+    content: Option<HashedBuffer>,
 }
 
 impl BackgroundAssembly {
     pub fn new(total_length: usize, spawner: WorkSpawner) -> Self {
         Self {
-            buffer: Stage::new(Vec::with_capacity(total_length), Vec::extend_from_slice),
-            hasher: Stage::new(Sha256::new(), |hasher, bytes| hasher.update(bytes)),
+            shared: Arc::new(Shared {
+                total_length,
+                state: Mutex::default(),
+            }),
             spawner,
             missing_bytes: total_length,
         }
@@ -72,69 +72,52 @@ impl BackgroundAssembly {
 
     pub fn append_segment(&mut self, bytes: &[u8]) {
         self.missing_bytes -= bytes.len();
-        let (segment, is_last) = (Bytes::copy_from_slice(bytes), self.missing_bytes == 0);
-        (self.hasher).push_segment(segment.clone(), is_last, &self.spawner);
-        self.buffer.push_segment(segment, is_last, &self.spawner);
+        let segment = bytes.to_vec();
+        let mut state = self.shared.lock_state();
+        state.queued_bytes += get_queue_cost(&segment);
+        state.queue.push_back(segment);
+        if !state.is_running && (state.queued_bytes >= MIN_BATCH_BYTES || self.missing_bytes == 0) {
+            state.is_running = true;
+            drop(state);
+            let shared = self.shared.clone();
+            (self.spawner.0)(Box::new(move || shared.drain_queue()));
+        }
     }
 
-    /// The stages share their segments, so the longer queue holds all of the memory.
     pub fn get_queued_bytes(&self) -> usize {
-        let uncopied_bytes = self.buffer.lock_state().queued_bytes;
-        uncopied_bytes.max(self.hasher.lock_state().queued_bytes)
+        self.shared.lock_state().queued_bytes
     }
 
     pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
-        let (mut buffer, mut hasher) = (self.buffer.lock_state(), self.hasher.lock_state());
-        let bytes = buffer.output.take_if(|_| hasher.output.is_some())?;
-        Some((bytes.into(), hasher.output.take()?.finalize().into()))
+        let mut state = self.shared.lock_state();
+        let is_complete = !state.is_running;
+        Some(state.content.take_if(|_| is_complete)?.take_content())
     }
 }
 
 /// Includes the allocation's overhead, which bounds the memory of many tiny segments.
 fn get_queue_cost(segment: &[u8]) -> usize {
-    segment.len() + 4 * size_of::<Bytes>()
+    segment.len() + 2 * size_of::<Vec<u8>>()
 }
 
-impl<T: Send + 'static> Stage<T> {
-    fn new(output: T, append_bytes: fn(&mut T, &[u8])) -> Arc<Self> {
-        let state = Mutex::new(State {
-            queue: VecDeque::new(),
-            queued_bytes: 0,
-            output: Some(output),
-        });
-        Arc::new(Self {
-            append_bytes,
-            state,
-        })
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State<T>> {
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
     }
 
-    fn push_segment(self: &Arc<Self>, segment: Bytes, is_last: bool, spawner: &WorkSpawner) {
-        let mut state = self.lock_state();
-        state.queued_bytes += get_queue_cost(&segment);
-        state.queue.push_back(segment);
-        if (state.queued_bytes >= MIN_BATCH_BYTES || is_last)
-            && let Some(output) = state.output.take()
-        {
-            drop(state);
-            let stage = self.clone();
-            (spawner.0)(Box::new(move || stage.drain_queue(output)));
-        }
-    }
-
-    fn drain_queue(&self, mut output: T) {
+    fn drain_queue(&self) {
+        let content = self.lock_state().content.take();
+        let mut content = content.unwrap_or_else(|| HashedBuffer::new(self.total_length));
         loop {
             let mut state = self.lock_state();
             let Some(segment) = state.queue.pop_front() else {
-                state.output = Some(output);
+                state.content = Some(content);
+                state.is_running = false;
                 return;
             };
             state.queued_bytes -= get_queue_cost(&segment);
             drop(state);
-            (self.append_bytes)(&mut output, &segment);
+            content.append_bytes(&segment);
         }
     }
 }
