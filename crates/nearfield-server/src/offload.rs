@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use crate::runtime::request_batch_scheduling;
+pub(crate) use yield_timer::install_yield_handler;
 
 /// Parsing or hashing a larger buffer would delay the event loop by over about 0.1 ms.
 pub const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;

@@ -24,14 +24,20 @@ const YIELD_SIGNAL: Signal = Signal::SIGURG;
 /// The time from the end of one yield to the next. Timer interrupts are slow in a virtual machine.
 const YIELD_INTERVAL: Duration = Duration::from_micros(500);
 
+static HANDLER_INSTALLATION: Once = Once::new();
+
 thread_local! {
     /// Null outside [`run_with_yields`].
     static TIMER: AtomicPtr<libc::timer_t> = const { AtomicPtr::new(null_mut()) };
 }
 
-/// Runs `work`, without yields if the kernel refuses a timer.
+/// Runs `work`, without yields if the handler is not installed or the kernel refuses a timer.
 pub(super) fn run_with_yields<T>(work: impl FnOnce() -> T) -> T {
-    let Some(mut timer) = create_timer() else {
+    let Some(mut timer) = HANDLER_INSTALLATION
+        .is_completed()
+        .then(create_timer)
+        .flatten()
+    else {
         return work();
     };
     // A yield forfeits the rest of the slice, so a long slice would reduce this thread's share.
@@ -46,14 +52,17 @@ pub(super) fn run_with_yields<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-fn create_timer() -> Option<libc::timer_t> {
-    static HANDLER_INSTALLATION: Once = Once::new();
+/// Only a node calls this. The client library leaves the signal to the program that embeds it.
+pub(crate) fn install_yield_handler() {
     HANDLER_INSTALLATION.call_once(|| {
         let handler = SigHandler::Handler(handle_yield_signal);
         let action = SigAction::new(handler, SaFlags::SA_RESTART, SigSet::empty());
         // SAFETY: the handler takes no lock. Its system calls cannot fail, so it preserves `errno`.
         unsafe { sigaction(YIELD_SIGNAL, &action) }.expect("the signal may have a handler");
     });
+}
+
+fn create_timer() -> Option<libc::timer_t> {
     let notification = SigevNotify::SigevThreadId {
         signal: YIELD_SIGNAL,
         thread_id: gettid().as_raw(),
@@ -99,6 +108,8 @@ mod tests {
 
     #[test]
     fn signals_repeat_during_the_work_and_end_with_it() {
+        assert!(!run_with_yields(|| is_wait_interrupted(5)));
+        install_yield_handler();
         assert!(run_with_yields(
             || (0..5).all(|_| is_wait_interrupted(30_000))
         ));
