@@ -11,7 +11,7 @@ from audit.clock import Clock
 from audit.functions import SHORT_FUNCTION, format_functions_file
 from audit.history import load_history
 from audit.links import NdnPorts, record_links
-from audit.load import LoadOptions, run_load, send_crash_requests
+from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
 from audit.local import LocalAudit
 from audit.probes import run_probes
 from audit.records import Phase, Recorder
@@ -57,6 +57,7 @@ def build_parser() -> ArgumentParser:
         links.add_argument(f"--{role}-ports", type=int, nargs="+", default=[port], help="NDN ports")
     links.add_argument("--edges", nargs="+", default=(), help="HTTP addresses on this machine")
     links.add_argument("--seconds", type=float, default=60, help="duration of the recording")
+    add_command("bulk-plans", "Send six plans of 4 s with 5 MB results", history, target)
     add_command("crash", "Send two requests that kill their executors", history, target)
     add_command("replay", "Repeat every recorded request", history, target, processes, version)
     probe = add_command("probe", "Probe the idle cluster; revoke an edge", history, target, binary)
@@ -96,6 +97,8 @@ def run_command(arguments: Namespace) -> bool:
         case "links":
             ports = NdnPorts(arguments.zone_router_ports, arguments.compute_ports)
             record_links(directory, ports, arguments.edges, arguments.seconds)
+        case "bulk-plans":
+            asyncio.run(send_bulk_plans(read_target(arguments), directory))
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))
         case "replay":

@@ -22,8 +22,8 @@ DIAG_REQUEST = struct.Struct("=BBBxI48x")
 DIAG_ADDRESSES = struct.Struct("!4xHH4s12x4s")
 DIAG_MESSAGE = struct.Struct("=68xI")
 ATTRIBUTE_HEADER = struct.Struct("=HH")
-# `struct tcp_info`: bytes_received, notsent_bytes, bytes_sent and bytes_retrans.
-TCP_COUNTERS = struct.Struct("=128xQ8xI52xQQ")
+# `struct tcp_info`: bytes_received, notsent_bytes, rwnd_limited, bytes_sent and bytes_retrans.
+TCP_COUNTERS = struct.Struct("=128xQ8xI28xQ16xQQ")
 
 
 class TcpSocket(NamedTuple):
@@ -110,7 +110,8 @@ class LinkSampler:
             if link.inode not in self._owners:
                 self._owners |= {link.inode: ""} | find_socket_owners(self._edges)
             if process := self._owners[link.inode]:
-                received, unsent, sent, retransmitted = TCP_COUNTERS.unpack_from(link.tcp_info)
+                counters = TCP_COUNTERS.unpack_from(link.tcp_info)
+                received, unsent, window_limited_us, sent, retransmitted = counters
                 yield LinkSample(
                     process,
                     f"{socket.inet_ntoa(link.local_ip)}:{link.local_port}",
@@ -121,6 +122,7 @@ class LinkSampler:
                     received_bytes=received,
                     retransmitted_bytes=retransmitted,
                     is_replica_link=is_replica_link,
+                    window_limited_for=window_limited_us / 1e6,
                 )
 
 

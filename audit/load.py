@@ -150,3 +150,10 @@ async def send_crash_requests(target: Target, history_directory: Path) -> None:
     for kind in ("crash", "short-crash"):
         key = f"{kind}/{secrets.token_hex(6)}/0"
         await asyncio.gather(*(client.call_with_retries(key, 10, 15) for _ in range(BURST_SIZE)))
+
+
+async def send_bulk_plans(target: Target, history_directory: Path) -> None:
+    """Sends plans of 4 s, whose results exceed the reserve of disks that fill meanwhile."""
+    client = Client(target, history_directory)
+    keys = [f"bulk-plan/{secrets.token_hex(6)}/5000000" for _ in range(BURST_SIZE)]
+    await asyncio.gather(*(client.call_with_retries(key, 30, 12) for key in keys))

@@ -3,7 +3,8 @@
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import accumulate
+from functools import cached_property
+from itertools import accumulate, pairwise
 
 from audit.links import SAMPLE_INTERVAL
 from audit.records import LinkSample
@@ -22,27 +23,43 @@ class Link:
         return self.receiver[0].process
 
     def measure_delay(self, send_time: float, latest_arrival: float) -> float:
-        """Returns a lower bound of the transit time of the bytes written by `send_time`.
+        """Returns a lower bound of the delay of the bytes written by `send_time`.
 
         It is 0 if they had not arrived by `latest_arrival`, or if nothing was retransmitted
-        meanwhile, so a backlog or a process that does not read is not network delay.
+        meanwhile. Time in which the receive window was full does not count.
         """
         index = bisect_left(self.sender, send_time, key=lambda sample: sample.started_at)
         if not 0 < index < len(self.sender):
             return 0
         before, written = self.sender[index - 1 : index + 1]
-        index = bisect_left(
-            self.receiver, written.written_bytes, key=lambda sample: sample.received_bytes
-        )
-        if not 0 < index < len(self.receiver):
+        if not (arrival := self._find_arrival(written)):
             return 0
-        missing, received = self.receiver[index - 1 : index + 1]
+        missing, received = arrival
         index = bisect_left(self.sender, received.ended_at, key=lambda sample: sample.started_at)
         after = self.sender[min(index, len(self.sender) - 1)]
         is_retransmitted = after.retransmitted_bytes > before.retransmitted_bytes
         if not is_retransmitted or missing.started_at > latest_arrival:
             return 0
-        return max(missing.started_at - written.ended_at, 0)
+        blocked_time = after.window_limited_for - before.window_limited_for
+        return max(missing.started_at - written.ended_at - self._clock_skew - blocked_time, 0)
+
+    def _find_arrival(self, written: LinkSample) -> list[LinkSample]:
+        """Returns the receiver's samples just before and after it had `written`'s bytes, if any."""
+        index = bisect_left(
+            self.receiver, written.written_bytes, key=lambda sample: sample.received_bytes
+        )
+        return self.receiver[index - 1 : index + 1] if 0 < index < len(self.receiver) else []
+
+    @cached_property
+    def _clock_skew(self) -> float:
+        """The shortest apparent transit time, if the receiver's clock is ahead."""
+        transit_times = (
+            arrival[0].started_at - written.ended_at
+            for before, written in pairwise(self.sender)
+            if written.written_bytes > before.written_bytes
+            and (arrival := self._find_arrival(written))
+        )
+        return max(min(transit_times, default=0), 0)
 
 
 class Network:
@@ -93,18 +110,20 @@ def measure_notice_delay(route: list[Link], interval: Interval, latest_arrival: 
     return longest
 
 
-def measure_report_delay(route: list[Link], interval: Interval) -> float:
+def measure_report_delay(route: list[Link], interval: Interval, max_ages: list[float]) -> float:
     """Returns the longest delay of a message that is sent and arrives in `interval`.
 
     A node may hold a report before it relays it, or repeat it after a failover. That time is in
-    the report's age, and is not delay.
+    the report's age, and is not delay. `max_ages` limits the age at which each hop sends it.
     """
     send_times = list_send_times(interval)
     # The longest delay with which the message can be at the current node by each send time.
     delays = [0.0] * len(send_times)
-    for link in route:
+    for link, max_age in zip(route, max_ages, strict=False):
         arrivals = [0.0] * len(send_times)
         for step, send_time in enumerate(send_times):
+            if send_time - interval[0] - delays[step] > max_age:
+                continue
             delay = link.measure_delay(send_time, interval[1])
             arrival_step = min(step + round(delay / SAMPLE_INTERVAL), len(arrivals) - 1)
             arrivals[arrival_step] = max(arrivals[arrival_step], delays[step] + delay)

@@ -132,6 +132,7 @@ class LinkSample:
     received_bytes: int  # Received in order by the kernel, including unread bytes.
     retransmitted_bytes: int
     is_replica_link: bool = False  # Both ends are compute nodes; otherwise one is a zone router.
+    window_limited_for: float = 0  # Seconds in which the peer's receive window blocked sending.
 
 
 Record = Call | Start | Stall | Finish | Heartbeat | Phase | Probe | LinkSample

@@ -38,6 +38,8 @@ def report_history(history: History) -> bool:
         violations: Counter[str] = Counter()
         for verdict in check(history):
             checked_count += 1
+            if verdict.note:
+                print(f"ALLOWED by {promise}: {verdict.note}")
             if verdict.violation:
                 phase = history.get_phase(verdict.time).name
                 violations[phase] += 1

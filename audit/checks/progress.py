@@ -11,6 +11,8 @@ from audit.workload import build_request
 PROGRESS_TIMEOUT = 3
 # docs/guarantees.md: the notice is at most 0.2 s late, apart from network delay.
 NOTICE_LIMIT = PROGRESS_TIMEOUT + 0.2
+# docs/protocol.md: the seconds between a compute node's progress reports.
+NODE_REPORT_INTERVAL = 0.25
 
 
 def check_pending_while_progressing(history: History) -> Iterator[Verdict]:
@@ -54,17 +56,28 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
         waited = end_time - start_time
         if waited > 0:
             limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call.client_lag)
-            if waited > limit:
+            is_delayed = waited > limit
+            if is_delayed:
                 limit += measure_network_delay(history, call, starts[0].executor, start_time)
-            violation = f"pending for {waited:.3f} s of a stall; the limit is {limit:.3f} s"
-            yield Verdict(call.ended_at, (call, stall), violation if waited > limit else "")
+            message = f"pending for {waited:.3f} s of a stall; the limit is {limit:.3f} s"
+            violation = message if waited > limit else ""
+            note = f"{call.key} at {call.edge}: {message}" if is_delayed and not violation else ""
+            yield Verdict(call.ended_at, (call, stall), violation, note)
 
 
 def measure_network_delay(history: History, call: Call, executor: str, start_time: float) -> float:
     """Sums the delays of the last report and of the notice, for a stall from `start_time`."""
     routes = history.network.find_routes(executor, call.edge)
-    interval = start_time, find_last_report_arrival(history, call, start_time) + CLOCK_TOLERANCE
-    report_delay = max((measure_report_delay(route, interval) for route in routes), default=0)
+    first_hop_age = NODE_REPORT_INTERVAL + CLOCK_TOLERANCE
+    end_time = start_time + PROGRESS_TIMEOUT
+    if (arrival := find_last_report_arrival(history, call, start_time)) is None:
+        # No event shows a repeated report, so only an attached node may have held it.
+        relay_age = first_hop_age + NODE_REPORT_INTERVAL
+    else:
+        relay_age, end_time = PROGRESS_TIMEOUT, min(end_time, arrival + CLOCK_TOLERANCE)
+    interval, max_ages = (start_time, end_time), [first_hop_age, relay_age, relay_age]
+    report_delays = (measure_report_delay(route, interval, max_ages) for route in routes)
+    report_delay = max(report_delays, default=0)
     interval = (
         start_time + PROGRESS_TIMEOUT + report_delay,
         start_time + NOTICE_LIMIT + report_delay,
@@ -74,8 +87,8 @@ def measure_network_delay(history: History, call: Call, executor: str, start_tim
     return report_delay + max(notice_delays, default=0)
 
 
-def find_last_report_arrival(history: History, call: Call, start_time: float) -> float:
-    """Uses the streamed calls that shared `call`'s entry from `start_time`, or else its end."""
+def find_last_report_arrival(history: History, call: Call, start_time: float) -> float | None:
+    """Uses the streamed calls that shared `call`'s entry from `start_time`, if any."""
     arrivals = (
         other.progressed_at
         for other in history.calls_by_key[call.key]
@@ -84,4 +97,4 @@ def find_last_report_arrival(history: History, call: Call, start_time: float) ->
         and other.sent_at <= start_time
         and abs(other.ended_at - call.ended_at) < DELIVERY_TOLERANCE
     )
-    return max(arrivals, default=call.ended_at)
+    return max(arrivals, default=None)

@@ -18,6 +18,7 @@ class Verdict(NamedTuple):
     time: float
     evidence: object
     violation: str = ""
+    note: str = ""  # Set if the promise held only with a measured allowance.
 
 
 def get_host_lag(history: History, client_lag: float) -> float:

@@ -1,13 +1,18 @@
 """Check 5c allows only for retransmissions that were measured on a notice's route and in time."""
 
+import asyncio
 import socket
 import unittest
+from collections.abc import AsyncIterator, Callable
 from dataclasses import replace
+from typing import Any
+from unittest.mock import Mock
 
 from audit.checks.progress import check_stall_notice
 from audit.links import SAMPLE_INTERVAL, TCP_COUNTERS, TCP_ESTABLISHED, list_sockets
 from audit.records import LinkSample
-from audit.tests.test_checks import TIMEOUT, build_history, find_violated_checks
+from audit.replies import read_events
+from audit.tests.test_checks import TIMEOUT, build_history
 
 Hop = tuple[str, str]
 # The start and end of a period in which a hop delivers nothing.
@@ -44,15 +49,22 @@ def build_samples(hop: Hop, outages: Outages, is_retransmitted: bool) -> list[Li
 
 
 def is_notice_late(
-    outages: Outages, *, is_retransmitted: bool = True, progressed_at: float = 21.5
+    outages: Outages,
+    *,
+    is_retransmitted: bool = True,
+    change_sample: Callable[[LinkSample], LinkSample] = replace,
+    other_waiter: dict[str, Any] | None = None,
+    **call_changes: Any,
 ) -> bool:
+    """`other_waiter` has the fields in which a second, streamed call differs from the first."""
     history = build_history()
-    history.calls[TIMEOUT] = replace(
-        history.calls[TIMEOUT], ended_at=LATE_NOTICE_TIME, progressed_at=progressed_at
-    )
+    call = replace(history.calls[TIMEOUT], ended_at=LATE_NOTICE_TIME, progressed_at=21.5)
+    history.calls[TIMEOUT] = replace(call, **call_changes)
+    if other_waiter is not None:
+        history.calls.append(replace(call, **other_waiter))
     for hop in (FIRST_HOP, LAST_HOP, REPLICA_HOP, ATTACHED_HOP, *OTHER_HOPS):
-        history.link_samples += build_samples(hop, outages, is_retransmitted)
-    return "5c" in find_violated_checks(history)
+        history.link_samples += map(change_sample, build_samples(hop, outages, is_retransmitted))
+    return bool(next(check_stall_notice(history)).violation)
 
 
 class NetworkDelayTests(unittest.TestCase):
@@ -69,7 +81,8 @@ class NetworkDelayTests(unittest.TestCase):
         assert is_notice_late({}, progressed_at=22.35)
 
     def test_allowance_is_at_most_the_measured_delay(self) -> None:
-        assert is_notice_late({})
+        assert is_notice_late({}, ended_at=24.31)
+        assert is_notice_late({LAST_HOP: (24.095, 24.395)}, ended_at=24.595)
         assert is_notice_late({LAST_HOP: (24.1, 24.38)})
 
     def test_simultaneous_outages_count_once(self) -> None:
@@ -90,15 +103,45 @@ class NetworkDelayTests(unittest.TestCase):
         assert is_notice_late({LAST_HOP: (24.1, 26)})
         assert is_notice_late({FIRST_HOP: (21.1, 30)})
 
-    def test_call_without_events_uses_those_of_an_earlier_waiter(self) -> None:
-        for sent_at, is_late in ((20, True), (23, False)):
-            history = build_history()
-            call = replace(history.calls[TIMEOUT], ended_at=LATE_NOTICE_TIME, streamed=False)
-            history.calls[TIMEOUT] = call
-            history.calls.append(replace(call, streamed=True, sent_at=sent_at, progressed_at=21))
-            for hop in (FIRST_HOP, LAST_HOP):
-                history.link_samples += build_samples(hop, {LAST_HOP: (22, 22.35)}, True)
-            assert bool(next(check_stall_notice(history)).violation) == is_late
+    def test_call_without_events_allows_only_for_a_timely_report(self) -> None:
+        assert not is_notice_late({LAST_HOP: (21.1, 22.3)}, streamed=False, ended_at=25.2)
+        assert is_notice_late({LAST_HOP: (22, 23.7)}, streamed=False)
+
+    def test_call_without_events_uses_those_of_its_entry(self) -> None:
+        outages: Outages = {LAST_HOP: (22, 22.35)}
+        waiter: dict[str, Any] = {"progressed_at": 22.35}
+        assert not is_notice_late(outages, streamed=False, other_waiter=waiter)
+        for name, value in (("sent_at", 22), ("edge", "other-edge"), ("ended_at", 25)):
+            assert is_notice_late(outages, streamed=False, other_waiter=waiter | {name: value})
+
+    def test_outage_does_not_count_for_both_report_and_notice(self) -> None:
+        assert is_notice_late({LAST_HOP: (24.1, 24.38)}, progressed_at=24.38)
+
+    def test_executor_must_report_within_one_interval(self) -> None:
+        assert is_notice_late({FIRST_HOP: (21.5, 22.2)}, progressed_at=22.2)
+
+    def test_full_receive_window_is_not_allowed(self) -> None:
+        def block_sender(sample: LinkSample) -> LinkSample:
+            return replace(sample, window_limited_for=sample.started_at)
+
+        assert is_notice_late({LAST_HOP: (24.1, 24.6)}, change_sample=block_sender)
+
+    def test_clock_skew_is_not_allowed(self) -> None:
+        def advance_edge_clock(sample: LinkSample) -> LinkSample:
+            time = sample.started_at + (0.1 if sample.process == "edge" else 0)
+            return replace(sample, started_at=time, ended_at=time)
+
+        assert is_notice_late({LAST_HOP: (24.1, 24.38)}, change_sample=advance_edge_clock)
+
+    def test_only_a_progress_event_sets_progressed_at(self) -> None:
+        async def read_chunks(_: object) -> AsyncIterator[bytes]:
+            yield b'event: progress\ndata: {"fraction":null}\n\n'
+            yield b'event: error\ndata: {"error":{"code":"","message":"","retryable":true}}\n\n'
+
+        call = replace(build_history().calls[TIMEOUT], reply_count=0)
+        connection = Mock(read_chunks=read_chunks, get_read_delay=lambda: 0)
+        asyncio.run(read_events(connection, {}, call, Mock(get_time=Mock(side_effect=[21, 24]))))
+        assert call.progressed_at == 21
 
     def test_counters_include_unread_bytes(self) -> None:
         with (
@@ -113,5 +156,5 @@ class NetworkDelayTests(unittest.TestCase):
                 (link.local_port, link.remote_port): TCP_COUNTERS.unpack_from(link.tcp_info)
                 for link in list_sockets(TCP_ESTABLISHED)
             }
-        assert counters[ports] == (0, 0, 1000, 0)
-        assert counters[ports[::-1]] == (1000, 0, 0, 0)
+        assert counters[ports] == (0, 0, 0, 1000, 0)
+        assert counters[ports[::-1]] == (1000, 0, 0, 0, 0)
