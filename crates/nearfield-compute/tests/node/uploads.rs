@@ -1,5 +1,6 @@
 //! The election of the one node that pulls the inputs of a request that several zones have sent.
 
+use nearfield_transfer::{SEGMENT_BYTES, WINDOW_BYTES};
 use nearfield_wire::{BlobReference, ErrorCode, Identity, InterestFlags, compute_sha256};
 
 use crate::cluster::*;
@@ -7,11 +8,12 @@ use crate::transfers::{create_blob_identity, create_large_params};
 
 /// The size of the image, in transfer windows.
 const WINDOW_COUNT: usize = 8;
+const SEGMENTS_PER_WINDOW: usize = WINDOW_BYTES as usize / SEGMENT_BYTES;
 
 /// Returns a cluster with paused uploads, whose zones all have the image that the identity names.
 fn create_cluster() -> (Cluster, Identity) {
     let mut cluster = Cluster::new();
-    let image = vec![1; WINDOW_COUNT * nearfield_transfer::WINDOW_BYTES as usize];
+    let image = vec![1; WINDOW_COUNT * SEGMENTS_PER_WINDOW * SEGMENT_BYTES];
     let identity = offer_image(&mut cluster, &image);
     for host in &mut cluster.hosts {
         host.are_uploads_paused = true;
