@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, pairwise
@@ -91,6 +92,25 @@ class Network:
             if link.sender[0].is_replica_link == replica_flags[0]
             for route in self._follow_links(link.get_destination(), destination, replica_flags[1:])
         ]
+
+
+@dataclass
+class RouteDelay:
+    seconds: float
+    route: list[Link]
+
+    def __str__(self) -> str:
+        if not self.seconds:
+            return "not delayed"
+        processes = [self.route[0].sender[0].process, *map(Link.get_destination, self.route)]
+        return f"delayed {self.seconds:.3f} s on {' > '.join(processes)}"
+
+
+def find_longest_delay(
+    routes: list[list[Link]], measure_delay: Callable[[list[Link]], float]
+) -> RouteDelay:
+    delays = (RouteDelay(measure_delay(route), route) for route in routes)
+    return max(delays, key=lambda delay: delay.seconds, default=RouteDelay(0, []))
 
 
 def list_send_times(interval: Interval) -> list[float]:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict, get_host_lag
 from audit.history import History
-from audit.network import measure_notice_delay, measure_report_delay
+from audit.network import RouteDelay, find_longest_delay, measure_notice_delay, measure_report_delay
 from audit.records import Call
 from audit.workload import build_request
 
@@ -56,17 +56,26 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
         waited = end_time - start_time
         if waited > 0:
             limit = NOTICE_LIMIT + CLOCK_TOLERANCE + get_host_lag(history, call.client_lag)
-            is_delayed = waited > limit
-            if is_delayed:
-                limit += measure_network_delay(history, call, starts[0].executor, start_time)
-            message = f"pending for {waited:.3f} s of a stall; the limit is {limit:.3f} s"
-            violation = message if waited > limit else ""
-            note = f"{call.key} at {call.edge}: {message}" if is_delayed and not violation else ""
+            violation = note = ""
+            if waited > limit:
+                report, notice = measure_network_delays(
+                    history, call, starts[0].executor, start_time
+                )
+                limit += report.seconds + notice.seconds
+                message = f"pending for {waited:.3f} s of a stall; report {report}; notice {notice}"
+                if waited > limit:
+                    violation = message
+                elif start_time + limit >= stall.time + stall.duration:
+                    violation = f"inconclusive, because the limit outlasts the stall: {message}"
+                else:
+                    note = f"{call.key}: {message}"
             yield Verdict(call.ended_at, (call, stall), violation, note)
 
 
-def measure_network_delay(history: History, call: Call, executor: str, start_time: float) -> float:
-    """Sums the delays of the last report and of the notice, for a stall from `start_time`."""
+def measure_network_delays(
+    history: History, call: Call, executor: str, start_time: float
+) -> tuple[RouteDelay, RouteDelay]:
+    """Returns the delays of the last report and of the notice, for a stall from `start_time`."""
     routes = history.network.find_routes(executor, call.edge)
     first_hop_age = NODE_REPORT_INTERVAL + CLOCK_TOLERANCE
     end_time = start_time + PROGRESS_TIMEOUT
@@ -76,15 +85,18 @@ def measure_network_delay(history: History, call: Call, executor: str, start_tim
     else:
         relay_age, end_time = PROGRESS_TIMEOUT, min(end_time, arrival + CLOCK_TOLERANCE)
     interval, max_ages = (start_time, end_time), [first_hop_age, relay_age, relay_age]
-    report_delays = (measure_report_delay(route, interval, max_ages) for route in routes)
-    report_delay = max(report_delays, default=0)
+    report = find_longest_delay(
+        routes, lambda route: measure_report_delay(route, interval, max_ages)
+    )
     interval = (
-        start_time + PROGRESS_TIMEOUT + report_delay,
-        start_time + NOTICE_LIMIT + report_delay,
+        start_time + PROGRESS_TIMEOUT + report.seconds,
+        start_time + NOTICE_LIMIT + report.seconds,
     )
     latest_arrival = call.ended_at - call.read_delay + CLOCK_TOLERANCE
-    notice_delays = (measure_notice_delay(route, interval, latest_arrival) for route in routes)
-    return report_delay + max(notice_delays, default=0)
+    notice = find_longest_delay(
+        routes, lambda route: measure_notice_delay(route, interval, latest_arrival)
+    )
+    return report, notice
 
 
 def find_last_report_arrival(history: History, call: Call, start_time: float) -> float | None:

@@ -117,6 +117,12 @@ class NetworkDelayTests(unittest.TestCase):
     def test_outage_does_not_count_for_both_report_and_notice(self) -> None:
         assert is_notice_late({LAST_HOP: (24.1, 24.38)}, progressed_at=24.38)
 
+    def test_report_must_arrive_before_the_notice_is_due(self) -> None:
+        assert is_notice_late({LAST_HOP: (23.7, 24.2)}, progressed_at=24.2)
+
+    def test_limit_beyond_the_stall_does_not_pass(self) -> None:
+        assert is_notice_late({LAST_HOP: (21.1, 23)}, progressed_at=23, ended_at=26)
+
     def test_executor_must_report_within_one_interval(self) -> None:
         assert is_notice_late({FIRST_HOP: (21.5, 22.2)}, progressed_at=22.2)
 
