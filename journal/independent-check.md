@@ -163,3 +163,45 @@ Heartbeats also record `existed_at`, the old definition. With it, this run has f
 One later local run failed 8a through an error of the harness. A crashing request killed its node, and the cluster recovered so fast
 that the next phase, which allows no rerun, began within the 0.2 s to which heartbeats date a death. The local mode now waits that
 long before the phase. The check is unchanged.
+
+## Sixth run
+
+Commit d6e80d0 (release 0.3.0), 2,676,432 requests, by another model without the source. It repeats the fifth run's faults, seed and
+load, and adds blobs and results of several MB, 60 s of packet loss with more stalls, interrupted uploads and two kinds of full disk.
+The replay is now shuffled. By an oversight, the final probes covered two edge routers instead of six.
+
+| Finding | Evidence |
+|---|---|
+| One violation of 2a, probably of the measurement | A `deadline-exceeded` was read 32 ms after a 15 ms deadline. It came from a 0.2.0 edge router, 1.1 s into its drain, which answered another client four times in that interval. This client was blocked for 35 ms. Its read delay was recorded as 0, as it is after a close: only 3 of 671 replies from that router had one during 4 s of the drain, against 292 of 682 from the machine's other one. The check is unchanged, and the run was not repeated. |
+| Full disks can give `unavailable` | With all nine disks full and the reserves used, 24 retries of waiting work got "fewer than two replicas of the request's shard are reachable". The table in docs/guarantees.md lists only results and `busy`. No check requires availability there. A rehearsal on 0.2.0 also had `unavailable` replies in that phase. |
+
+### Network delay in 5c
+
+After the fifth run, P5 added the network delay of the last report and of the notice to its bound. That is a fair reading of the
+requirement: its 3 s say when a notice is due, no design can deliver one faster than the network, and a router cannot subtract a
+report's transit time without synchronized clocks. The bound is open-ended, but 5b still limits a device's silence to 3.2 s with no
+allowance. So 5c was stricter than the documents, and was replaced before the run. Two rehearsals on 0.2.0 shaped it:
+
+| Version | Result |
+|---|---|
+| Router links only; the report is sent within 250 ms and relayed at once | It explained 11 of 17 notices beyond 3.3 s. It omitted the attached compute node, which relays progress to other zones. |
+| Guess: a failover resets the 3 s | Wrong. On loopback, with zone routers or attached nodes paused or restarted during a stall, every notice came within 3.05 s. |
+| With replica links, and reports that a node holds or repeats | 29 of 690 notices exceeded 3.3 s, the slowest at 4.33 s. Less the measured delay, none exceeded 3.04 s. |
+
+A second model showed with synthetic histories that this could excuse a late product. A call without events used its whole wait as
+the report's interval, one outage could count twice, and a full receive window or clock skew counted as delay. These were fixed before
+the run. It accepted the result on two conditions, applied after the run and checked on the same record: a limit beyond the stall's
+end is inconclusive, and each allowed call is printed with its route. The remaining weakness is the unknown route: under 60 s of
+loss, the median allowance was 0.2 s whether or not a call needed it.
+
+The old check would have found 14 violations in this run, all in the added 60 s. The original 15 s have only five stalls.
+
+### Other observations
+
+- A full disk alone fails no flush. Filling all nine while large results were computed gave about 100 `ENOSPC` returns per node
+  (counted with `perf stat`) and no log line. Filling a disk as soon as a new value file appears failed the flush on three nodes of
+  three, and none exited. That confirms the fix for the fourth run's exit.
+- Faults at random times rarely hit an upload. The run gave one zone a lead of 50 ms, and injected the fault once a link had carried
+  8 MiB. In 4 of 12 rounds with a node fault another zone won the election, so none was injected. The three corrupt blobs were never
+  pulled to their wrong byte, so the executor's own digest check was not exercised.
+- The 14 SIGKILLs that the run did not send itself were four crashing requests and ten expired leases.
