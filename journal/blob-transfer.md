@@ -206,3 +206,12 @@ p99 without transfers from 21 ms to as much as 42 ms; * marks a run in which it 
 The new code's 3.5 and 4.9 ms were not traced. In two later traces on 12 cores, long turns waited 317 and 516 ms for idle
 virtual CPUs to resume, and at most 1 ms behind pool or purge threads. On two cores, in separate quiet runs, JSON added 4.3 and 3.7 ms
 before, and 1.4, 1.3 and 1.8 ms after.
+
+## Two kernels
+
+On an idle, unrestricted host with Linux 7.3, release 0.2 met the goal as well: 16 MB results added 0.1, 0.8 and 1.0 ms, and JSON at most
+0.4 ms. The 3.3 and 3.7 ms had come from a machine with Linux 6.18. There the final code adds 2.3 ms for results and 3.3 ms for JSON, so
+restricting 7.3 to two cores predicted too large a gain. Nothing was traced on 6.18. On 7.3 with 32 cores the yield timer made no measurable
+difference. On a noisy 8-vCPU machine, JSON added -0.4 to 3.4 ms and results 0.1 to 3.4 ms; with one core per node, results added 4.0 to 5.2 ms.
+
+The yield timer's first version also installed its signal handler in any program that used the client library. Only nodes do now.
