@@ -131,6 +131,14 @@ pub struct FunctionConfig {
     /// How long outcomes are stored, or `None` for ever.
     #[serde(default, deserialize_with = "deserialize_duration")]
     pub retention: Option<Duration>,
+    /// How long errors are stored, or `None` for as long as results.
+    #[serde(default, deserialize_with = "deserialize_duration")]
+    pub error_retention: Option<Duration>,
+    /// How many requests a worker answers before it is replaced, or `None` for no limit.
+    pub max_requests_per_worker: Option<u64>,
+    /// The most requests that a worker receives at once.
+    #[serde(default = "get_default_batch_size")]
+    pub max_batch_size: u32,
 }
 
 fn deserialize_duration<'de, D: Deserializer<'de>, T>(deserializer: D) -> Result<T, D::Error>
@@ -148,8 +156,13 @@ fn get_default_timeout() -> Duration {
     DEFAULT_DEADLINE
 }
 
+fn get_default_batch_size() -> u32 {
+    1
+}
+
 impl FunctionConfig {
     const MAX_CONCURRENCY: u32 = 1024;
+    const MAX_BATCH_SIZE: u32 = 1024;
     const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
 
     /// Returns a declaration with every optional key at its default.
@@ -169,7 +182,15 @@ impl FunctionConfig {
             nodes: None,
             blobs: Vec::new(),
             retention: None,
+            error_retention: None,
+            max_requests_per_worker: None,
+            max_batch_size: get_default_batch_size(),
         }
+    }
+
+    /// Returns how long errors are stored, or `None` for ever.
+    pub fn get_error_retention(&self) -> Option<Duration> {
+        self.error_retention.or(self.retention)
     }
 
     pub fn runs_on_node(&self, node_name: &str) -> bool {
@@ -190,10 +211,12 @@ impl FunctionConfig {
             "concurrency",
             format!("must be from 1 to {}", Self::MAX_CONCURRENCY),
         )?;
+        self.validate_worker_keys()?;
         for (key, duration) in [
             ("max_runtime", Some(self.max_runtime)),
             ("startup_timeout", Some(self.startup_timeout)),
             ("retention", self.retention),
+            ("error_retention", self.error_retention),
         ] {
             require(
                 duration
@@ -223,6 +246,34 @@ impl FunctionConfig {
             )?;
         }
         Ok(())
+    }
+
+    fn validate_worker_keys(&self) -> Result<(), InvalidKey> {
+        require(
+            (1..=Self::MAX_BATCH_SIZE).contains(&self.max_batch_size),
+            "max_batch_size",
+            format!("must be from 1 to {}", Self::MAX_BATCH_SIZE),
+        )?;
+        require(
+            self.max_requests_per_worker != Some(0),
+            "max_requests_per_worker",
+            "must be at least 1; omit the key to keep workers running",
+        )?;
+        [
+            ("max_batch_size", self.max_batch_size > 1),
+            (
+                "max_requests_per_worker",
+                self.max_requests_per_worker.is_some(),
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(key, is_set)| {
+            require(
+                !is_set || self.kind == FunctionKind::Worker,
+                key,
+                "applies only to kind \"worker\"",
+            )
+        })
     }
 
     fn validate_command(&self) -> Result<(), InvalidKey> {

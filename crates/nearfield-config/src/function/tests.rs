@@ -41,6 +41,22 @@ fn errors_name_the_line_and_the_key() {
             ":6: function[0].max_runtime: must be a duration with a unit",
         ),
         (append("retention = '0s'"), ":6: function[0].retention"),
+        (
+            append("error_retention = '0s'"),
+            ":6: function[0].error_retention",
+        ),
+        (
+            append("max_batch_size = 0"),
+            ":6: function[0].max_batch_size",
+        ),
+        (
+            append("max_requests_per_worker = 0"),
+            ":6: function[0].max_requests_per_worker",
+        ),
+        (
+            append("max_batch_size = 2").replace("worker", "program"),
+            "applies only to kind",
+        ),
         (append("nodes = ['compute-9']"), ":6: function[0].nodes[0]"),
         (append("blobs = ['a', 'b[*]']"), ":6: function[0].blobs[1]"),
         (append("timeout = '1s'"), "unknown field `timeout`"),
