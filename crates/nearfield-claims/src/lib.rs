@@ -14,6 +14,8 @@ mod event;
 mod limits;
 mod map_index;
 mod message;
+#[cfg(feature = "simulation")]
+mod message_kind;
 #[cfg(test)]
 mod model;
 mod operation;
@@ -30,7 +32,11 @@ pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use event::{Event, FailureReason, ResetResult, UploadEvent};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
+#[cfg(feature = "simulation")]
+pub use message_kind::{MessageKind, classify_message};
 pub use outcome::{Outcome, OutcomeKind};
+#[cfg(feature = "simulation")]
+pub use rule::{REMOVED_RULE, Rule};
 pub use settings::Settings;
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
 

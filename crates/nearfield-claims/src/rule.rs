@@ -1,9 +1,10 @@
-//! Names for the protocol's safety rules, so that the model check can remove one at a time.
+//! Names for the protocol's safety rules, so that tests can remove one at a time.
 //!
-//! Outside this crate's unit tests every rule is a compile-time `true`.
+//! Outside this crate's unit tests and the simulator, every rule is a compile-time `true`.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rule {
+#[cfg_attr(feature = "simulation", derive(strum::VariantArray))]
+pub enum Rule {
     /// Each round has a ballot that no other round has.
     FreshBallots,
     /// A replica refuses claims, prepares and stores below its promise.
@@ -46,18 +47,19 @@ pub(crate) enum Rule {
     CountAttemptsPerConfiguration,
 }
 
-#[cfg(test)]
+#[cfg(any(test, feature = "simulation"))]
 thread_local! {
-    pub(crate) static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+    /// The rule that this thread's state machines do not enforce.
+    pub static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
 }
 
 impl Rule {
-    #[cfg(not(test))]
+    #[cfg(not(any(test, feature = "simulation")))]
     pub const fn is_enforced(self) -> bool {
         true
     }
 
-    #[cfg(test)]
+    #[cfg(any(test, feature = "simulation"))]
     pub fn is_enforced(self) -> bool {
         REMOVED_RULE.get() != Some(self)
     }

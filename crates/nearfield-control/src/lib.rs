@@ -25,4 +25,6 @@ pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::*;
 pub use message::*;
 pub use placement::DEFAULT_COPYSET_WIDTH;
+#[cfg(feature = "simulation")]
+pub use rules::{REMOVED_RULE, Rule};
 pub use settings::ControlSettings;

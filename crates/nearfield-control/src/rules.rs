@@ -1,7 +1,8 @@
-//! Names the safety rules of the lease, so that the model checker can remove one at a time.
+//! Names the safety rules of leases and maps, so that tests can remove one at a time.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rule {
+#[cfg_attr(feature = "simulation", derive(strum::VariantArray))]
+pub enum Rule {
     /// A leader confirms its quorum before each renewal.
     ConfirmQuorum,
     /// A new leader assumes that every lease was renewed at its election.
@@ -24,18 +25,19 @@ pub(crate) enum Rule {
     CountFromSendTime,
 }
 
-#[cfg(test)]
+#[cfg(any(test, feature = "simulation"))]
 thread_local! {
-    pub(crate) static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+    /// The rule that this thread's state machines do not enforce.
+    pub static REMOVED_RULE: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
 }
 
 impl Rule {
-    #[cfg(not(test))]
+    #[cfg(not(any(test, feature = "simulation")))]
     pub(crate) const fn is_enforced(self) -> bool {
         true
     }
 
-    #[cfg(test)]
+    #[cfg(any(test, feature = "simulation"))]
     pub(crate) fn is_enforced(self) -> bool {
         REMOVED_RULE.get() != Some(self)
     }

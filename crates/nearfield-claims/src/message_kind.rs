@@ -1,0 +1,55 @@
+//! Classifies the messages of the Replica channel, so that the simulator can aim faults at them.
+
+use nearfield_wire::{Key, decode_message};
+
+use crate::message::{ClaimMessage, Message, Reply, Request, StepMessage, Vote};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
+pub enum MessageKind {
+    Lookup,
+    Claim,
+    Prepare,
+    Store,
+    ThirdCopy,
+    Granted,
+    Stored,
+    /// Any vote that is not an acceptance.
+    Vote,
+    /// A withdrawal or a release.
+    Release,
+    /// A query of a holder, or its reply.
+    Holder,
+    Reassert,
+    /// Any other message of a reconfiguration.
+    Step,
+    CatchUp,
+    Other,
+}
+
+/// Returns the kind of the message in `payload`, and its identity if it has exactly one.
+pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
+    match decode_message::<(u32, Message)>(payload).map(|(_, message)| message) {
+        Ok(Message::Claim(key, message)) => (classify_claim_message(&message), Some(key)),
+        Ok(Message::ThirdCopy(key, ..)) => (MessageKind::ThirdCopy, Some(key)),
+        Ok(Message::Step(_, StepMessage::Reassert(..))) => (MessageKind::Reassert, None),
+        Ok(Message::Step(..)) => (MessageKind::Step, None),
+        Ok(Message::CatchUp(..)) => (MessageKind::CatchUp, None),
+        _ => (MessageKind::Other, None),
+    }
+}
+
+fn classify_claim_message(message: &ClaimMessage) -> MessageKind {
+    match message {
+        ClaimMessage::Request(Request::Claim { .. }) => MessageKind::Claim,
+        ClaimMessage::Request(Request::Prepare { .. }) => MessageKind::Prepare,
+        ClaimMessage::Request(Request::Store { .. }) => MessageKind::Store,
+        ClaimMessage::Request(_) => MessageKind::Lookup,
+        ClaimMessage::Reply(Reply { vote, is_store, .. }) => match (vote, is_store) {
+            (Vote::Accepted, true) => MessageKind::Stored,
+            (Vote::Accepted, false) => MessageKind::Granted,
+            _ => MessageKind::Vote,
+        },
+        ClaimMessage::Withdraw(..) | ClaimMessage::Release(..) => MessageKind::Release,
+        _ => MessageKind::Holder,
+    }
+}
