@@ -61,12 +61,13 @@ fn encode_event(event: Event, function: &FunctionName) -> Option<Vec<u8>> {
                 params,
             };
             let (flags, digest) = (
-                InterestFlags::from_bits_truncate(flags),
+                InterestFlags::from_bits_truncate(flags.into()),
                 &compute_parameters_digest(params),
             );
             OutgoingInterest {
                 token,
                 flags,
+options: Default::default(),
                 identity,
                 digest,
                 lifetime_ms,
@@ -86,6 +87,8 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
         class: FunctionClass::Short,
         cost: Some(0),
         retention: None,
+blob_fields: Vec::new(),
+other_versions: Vec::new(),
     };
     let mut frame = Vec::new();
     LinkMessage::Announcement(Announcement {

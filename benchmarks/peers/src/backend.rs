@@ -38,6 +38,8 @@ impl Endpoint for NdnBackend {
             class: FunctionClass::Short,
             cost: Some(1),
             retention: None,
+            blob_fields: Vec::new(),
+            other_versions: Vec::new(),
         };
         LinkMessage::Announcement(Announcement {
             functions: vec![route],
@@ -64,6 +66,7 @@ impl Endpoint for NdnBackend {
                 let data = Data {
                     token: interest.token,
                     load: None,
+                    trace: None,
                     name: interest.name,
                     identity,
                     content,

@@ -77,6 +77,7 @@ impl Codec {
                 OutgoingInterest {
                     token: &id.to_be_bytes(),
                     flags,
+                    options: Default::default(),
                     identity,
                     digest,
                     lifetime_ms: Some(120_000),

@@ -151,6 +151,7 @@ impl Request {
             let interest = OutgoingInterest {
                 token: &token.to_be_bytes(),
                 flags: InterestFlags::NATIVE | InterestFlags::PROGRESS,
+                options: Default::default(),
                 identity: IdentityRef {
                     function: self.function.as_bytes(),
                     version: &[],

@@ -172,6 +172,7 @@ fn build_data(interest: &[u8]) -> Data<'_> {
     Data {
         token,
         load: None,
+        trace: None,
         name,
         identity,
         content: Content::Inline(b"answer"),

@@ -70,6 +70,8 @@ impl Catalog {
                 },
                 cost: find_active(&self.installed).map(|_| 0),
                 retention: function.retention,
+                blob_fields: function.blobs.clone(),
+                other_versions: Vec::new(),
             });
         }
         routes

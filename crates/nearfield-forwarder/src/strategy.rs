@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use nearfield_wire::{InterestFlags, Role, Sha256Digest, Time, get_shard};
+use nearfield_wire::{Role, Sha256Digest, Time, get_shard};
 
-use crate::table::entry::{Attempt, AttemptState, Entry};
+use crate::table::entry::{Attempt, AttemptState, Entry, Scope};
 use crate::table::fib::{Fib, Route};
 use crate::table::next_hop::{Health, HopIndex, Locality, NextHop};
 use crate::{ForwarderConfig, Placement};
@@ -186,8 +186,7 @@ impl<'a> Selector<'a> {
     #[inline]
     fn is_usable(&self, &(index, hop): &Candidate<'_>) -> bool {
         self.route.get_cost(index).is_some()
-            && (hop.locality == Locality::Direct
-                || !self.entry.scope.contains(InterestFlags::CROSSED_ZONE))
+            && (hop.locality == Locality::Direct || self.entry.scope == Scope::Origin)
             && self.count_attempts(|attempt| {
                 attempt.face == hop.face && attempt.state != AttemptState::Busy
             }) == 0

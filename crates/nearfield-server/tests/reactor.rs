@@ -107,6 +107,7 @@ fn small_frame_overtakes_a_queued_chunked_packet_but_never_splits_one() {
     let data = Data {
         token: &[],
         load: None,
+        trace: None,
         name: &[],
         identity: IdentityRef {
             function: &[],

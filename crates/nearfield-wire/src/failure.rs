@@ -20,10 +20,13 @@ pub enum ErrorCode {
     DeadlineExceeded,
     Unauthenticated,
     Forbidden,
+    /// A lookup or a cancellation found neither an outcome nor pending work.
+    NotFound,
+    Cancelled,
 }
 
 impl ErrorCode {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Busy,
         Self::InvalidParams,
         Self::UnknownFunction,
@@ -36,6 +39,8 @@ impl ErrorCode {
         Self::DeadlineExceeded,
         Self::Unauthenticated,
         Self::Forbidden,
+        Self::NotFound,
+        Self::Cancelled,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -72,6 +77,8 @@ impl ErrorCode {
             Self::DeadlineExceeded => ("deadline-exceeded", 504),
             Self::Unauthenticated => ("unauthenticated", 401),
             Self::Forbidden => ("forbidden", 403),
+            Self::NotFound => ("not-found", 404),
+            Self::Cancelled => ("cancelled", 409),
         }
     }
 }

@@ -23,7 +23,9 @@ pub use identity::{
 pub use memory_outbox::MemoryOutbox;
 pub use name::{FunctionName, NameError, format_name};
 pub use packet::{
-    Channel, ChunkedData, Content, Data, Envelope, Interest, InterestFlags, Nack, OutgoingInterest,
-    Packet, PacketError, Signature, decode_message, encode_message, encode_name,
+    Attachments, Channel, ChunkedData, Content, Data, Envelope, Interest, InterestFlags,
+    InterestOptions, Method, Nack, OutgoingInterest, Packet, PacketError, Priority, Signature,
+    Source, Stage, StageTimes, Trace, compute_caller_id, decode_message, encode_message,
+    encode_name,
 };
 pub use time::Time;

@@ -12,6 +12,10 @@ pub const MAX_INLINE_PARAMS_BYTES: usize = 4 << 10;
 pub const MAX_PARAMS_BYTES: usize = 16 << 20;
 /// The largest result, and the largest total of one request's blobs.
 pub const MAX_BLOB_BYTES: usize = 64 << 20;
+/// The most bytes of inputs that travel with one Interest. Larger inputs are pulled.
+pub const MAX_ATTACHED_BYTES: usize = 256 << 10;
+/// The most inputs that travel with one Interest.
+pub const MAX_ATTACHMENT_COUNT: usize = 64;
 /// The largest frame that a node reads: an Interest with inline parameters of the largest size.
 pub const MAX_FRAME_BYTES: usize = MAX_PARAMS_BYTES + (64 << 10);
 /// The largest encoded function name.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Channel, FaceId, FunctionName, Outbox, PacketError, Sha256Digest};
+use crate::{
+    Channel, FaceId, FunctionName, InterestFlags, Outbox, PacketError, Priority, Sha256Digest,
+};
 
 /// A router trusts the active versions that it knows for this long after a round trip to a next
 /// hop.
@@ -37,6 +39,10 @@ pub enum LinkMessage<'a> {
     Progress(Vec<ProgressReport>),
     /// Part of the transfer of a blob or a large result.
     Transfer(#[serde(borrow)] TransferMessage<'a>),
+    /// Sent upstream when the waiters of a pending Interest change.
+    Update(InterestUpdate),
+    /// Answers a lookup of pending work, or a cancellation that has succeeded.
+    Status(StatusReply),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -90,6 +96,19 @@ pub struct Announcement {
     /// The sender is about to stop. It finishes its pending work; new Interests should go
     /// elsewhere.
     pub draining: bool,
+    /// The address at which edge routers dial a compute node. Empty from a router.
+    pub address: String,
+    /// From a zone router to its edge routers: the compute nodes of the zone.
+    pub next_hops: Vec<NodeAddress>,
+}
+
+/// A node that the receiver of an [`Announcement`] may dial.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeAddress {
+    /// The node's name.
+    pub name: String,
+    /// Its `HOST:PORT`.
+    pub address: String,
 }
 
 /// One function in an [`Announcement`].
@@ -109,6 +128,39 @@ pub struct FunctionRoute {
     pub cost: Option<u8>,
     /// How long compute nodes retain a result, if an operator limits it.
     pub retention: Option<Duration>,
+    /// The parameter fields that name blobs in `version`.
+    pub blob_fields: Vec<String>,
+    /// The deployed versions other than `version`.
+    pub other_versions: Vec<VersionRoute>,
+}
+
+impl FunctionRoute {
+    /// Describes a short function that the sender runs, in epoch 1.
+    pub fn new(function: FunctionName, version: impl Into<String>) -> Self {
+        Self {
+            function,
+            version: version.into(),
+            epoch: 1,
+            class: FunctionClass::Short,
+            cost: Some(0),
+            retention: None,
+            blob_fields: Vec::new(),
+            other_versions: Vec::new(),
+        }
+    }
+}
+
+/// A deployed version that is not the active one. A caller may name it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRoute {
+    /// The version.
+    pub version: String,
+    /// The slots that it uses.
+    pub class: FunctionClass,
+    /// As [`FunctionRoute::cost`].
+    pub cost: Option<u8>,
+    /// Its share, in parts per million, of the requests that name no version.
+    pub share_ppm: u32,
 }
 
 /// Short and long functions have separate slots and queues.
@@ -134,6 +186,50 @@ pub struct ProgressReport {
     pub age_ms: u32,
     /// The completed fraction, from 0 to 1, if the function reports one.
     pub fraction: Option<f32>,
+}
+
+/// Replaces the scheduling options of an Interest that the sender has pending on this link. The
+/// Interest is still owed its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterestUpdate {
+    /// The PIT token of the Interest.
+    pub token: u64,
+    /// The time left until the latest deadline of its waiters.
+    pub lifetime_ms: u64,
+    /// The highest priority of its waiters.
+    pub priority: Priority,
+    /// Its `DETACH`, `CHILD`, `SHARED` and `ABANDONED` flags.
+    pub flags: InterestFlags,
+}
+
+/// The one reply to a lookup or a cancellation that has neither an outcome nor a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatusReply {
+    /// The PIT token of the receiver's Interest.
+    pub token: u64,
+    /// The state of the work.
+    pub state: RequestState,
+    /// The completed fraction, from 0 to 1, if the function reports one.
+    pub fraction: Option<f32>,
+}
+
+/// The state of work that has no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RequestState {
+    /// The function has not started.
+    Queued,
+    /// The function has started.
+    Running,
+    /// The cancellation that this answers has ended the work.
+    Cancelled,
+}
+
+impl RequestState {
+    /// Returns the name that HTTP and the command line show.
+    pub fn as_str(self) -> &'static str {
+        ["queued", "running", "cancelled"][self as usize]
+    }
 }
 
 /// A step of one transfer. The fetching side chooses `transfer`, which is unique among its

@@ -4,13 +4,17 @@ mod data;
 mod envelope;
 mod interest;
 mod message;
+mod options;
+mod trace;
 
 pub use data::{ChunkedData, Content, Data, Nack, Signature};
 pub use envelope::{Envelope, InterestFlags};
 pub use interest::{Interest, OutgoingInterest, encode_name};
 pub use message::{Channel, decode_message, encode_message};
+pub use options::{Attachments, InterestOptions, Method, Priority, compute_caller_id};
+pub use trace::{Source, Stage, StageTimes, Trace};
 
-use crate::limits::MAX_TOKEN_BYTES;
+use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT, MAX_TOKEN_BYTES};
 use crate::tlv::{self, types};
 
 /// One parsed frame.
@@ -41,6 +45,10 @@ pub enum PacketError {
     TokenLength(usize),
     #[error("the message payload does not match its channel's schema")]
     InvalidMessage,
+    #[error(
+        "the attachments are malformed, or exceed {MAX_ATTACHMENT_COUNT} inputs or {MAX_ATTACHED_BYTES} bytes"
+    )]
+    InvalidAttachments,
 }
 
 impl<'a> Packet<'a> {

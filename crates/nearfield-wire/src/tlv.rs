@@ -200,4 +200,12 @@ pub mod types {
     pub const CONTROL_MESSAGE: u64 = 206;
     pub const INTEREST_FLAGS: u64 = 900;
     pub const LOAD: u64 = 904;
+    pub const PRIORITY: u64 = 908;
+    pub const CALLER: u64 = 912;
+    pub const ATTACHMENTS: u64 = 916;
+    pub const TRACE: u64 = 920;
+    // NDNLPv2 ignores an unknown header only if its type is a multiple of 4. A router that does not
+    // know these two therefore refuses the Interest instead of calling the active version.
+    pub const METHOD: u64 = 925;
+    pub const NAMED_VERSION: u64 = 929;
 }

@@ -12,12 +12,69 @@ fn encode_interest(token: &[u8], identity: IdentityRef<'_>, lifetime_ms: Option<
     OutgoingInterest {
         token,
         flags: InterestFlags::NATIVE,
+        options: Default::default(),
         identity,
         digest,
         lifetime_ms,
     }
     .encode(&mut frame);
     frame
+}
+
+fn create_trace() -> Trace<'static> {
+    let mut stage_times = StageTimes::default();
+    stage_times.add_duration(Stage::Run, std::time::Duration::from_millis(20));
+    Trace {
+        source: Source::Stored,
+        node: "compute-1",
+        stage_times,
+    }
+}
+
+#[test]
+fn options_round_trip_outside_the_name() {
+    let function = parse_name("/port/ocr");
+    let identity = IdentityRef {
+        function: function.as_bytes(),
+        version: b"",
+        params: b"\xa0",
+    };
+    let inputs = [
+        ([1; 32], vec![7; 70_000].into()),
+        ([2; 32], Vec::new().into()),
+    ];
+    let options = InterestOptions {
+        method: Method::Cancel,
+        priority: Priority::Low,
+        caller: u64::MAX,
+        version: b"v2",
+        attachments: Attachments::new(&inputs).unwrap(),
+    };
+    let flags = InterestFlags::all();
+    let digest = &compute_parameters_digest(identity.params);
+    let mut frame = Vec::new();
+    OutgoingInterest {
+        token: b"t",
+        flags,
+        options,
+        identity,
+        digest,
+        lifetime_ms: None,
+    }
+    .encode(&mut frame);
+    let Ok(Packet::Interest(interest)) = Packet::parse(&frame) else {
+        panic!("not an Interest")
+    };
+    assert_eq!((interest.options, interest.flags), (options, flags));
+    let plain_frame = encode_interest(b"t", identity, None);
+    assert_eq!(
+        Envelope::parse(&frame).unwrap().1,
+        Envelope::parse(&plain_frame).unwrap().1
+    );
+    assert_eq!(
+        Attachments::new(&[([0; 32], vec![0; limits::MAX_ATTACHED_BYTES + 1].into())]),
+        None
+    );
 }
 
 proptest! {
@@ -41,7 +98,7 @@ proptest! {
         let function = parse_name("/port/ocr");
         let identity = IdentityRef { function: function.as_bytes(), version: b"v1", params: &bytes };
         let content = if is_reference { Content::Reference(BlobReference::from_content(&bytes)) } else { Content::Inline(&bytes) };
-        let data = Data { token: &token, load, name: function.as_bytes(), identity, content };
+        let data = Data { token: &token, load, trace: is_reference.then(create_trace), name: function.as_bytes(), identity, content };
         for signature in [Signature::Null, Signature::DigestSha256] {
             let mut frame = Vec::new();
             data.encode(&mut frame, signature);

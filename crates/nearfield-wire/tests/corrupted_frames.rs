@@ -21,6 +21,7 @@ fn encode_frames(token: &[u8], params: &[u8]) -> [Vec<u8>; 2] {
     OutgoingInterest {
         token,
         flags,
+        options: Default::default(),
         identity,
         digest,
         lifetime_ms: Some(2_000),
@@ -29,6 +30,7 @@ fn encode_frames(token: &[u8], params: &[u8]) -> [Vec<u8>; 2] {
     Data {
         token,
         load: None,
+        trace: None,
         name: identity.function,
         identity,
         content: Content::Inline(b"result"),

@@ -153,6 +153,7 @@ impl<S: Storage> Executor<S> {
                     let data = Data {
                         token,
                         load,
+                        trace: None,
                         name,
                         identity,
                         content,

@@ -108,6 +108,7 @@ impl Cluster {
         let interest = OutgoingInterest {
             token: &self.last_token.to_be_bytes(),
             flags,
+            options: Default::default(),
             identity: identity.as_ref(),
             digest: &compute_parameters_digest(identity.as_ref().params),
             lifetime_ms: None,

@@ -19,6 +19,7 @@ use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
 use crate::replier::Request;
+use crate::table::entry::Scope;
 use crate::table::face::Face;
 use crate::table::target::Target;
 use crate::table::waiter::{NameDigest, Waiter};
@@ -156,10 +157,11 @@ impl<O: Observer> Forwarder<O> {
                 )
             })?;
         let scope = match face.peer.role {
-            Role::ZoneRouter => {
-                InterestFlags::CROSSED_ZONE | (interest.flags & InterestFlags::MAY_QUEUE)
+            Role::ZoneRouter if interest.flags.contains(InterestFlags::MAY_QUEUE) => {
+                Scope::CrossedForQueue
             }
-            _ => InterestFlags::empty(),
+            Role::ZoneRouter => Scope::CrossedForSlot,
+            _ => Scope::Origin,
         };
         let waiter = Waiter::new(
             now,

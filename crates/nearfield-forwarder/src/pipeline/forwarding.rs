@@ -8,7 +8,7 @@ use nearfield_wire::{
 use super::Forwarder;
 use crate::Observer;
 use crate::strategy::{Choice, select_next_hop};
-use crate::table::entry::{Attempt, AttemptState};
+use crate::table::entry::{Attempt, AttemptState, Scope};
 use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
 
@@ -126,11 +126,12 @@ impl<O: Observer> Forwarder<O> {
         );
         flags.set(
             InterestFlags::CROSSED_ZONE,
-            is_crossing || !entry.scope.is_empty(),
+            is_crossing || entry.scope != Scope::Origin,
         );
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
+            options: Default::default(),
             identity: entry.get_identity(),
             digest,
             lifetime_ms: None,

@@ -5,12 +5,12 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use nearfield_wire::{ErrorCode, IdentityRef, InterestFlags, Outbox, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, IdentityRef, Outbox, Sha256Digest, Time};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::Request;
-use crate::table::entry::{Entry, Upload, WAITER_USAGE};
+use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE};
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
@@ -18,8 +18,7 @@ use crate::table::waiter::{MAX_WAITERS, Waiter};
 /// What a request brings besides its identity.
 pub struct Arrival {
     pub waiter: Waiter,
-    /// See [`Entry::scope`].
-    pub scope: InterestFlags,
+    pub scope: Scope,
     /// Content that the router must serve for the requester.
     pub uploads: Vec<(Sha256Digest, Bytes)>,
     /// The progress timeout of a new entry counts from here.
@@ -33,7 +32,7 @@ impl Arrival {
     pub fn new(now: Time, waiter: Waiter) -> Self {
         Self {
             waiter,
-            scope: InterestFlags::empty(),
+            scope: Scope::Origin,
             uploads: Vec::new(),
             last_progress: now,
             short_hash: None,
@@ -145,7 +144,7 @@ impl<O: Observer> Forwarder<O> {
         first_waiter: Option<Waiter>,
         request: Request<'_>,
         short_hash: u32,
-        scope: InterestFlags,
+        scope: Scope,
     ) -> EntryId {
         let entry = Entry {
             target: request.target.clone(),

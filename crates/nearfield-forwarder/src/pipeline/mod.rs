@@ -212,7 +212,7 @@ impl<O: Observer> Forwarder<O> {
             (LinkMessage::Transfer(message), _) => {
                 self.handle_transfer(now, id, face, message, out)
             }
-            (_, None) => self.replier.statistics.invalid_frames += 1,
+            _ => self.replier.statistics.invalid_frames += 1,
         }
     }
 

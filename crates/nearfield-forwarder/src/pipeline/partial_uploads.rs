@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nearfield_transfer::{PartialSource, send_to};
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::RangeRequest;
-use nearfield_wire::{BlobReference, FaceId, InterestFlags, Outbox, Peer, Time};
+use nearfield_wire::{BlobReference, FaceId, Outbox, Peer, Time};
 
 use super::Forwarder;
 use crate::params::canonicalize;
@@ -39,7 +39,7 @@ impl<O: Observer> Forwarder<O> {
                 .ok()?,
             params: &canonicalize(encoded_params).ok()?,
         };
-        let (identity, scope) = (request.get_identity(), InterestFlags::empty());
+        let (identity, scope) = (request.get_identity(), crate::table::entry::Scope::Origin);
         let short_hash = self.prepare_lookup(identity);
         // The entry and its later waiter each count as a request.
         let limits = &self.config.limits;

@@ -263,6 +263,7 @@ impl<O: Observer> Replier<O> {
         let data = Data {
             token,
             load,
+            trace: None,
             name,
             identity,
             content,

@@ -5,9 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_transfer::PartialSource;
-use nearfield_wire::{
-    FaceId, Failure, IdentityRef, InterestFlags, Sha256Digest, Time, compute_parameters_digest,
-};
+use nearfield_wire::{FaceId, Failure, IdentityRef, Sha256Digest, Time, compute_parameters_digest};
 
 use super::face::{Face, Usage};
 use super::next_hop::Locality;
@@ -20,17 +18,26 @@ pub const WAITER_USAGE: Usage = Usage {
     bytes: 0,
 };
 
+/// Where an entry may be forwarded. Only requests of equal scope merge.
+///
+/// An entry that has crossed a zone boundary never crosses again, and only such an entry has another
+/// zone router as a waiter, so entries cannot wait on each other in a cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The request is from this zone.
+    Origin,
+    /// Another zone router is looking for a free slot, and tries elsewhere after a busy reply.
+    CrossedForSlot,
+    /// Another zone router allows the request to queue here.
+    CrossedForQueue,
+}
+
 #[derive(Debug)]
 pub struct Entry {
     pub target: Rc<Target>,
     pub params: Box<[u8]>,
     pub short_hash: u32,
-    /// Empty, or the `CROSSED_ZONE` and `MAY_QUEUE` flags of an Interest from another zone router.
-    ///
-    /// Only requests of equal scope merge. An entry that has crossed never crosses again, and only
-    /// such an entry has another zone router as a waiter, so entries cannot wait on each other in a
-    /// cycle.
-    pub scope: InterestFlags,
+    pub scope: Scope,
     /// Whether the Interest to the current next hop allowed queueing.
     pub is_final_attempt: bool,
     /// Charged for the entry until it ends, even if its own waiter leaves earlier.
@@ -178,7 +185,7 @@ impl Entry {
     /// Whether another zone router is only looking for a free slot, and will try elsewhere after a
     /// busy reply.
     pub fn is_speculative(&self) -> bool {
-        self.scope == InterestFlags::CROSSED_ZONE
+        self.scope == Scope::CrossedForSlot
     }
 
     pub fn get_merged_waiters(&self) -> &[Waiter] {

@@ -1,9 +1,9 @@
 //! The pending Interest table, indexed by identity, PIT token, next hop and time.
 
 use hashbrown::HashTable;
-use nearfield_wire::{IdentityRef, InterestFlags, Time};
+use nearfield_wire::{IdentityRef, Time};
 
-use super::entry::Entry;
+use super::entry::{Entry, Scope};
 use super::lists::Lists;
 use super::next_hop::HopIndex;
 use super::prefetch::prefetch_value;
@@ -74,7 +74,7 @@ impl Pit {
         &self,
         short_hash: u32,
         identity: IdentityRef<'_>,
-        scope: InterestFlags,
+        scope: Scope,
     ) -> Option<EntryId> {
         let (_, index) = self
             .by_identity

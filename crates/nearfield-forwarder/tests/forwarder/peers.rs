@@ -35,6 +35,8 @@ pub fn create_announcement(version: &str, epoch: u64) -> Announcement {
                 class,
                 cost: Some(0),
                 retention: None,
+                blob_fields: Vec::new(),
+                other_versions: Vec::new(),
             }
         });
     Announcement {
@@ -110,6 +112,7 @@ impl Call {
         OutgoingInterest {
             token: &self.token,
             flags: self.flags,
+            options: Default::default(),
             identity: IdentityRef {
                 function: function.as_bytes(),
                 version: &[],
@@ -263,6 +266,7 @@ impl Network {
         let data = Data {
             token: &job.token.to_be_bytes(),
             load: Some(8),
+            trace: None,
             name: &job.name,
             identity: job.identity.as_ref(),
             content,

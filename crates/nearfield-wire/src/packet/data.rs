@@ -3,7 +3,7 @@
 mod chunked;
 
 pub use self::chunked::ChunkedData;
-use super::{Envelope, Packet, PacketError, reject_critical_type};
+use super::{Envelope, Packet, PacketError, Trace, reject_critical_type};
 use crate::tlv::{self, types};
 use crate::{BlobReference, Failure, IdentityRef, Sha256Digest, compute_sha256};
 
@@ -71,6 +71,7 @@ pub struct Data<'a> {
     pub token: &'a [u8],
     /// The sender's free slots.
     pub load: Option<u32>,
+    pub trace: Option<Trace<'a>>,
     /// The name components of the Interest that this answers.
     pub name: &'a [u8],
     pub identity: IdentityRef<'a>,
@@ -127,6 +128,7 @@ impl Data<'_> {
         let layout = Layout {
             token: self.token,
             load: self.load,
+            trace: self.trace,
             name: self.name,
             meta_info_length,
             content_length,
@@ -147,6 +149,7 @@ impl Nack<'_> {
         let layout = Layout {
             token: self.token,
             load: self.load,
+            trace: None,
             name: self.name,
             meta_info_length,
             content_length: self.body.len(),
@@ -167,6 +170,7 @@ impl Nack<'_> {
 struct Layout<'a> {
     token: &'a [u8],
     load: Option<u32>,
+    trace: Option<Trace<'a>>,
     name: &'a [u8],
     meta_info_length: usize,
     content_length: usize,
@@ -187,6 +191,7 @@ impl Layout<'_> {
         Envelope {
             token: self.token,
             load: self.load,
+            trace: self.trace,
             ..Envelope::default()
         }
         .encode_headers(buffer, types::DATA, length);
@@ -204,7 +209,9 @@ pub(super) fn parse_data<'a>(
     envelope: Envelope<'a>,
     mut fields: &'a [u8],
 ) -> Result<Packet<'a>, PacketError> {
-    let Envelope { token, load, .. } = envelope;
+    let Envelope {
+        token, load, trace, ..
+    } = envelope;
     let name = read_field(&mut fields, types::NAME, "Name")?;
     let mut meta_info = read_field(&mut fields, types::META_INFO, "MetaInfo")?;
     let content = read_field(&mut fields, types::CONTENT, "Content")?;
@@ -246,6 +253,7 @@ pub(super) fn parse_data<'a>(
     Ok(Packet::Data(Data {
         token,
         load,
+        trace,
         name,
         identity,
         content,

@@ -1,13 +1,13 @@
 //! The NDNLPv2 headers around a packet.
 
-use super::{PacketError, read_only_element};
+use super::{InterestOptions, PacketError, Trace, read_only_element};
 use crate::limits::MAX_TOKEN_BYTES;
 use crate::tlv::{self, types};
 
 bitflags::bitflags! {
     /// Hop-by-hop options of an Interest. An unmodified NDN client sets none.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-    pub struct InterestFlags: u8 {
+    pub struct InterestFlags: u16 {
         /// The sender speaks the Link channel and needs no signature on Data.
         const NATIVE = 1;
         /// The sender wants progress reports.
@@ -16,6 +16,28 @@ bitflags::bitflags! {
         const CROSSED_ZONE = 1 << 2;
         /// The compute node may queue the request when it has no free slot.
         const MAY_QUEUE = 1 << 3;
+        /// Queued work is kept after its callers have left.
+        const DETACH = 1 << 4;
+        /// A running function made the call. Only an edge router sets it.
+        const CHILD = 1 << 5;
+        /// More than one caller has requested the work, so no device may cancel it.
+        const SHARED = 1 << 6;
+        /// No waiter remains behind the sender.
+        const ABANDONED = 1 << 7;
+        /// The caller may cancel running work and other callers' work. Only an edge router sets it.
+        const MAY_CANCEL_RUNNING = 1 << 8;
+    }
+}
+
+impl serde::Serialize for InterestFlags {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.bits().serialize(serializer)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for InterestFlags {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        u16::deserialize(deserializer).map(Self::from_bits_truncate)
     }
 }
 
@@ -25,7 +47,9 @@ pub struct Envelope<'a> {
     /// Empty when absent.
     pub token: &'a [u8],
     pub flags: InterestFlags,
+    pub options: InterestOptions<'a>,
     pub load: Option<u32>,
+    pub trace: Option<Trace<'a>>,
 }
 
 impl<'a> Envelope<'a> {
@@ -48,10 +72,12 @@ impl<'a> Envelope<'a> {
                 (types::PIT_TOKEN, token) => envelope.token = token,
                 (types::INTEREST_FLAGS, value) => {
                     envelope.flags =
-                        InterestFlags::from_bits_truncate(tlv::read_integer(value)? as u8);
+                        InterestFlags::from_bits_truncate(tlv::read_integer(value)? as u16);
                 }
                 (types::LOAD, value) => envelope.load = tlv::read_integer(value)?.try_into().ok(),
+                (types::TRACE, value) => envelope.trace = Trace::parse(value),
                 (types::SEQUENCE, _) => {}
+                (tlv_type, value) if envelope.options.parse_header(tlv_type, value)? => {}
                 (tlv_type @ 800..=959, _) if tlv_type % 4 == 0 => {}
                 (tlv_type, _) => return Err(PacketError::UnexpectedType(tlv_type)),
             }
@@ -71,7 +97,9 @@ impl<'a> Envelope<'a> {
             .map_or(0, |bits| tlv::get_integer_size(types::INTEREST_FLAGS, bits))
             + self
                 .load
-                .map_or(0, |load| tlv::get_integer_size(types::LOAD, load.into()));
+                .map_or(0, |load| tlv::get_integer_size(types::LOAD, load.into()))
+            + self.trace.as_ref().map_or(0, Trace::get_encoded_size)
+            + self.options.get_encoded_size();
         let fields_size = headers_size + tlv::get_element_size(types::FRAGMENT, packet_size);
         buffer.reserve(tlv::get_element_size(types::LP_PACKET, fields_size));
         if headers_size > 0 {
@@ -87,6 +115,10 @@ impl<'a> Envelope<'a> {
             if let Some(load) = self.load {
                 tlv::write_integer(buffer, types::LOAD, load.into());
             }
+            if let Some(trace) = &self.trace {
+                trace.encode(buffer);
+            }
+            self.options.encode(buffer);
             tlv::write_header(buffer, types::FRAGMENT, packet_size);
         }
         tlv::write_header(buffer, packet_type, length);

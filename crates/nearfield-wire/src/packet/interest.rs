@@ -3,7 +3,7 @@
 //! A device names `<function>/<parameters digest>`. Between nodes the name is
 //! `<function>/<version>/<parameters digest>`.
 
-use super::{Envelope, InterestFlags, PacketError, reject_critical_type};
+use super::{Envelope, InterestFlags, InterestOptions, PacketError, reject_critical_type};
 use crate::tlv::{self, types};
 use crate::{IdentityRef, Sha256Digest, compute_sha256};
 
@@ -16,6 +16,7 @@ pub struct Interest<'a> {
     /// Empty when absent.
     pub token: &'a [u8],
     pub flags: InterestFlags,
+    pub options: InterestOptions<'a>,
     /// Every name component. The reply carries exactly this name.
     pub name: &'a [u8],
     /// The components before the parameters digest: from a device, the function name.
@@ -40,6 +41,7 @@ impl<'a> Interest<'a> {
         let mut interest = Self {
             token: envelope.token,
             flags: envelope.flags,
+            options: envelope.options,
             name,
             prefix: name,
             digest: None,
@@ -124,11 +126,13 @@ impl<'a> Interest<'a> {
 pub struct OutgoingInterest<'a> {
     pub token: &'a [u8],
     pub flags: InterestFlags,
+    pub options: InterestOptions<'a>,
     /// A device leaves the version empty, which omits that name component.
     pub identity: IdentityRef<'a>,
     /// [`compute_parameters_digest`](crate::compute_parameters_digest) of the parameters.
     pub digest: &'a Sha256Digest,
-    /// A device's deadline. Nodes omit it, because progress keeps their entries alive.
+    /// The time left until the latest deadline of the sender's waiters. Between nodes it informs
+    /// scheduling only: progress keeps their entries alive.
     pub lifetime_ms: Option<u64>,
 }
 
@@ -144,7 +148,8 @@ impl OutgoingInterest<'_> {
         Envelope {
             token: self.token,
             flags: self.flags,
-            load: None,
+            options: self.options,
+            ..Envelope::default()
         }
         .encode_headers(buffer, types::INTEREST, length);
         tlv::write_header(buffer, types::NAME, name_length);

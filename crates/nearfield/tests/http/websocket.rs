@@ -27,6 +27,7 @@ pub fn encode_interest(token: u8, params: &str) -> Result<Vec<u8>> {
     let interest = OutgoingInterest {
         token: &[token],
         flags: InterestFlags::empty(),
+        options: Default::default(),
         identity: IdentityRef {
             function: function.as_bytes(),
             version: &[],

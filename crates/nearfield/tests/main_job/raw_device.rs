@@ -49,6 +49,7 @@ pub fn encode_interest(function: &str, params: &[u8]) -> Vec<u8> {
     let interest = OutgoingInterest {
         token: b"test",
         flags: InterestFlags::empty(),
+        options: Default::default(),
         identity: IdentityRef {
             function: function.as_bytes(),
             version: b"",

@@ -33,6 +33,8 @@ fn encode_announcement() -> Result<Vec<u8>> {
         class: FunctionClass::default(),
         cost: Some(0),
         retention: None,
+        blob_fields: Vec::new(),
+        other_versions: Vec::new(),
     };
     let announcement = Announcement {
         functions: vec![route],
@@ -152,6 +154,7 @@ fn only_a_compute_node_can_announce_a_function_and_supply_its_result() -> Result
             let data = Data {
                 token: interest.token,
                 load: None,
+                trace: None,
                 name: interest.name,
                 identity,
                 content: Content::Inline(content),

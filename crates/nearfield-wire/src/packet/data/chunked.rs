@@ -75,6 +75,7 @@ mod tests {
                 let data = Data {
                     token,
                     load: None,
+                    trace: None,
                     name: b"\x08\x01f",
                     identity: IdentityRef {
                         function: b"\x08\x01f",

@@ -1,0 +1,210 @@
+//! The options of an Interest. They travel in its envelope, and none is part of its identity.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::PacketError;
+use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT};
+use crate::tlv::{self, types};
+use crate::{Sha256Digest, compute_sha256};
+
+/// What an Interest asks for. Only a call starts work or joins it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Method {
+    #[default]
+    Call,
+    /// Asks for the saved outcome, or else for the state of the work.
+    Lookup,
+    /// Asks to end the work.
+    Cancel,
+}
+
+/// The order in which requests receive contended capacity. A greater value is served first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    Low,
+    #[default]
+    Normal,
+    High,
+}
+
+impl Priority {
+    /// In ascending order, so that `priority as usize` indexes it.
+    pub const ALL: [Self; 3] = [Self::Low, Self::Normal, Self::High];
+
+    pub fn as_str(self) -> &'static str {
+        ["low", "normal", "high"][self as usize]
+    }
+}
+
+impl FromStr for Priority {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Self::ALL
+            .into_iter()
+            .find(|priority| priority.as_str() == text)
+            .ok_or_else(|| format!("priority must be high, normal or low, not {text:?}"))
+    }
+}
+
+/// Computes the [`InterestOptions::caller`] of the device named `device_name`.
+pub fn compute_caller_id(device_name: &str) -> u64 {
+    let digest = compute_sha256(device_name.as_bytes());
+    u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// A default value occupies no bytes on the wire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InterestOptions<'a> {
+    pub method: Method,
+    pub priority: Priority,
+    /// Identifies the device that the work is charged to. The edge router sets it, and ignores a
+    /// device's value.
+    pub caller: u64,
+    /// The version that a device names, or empty for the active one. Between nodes the version is
+    /// a name component.
+    pub version: &'a [u8],
+    pub attachments: Attachments<'a>,
+}
+
+impl<'a> InterestOptions<'a> {
+    /// Reads one envelope header. Returns false if `tlv_type` is not an option.
+    pub(super) fn parse_header(
+        &mut self,
+        tlv_type: u64,
+        value: &'a [u8],
+    ) -> Result<bool, PacketError> {
+        match (tlv_type, value) {
+            (types::METHOD, [1]) => self.method = Method::Lookup,
+            (types::METHOD, [2]) => self.method = Method::Cancel,
+            (types::PRIORITY, &[index @ 0..=2]) => {
+                self.priority = Priority::ALL[usize::from(index)];
+            }
+            (types::CALLER, _) => self.caller = tlv::read_integer(value)?,
+            (types::NAMED_VERSION, _) => self.version = value,
+            (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn list_integer_headers(&self) -> impl Iterator<Item = (u64, u64)> {
+        [
+            (self.method != Method::Call).then_some((types::METHOD, self.method as u64)),
+            (self.priority != Priority::Normal).then_some((types::PRIORITY, self.priority as u64)),
+            (self.caller != 0).then_some((types::CALLER, self.caller)),
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    pub(super) fn get_encoded_size(&self) -> usize {
+        let get_size = |tlv_type, length| match length {
+            0 => 0,
+            _ => tlv::get_element_size(tlv_type, length),
+        };
+        let integers = self.list_integer_headers();
+        integers
+            .map(|(tlv_type, value)| tlv::get_integer_size(tlv_type, value))
+            .sum::<usize>()
+            + get_size(types::NAMED_VERSION, self.version.len())
+            + get_size(types::ATTACHMENTS, self.attachments.get_encoded_length())
+    }
+
+    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
+        for (tlv_type, value) in self.list_integer_headers() {
+            tlv::write_integer(buffer, tlv_type, value);
+        }
+        if !self.version.is_empty() {
+            tlv::write_element(buffer, types::NAMED_VERSION, self.version);
+        }
+        if !self.attachments.is_empty() {
+            let length = self.attachments.get_encoded_length();
+            tlv::write_header(buffer, types::ATTACHMENTS, length);
+            for (digest, content) in self.attachments.iter() {
+                buffer.extend_from_slice(digest);
+                buffer.extend_from_slice(&(content.len() as u32).to_be_bytes());
+                buffer.extend_from_slice(content);
+            }
+        }
+    }
+}
+
+/// Small inputs that travel with an Interest: blobs, and parameters that it names by reference.
+///
+/// Each digest is only the sender's statement. Whoever uses the bytes verifies them, and pulls any
+/// input that is absent or wrong.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Attachments<'a> {
+    /// From a frame: for each input its digest, a four-byte big-endian length, and its bytes.
+    encoded: &'a [u8],
+    inputs: &'a [(Sha256Digest, Bytes)],
+}
+
+const ATTACHMENT_HEADER_BYTES: usize = size_of::<Sha256Digest>() + size_of::<u32>();
+
+impl<'a> Attachments<'a> {
+    /// Returns `None` if `inputs` exceed [`MAX_ATTACHED_BYTES`] or [`MAX_ATTACHMENT_COUNT`].
+    pub fn new(inputs: &'a [(Sha256Digest, Bytes)]) -> Option<Self> {
+        Some(Self {
+            encoded: &[],
+            inputs,
+        })
+        .filter(Self::is_within_limits)
+    }
+
+    fn parse(encoded: &'a [u8]) -> Result<Self, PacketError> {
+        Some(Self {
+            encoded,
+            inputs: &[],
+        })
+        .filter(|parsed| parsed.is_within_limits() && parsed.get_encoded_length() == encoded.len())
+        .ok_or(PacketError::InvalidAttachments)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty() && self.inputs.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&'a Sha256Digest, &'a [u8])> + use<'a> {
+        let mut encoded = self.encoded;
+        let parsed = std::iter::from_fn(move || {
+            let (digest, rest) = encoded.split_first_chunk()?;
+            let (length, rest) = rest.split_first_chunk()?;
+            let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+            encoded = rest;
+            Some((digest, content))
+        });
+        let inputs = self.inputs.iter();
+        parsed.chain(inputs.map(|(digest, content)| (digest, &content[..])))
+    }
+
+    /// Returns the total length of the inputs' contents.
+    pub fn count_bytes(&self) -> usize {
+        self.iter().map(|(_, content)| content.len()).sum()
+    }
+
+    fn is_within_limits(&self) -> bool {
+        self.iter().nth(MAX_ATTACHMENT_COUNT).is_none() && self.count_bytes() <= MAX_ATTACHED_BYTES
+    }
+
+    fn get_encoded_length(&self) -> usize {
+        self.iter()
+            .map(|(_, content)| ATTACHMENT_HEADER_BYTES + content.len())
+            .sum()
+    }
+}
+
+impl PartialEq for Attachments<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Attachments<'_> {}
