@@ -44,3 +44,23 @@ loose encoding would split merges. A property test and a fuzz target therefore f
 through the converter, by wrapping them in an indefinite-length map, and compare the verdicts.
 ciborium is the independent reference encoder. The only failure so far was in the test: ciborium
 serializes an `f64` as `f32` when that is lossless, and serde_json then prints too few digits.
+
+## Decimals that share a float
+
+The first rule rounded every decimal of up to 17 digits to its nearest float, on the belief that 17
+digits identify a float. They do, but the converse fails: from 16 digits on, several decimals have the
+same nearest float. `90071992547409.93` and `90071992547409.94` merged, and the function received the second.
+
+| Option | Outcome |
+|---|---|
+| Refuse what the float does not reproduce | Safe, but a timestamp such as `1700000000.1234568` from a decimal type would fail. |
+| Keep every non-integer as a decimal | A CBOR float and its JSON spelling would no longer merge, and every stored identity with a float would change. |
+| A float where it reproduces the digits, otherwise a CBOR decimal fraction | Chosen. Only identities that were wrong change. 19 digits fit one CBOR integer. |
+
+A float midway between two decimals, such as 562949953421312.25, has two shortest spellings. The
+check takes its shortest spelling from serde_json, which also prints the function's input, so that `.2`
+is the float and `.3` stays a decimal. The test sweeps that range.
+
+`2.0**60` had one identity from `json.dumps` and another from the Python client. JSON's
+`1.152921504606847e+18` is exactly the integer 1152921504606847000, and must stay so, or neighbouring serial
+numbers would merge. So the Python client now spells such floats as JSON encoders do.

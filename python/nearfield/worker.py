@@ -21,6 +21,7 @@ from __future__ import annotations
 import inspect
 import json
 import os
+import re
 import socket
 import stat
 import sys
@@ -28,6 +29,7 @@ import threading
 import traceback
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Any, Generic, TypeVar
 
 __all__ = ["Function", "Request", "function"]
@@ -89,7 +91,8 @@ def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
     """Decorates the handler of a worker.
 
     The handler returns ``bytes`` (sent unchanged), ``str`` (sent as UTF-8) or any other value that
-    ``json.dumps`` accepts. An exception becomes the request's saved ``function-error``.
+    ``json.dumps`` accepts, ``Decimal`` included. An exception becomes the request's saved
+    ``function-error``.
     """
     if inspect.iscoroutinefunction(handler):
         raise TypeError("the handler must not be `async def`; call asyncio.run in a plain function")
@@ -101,10 +104,30 @@ def _encode_result(result: object) -> bytes:
         return bytes(result)
     if isinstance(result, str):
         return result.encode()
-    return _encode_json(result).encode()
+    return _MARKED_DECIMAL.sub(r"\1", _encode_json(result)).encode()
 
 
-_encode_json = json.JSONEncoder(allow_nan=False, separators=(",", ":")).encode
+def _convert_value(value: object) -> object:
+    """Converts what ``json`` cannot encode. It has no way to emit digits, so they pass as text."""
+    if isinstance(value, Decimal) and value.is_finite():
+        return f"{_DECIMAL_MARKER}{value}"
+    raise TypeError(f"{value!r:.100} of type {type(value).__name__} is not JSON serializable")
+
+
+def _parse_fraction(text: str) -> float | Decimal:
+    """The node spells a float by its shortest digits, so any other spelling is an exact decimal."""
+    nearest = float(text)
+    if repr(nearest) == text or Decimal(repr(nearest)) == Decimal(text):
+        return nearest
+    return Decimal(text)
+
+
+_DECIMAL_MARKER = os.urandom(16).hex()
+_MARKED_DECIMAL = re.compile(f'"{_DECIMAL_MARKER}([^"]*)"')
+_encode_json = json.JSONEncoder(
+    allow_nan=False, separators=(",", ":"), default=_convert_value
+).encode
+_decode_json = json.JSONDecoder(parse_float=_parse_fraction).decode
 
 
 def _take_socket() -> socket.socket:
@@ -136,7 +159,7 @@ class _Connection:
         line = self._reader.readline()
         if not line:
             return None
-        header = json.loads(line)
+        header = _decode_json(line.decode())
         blobs = {blob["sha256"]: self._reader.read(blob["length"]) for blob in header["blobs"]}
         request_id = self._request_id = header["id"]
         return Request(

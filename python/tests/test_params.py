@@ -1,3 +1,5 @@
+import json
+from decimal import Decimal
 from types import MappingProxyType
 from typing import Any
 
@@ -12,6 +14,11 @@ from nearfield import Blob, CallError, canonicalize
         (1.0, "1"),
         (-0.0, "-0"),
         (0.1, "0.1"),
+        (2.0**60, json.dumps(2.0**60)),
+        (-(2.0**63), json.dumps(-(2.0**63))),
+        (1e300, "1e300"),
+        (Decimal("0.10"), "0.1"),
+        (Decimal("90071992547409.93"), "90071992547409.93"),
         ([True, False, None], "[true, false, null]"),
         ((23, 24, 256, 65536, 2**32, -1), "[23, 24, 256, 65536, 4294967296, -1]"),
         (2**64 - 1, "18446744073709551615"),
@@ -45,6 +52,7 @@ def build_cycle() -> list[Any]:
         ({"v": 2**64}, "outside the range"),
         ({"v": -(2**63) - 1}, "outside the range"),
         ({"v": float("nan")}, "NaN"),
+        ({"v": Decimal("NaN")}, "NaN"),
         ({"v": "\ud800"}, "surrogate"),
         ({"v": build_cycle()}, "nesting"),
         ('{"v": 1, "v": 2}', "duplicate key"),

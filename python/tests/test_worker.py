@@ -24,6 +24,8 @@ def handle_request(request):
     match request.params["action"]:
         case "echo":
             return request.params["value"]
+        case "describe":
+            return [(type(value).__name__, value) for value in request.params["values"]]
         case "join_blobs":
             return request.blobs["bb"] + request.blobs["aa"]
         case "raise":
@@ -54,6 +56,7 @@ class Node:
         blobs = blobs or {}
         blob_list = [{"sha256": key, "length": len(content)} for key, content in blobs.items()]
         header = json.dumps({"id": self._request_id, "blobs": blob_list, "params": params})
+        header = header.replace('"NUMBER ', "").replace(' NUMBER"', "")
         self._connection.sendall(b"".join([header.encode(), b"\n", *blobs.values()]))
         while (message := json.loads(self._reader.readline()))["type"] == "progress":
             self.fractions.append(message["fraction"])
@@ -82,6 +85,12 @@ def test_results_are_bytes_text_or_json(node: Node) -> None:
     assert node.run_request(action="echo", value={"a": [1, None]}) == b'{"a":[1,null]}'
     blobs = {"aa": b"\n" * 10**6, "bb": b"\xff"}
     assert node.run_request(blobs, action="join_blobs") == blobs["bb"] + blobs["aa"]
+
+
+def test_a_decimal_that_no_float_reproduces_keeps_its_digits(node: Node) -> None:
+    values = [f"NUMBER {text} NUMBER" for text in ("90071992547409.93", "1e-7", "0.1")]
+    expected = b'[["Decimal",90071992547409.93],["float",1e-07],["float",0.1]]'
+    assert node.run_request(action="describe", values=values) == expected
 
 
 def test_an_exception_is_a_bounded_error_and_the_worker_continues(node: Node) -> None:

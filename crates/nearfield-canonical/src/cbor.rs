@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::number::encode_float;
+use crate::number::{Number, encode_float};
 use crate::reader::{Reader, Token};
 use crate::writer::Writer;
 use crate::{Error, Reason, check_size, head, is_canonical};
@@ -42,9 +42,15 @@ impl Converter<'_> {
             .map_err(|reason| self.build_error(reason))?
         {
             Token::Simple(initial) => self.writer.write_simple(initial),
-            Token::Integer(integer) => self.writer.write_number(integer),
+            Token::Integer(integer) => self.writer.write_number(Number::Scalar(integer)),
             Token::Float(value) => {
                 let number = encode_float(value).map_err(|reason| self.build_error(reason))?;
+                self.writer.write_number(Number::Scalar(number));
+            }
+            Token::Fraction(fraction) => {
+                let number = fraction
+                    .canonicalize()
+                    .map_err(|reason| self.build_error(reason))?;
                 self.writer.write_number(number);
             }
             Token::Bytes(content) => self.writer.write_string(head::BYTES, &content),

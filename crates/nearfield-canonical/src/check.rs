@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use crate::head::{self, Head};
-use crate::number::{decode_float, encode_float};
+use crate::number::{Fraction, decode_float, encode_float};
 use crate::scan::is_ascii;
 use crate::{Error, MAX_DEPTH, MAX_PARAMS_BYTES, Reason, canonicalize_cbor};
 
@@ -37,7 +37,8 @@ pub fn skip_value(input: &[u8], depth: usize) -> Option<&[u8]> {
     }
     let (head, rest) = Head::split(input)?;
     match head.get_major_type() {
-        head::TAG.. => is_canonical_simple(head).then_some(rest),
+        head::TAG => Fraction::split_canonical(input),
+        head::SIMPLE => is_canonical_simple(head).then_some(rest),
         _ if !head.is_shortest() => None,
         head::TEXT => split_text(head, rest).map(|(_, rest)| rest),
         head::UNSIGNED => Some(rest),

@@ -60,7 +60,7 @@ pub enum Reason {
     FloatOverflow,
     #[error("number underflows a 64-bit float")]
     FloatUnderflow,
-    #[error("number has more significant digits than a 64-bit float reproduces")]
+    #[error("number has more than 19 significant digits, and no 64-bit float reproduces it")]
     PrecisionLoss,
     #[error("NaN or infinity")]
     NotFinite,

@@ -9,9 +9,13 @@ pub const TEXT: u8 = 0x60;
 pub const ARRAY: u8 = 0x80;
 pub const MAP: u8 = 0xa0;
 pub const TAG: u8 = 0xc0;
+pub const SIMPLE: u8 = 0xe0;
 
 /// Additional information that marks an indefinite length.
 pub const INDEFINITE: u8 = 31;
+
+/// Tag 4, the only tag that parameters may hold.
+pub const DECIMAL_FRACTION: u8 = TAG | 4;
 
 pub const FALSE: u8 = 0xf4;
 pub const TRUE: u8 = 0xf5;

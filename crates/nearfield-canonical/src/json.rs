@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use crate::head::Head;
-use crate::number::Decimal;
+use crate::number::{Decimal, Number};
 use crate::scan::{count_unescaped_bytes, parse_plain_integer};
 use crate::writer::Writer;
 use crate::{Error, Reason, check_size, head};
@@ -23,19 +23,19 @@ pub fn canonicalize_json(input: &[u8]) -> Result<Vec<u8>, Error> {
     } else {
         0
     };
-    let mut parser = Parser {
-        text,
-        offset,
-        writer: Writer::with_capacity(input.len()),
-    };
+    let mut parser = Parser::new(text, offset);
     if parser.peek_token() != Some(b'{') {
         return Err(parser.build_error(Reason::NotAMap));
     }
     parser.parse_value()?;
-    if parser.peek_token().is_some() {
-        return Err(parser.build_error(Reason::TrailingData));
-    }
-    parser.writer.finish()
+    parser.finish()
+}
+
+/// Converts one JSON number to canonical CBOR, for clients that encode parameters value by value.
+pub fn canonicalize_json_number(text: &str) -> Result<Vec<u8>, Error> {
+    let mut parser = Parser::new(text, 0);
+    parser.parse_number()?;
+    parser.finish()
 }
 
 struct Parser<'a> {
@@ -45,6 +45,21 @@ struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
+    fn new(text: &'a str, offset: usize) -> Self {
+        Self {
+            text,
+            offset,
+            writer: Writer::with_capacity(text.len()),
+        }
+    }
+
+    fn finish(mut self) -> Result<Vec<u8>, Error> {
+        if self.peek_token().is_some() {
+            return Err(self.build_error(Reason::TrailingData));
+        }
+        self.writer.finish()
+    }
+
     fn build_error(&self, reason: Reason) -> Error {
         self.writer.build_error(reason, self.offset)
     }
@@ -243,7 +258,8 @@ impl<'a> Parser<'a> {
     fn parse_number(&mut self) -> Result<(), Error> {
         if let Some((value, length)) = parse_plain_integer(self.get_remaining()) {
             self.offset += length;
-            self.writer.write_number(Head::new(head::UNSIGNED, value));
+            self.writer
+                .write_number(Number::Scalar(Head::new(head::UNSIGNED, value)));
             return Ok(());
         }
         let start = self.offset;

@@ -1,8 +1,9 @@
 //! Canonical encoding of request parameters.
 //!
 //! Parameters are one map. Their canonical form is deterministic CBOR (RFC 8949 §4.2.1) in which
-//! every number with an integer value is an integer. Two requests merge only if these bytes are
-//! equal, so the conversion refuses any input that it could not represent faithfully.
+//! every number with an integer value is an integer, and a decimal that no float reproduces is a
+//! decimal fraction. Two requests merge only if these bytes are equal, so the conversion refuses
+//! any input that it could not represent faithfully.
 //!
 //! ```
 //! use nearfield_canonical::{canonicalize_json, is_canonical, to_json};
@@ -33,7 +34,7 @@ use std::borrow::Cow;
 pub use cbor::canonicalize_cbor;
 pub use check::{is_canonical, validate_canonical};
 pub use error::{Error, Reason};
-pub use json::canonicalize_json;
+pub use json::{canonicalize_json, canonicalize_json_number};
 pub use render::to_json;
 pub use value::Value;
 

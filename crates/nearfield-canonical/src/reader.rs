@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::Reason;
 use crate::head::{self, Head};
-use crate::number::decode_float;
+use crate::number::{Fraction, decode_float};
 
 pub enum Token<'a> {
     /// The initial byte of `false`, `true` or `null`.
@@ -13,6 +13,8 @@ pub enum Token<'a> {
     Integer(Head),
     /// A finite float.
     Float(f64),
+    /// A decimal fraction of any value.
+    Fraction(Fraction),
     Bytes(Cow<'a, [u8]>),
     /// Valid UTF-8.
     Text(Cow<'a, [u8]>),
@@ -68,7 +70,7 @@ impl<'a> Reader<'a> {
                 major,
                 length: Some(self.read_head()?.argument),
             },
-            head::TAG => return Err(Reason::Tag),
+            head::TAG => Token::Fraction(self.read_fraction()?),
             _ => match decode_float(self.read_head()?) {
                 Some(value) if value.is_finite() => Token::Float(value),
                 Some(_) => return Err(Reason::NotFinite),
@@ -123,6 +125,26 @@ impl<'a> Reader<'a> {
             })?;
         self.remaining = remaining;
         Ok(head)
+    }
+
+    fn read_fraction(&mut self) -> Result<Fraction, Reason> {
+        const MALFORMED: Reason = Reason::Expected("a decimal fraction of two 64-bit integers");
+        if Head::new(head::TAG, self.read_head()?.argument).initial != head::DECIMAL_FRACTION {
+            return Err(Reason::Tag);
+        }
+        let is_indefinite = self.consume_byte(head::ARRAY | head::INDEFINITE);
+        if !is_indefinite {
+            let array = self.read_head()?;
+            if (array.get_major_type(), array.argument) != (head::ARRAY, 2) {
+                return Err(MALFORMED);
+            }
+        }
+        let (exponent, mantissa) = (self.read_head()?, self.read_head()?);
+        let is_integer = |item: Head| item.get_major_type() <= head::NEGATIVE;
+        let is_closed = !is_indefinite || self.consume_byte(head::BREAK);
+        (is_integer(exponent) && is_integer(mantissa) && is_closed)
+            .then_some(Fraction { exponent, mantissa })
+            .ok_or(MALFORMED)
     }
 
     fn read_string(&mut self, major: u8) -> Result<Cow<'a, [u8]>, Reason> {

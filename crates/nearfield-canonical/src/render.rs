@@ -1,5 +1,6 @@
 //! CBOR parameters to JSON, for functions and operators that read JSON.
 
+use crate::number::decode_integer;
 use crate::reader::{Reader, Token};
 use crate::{Error, MAX_DEPTH, Reason, head};
 
@@ -20,10 +21,11 @@ fn render_value(reader: &mut Reader, depth: usize, output: &mut Vec<u8>) -> Resu
     let written = match reader.read_token()? {
         Token::Simple(head::NULL) => serde_json::to_writer(output, &()),
         Token::Simple(initial) => serde_json::to_writer(output, &(initial == head::TRUE)),
-        Token::Integer(integer) if integer.get_major_type() == head::NEGATIVE => {
-            serde_json::to_writer(output, &!(integer.argument as i64))
+        Token::Integer(integer) => serde_json::to_writer(output, &decode_integer(integer)),
+        Token::Fraction(fraction) => {
+            output.extend(fraction.to_json().bytes());
+            Ok(())
         }
-        Token::Integer(integer) => serde_json::to_writer(output, &integer.argument),
         Token::Float(value) => serde_json::to_writer(output, &value),
         Token::Bytes(content) => serde_json::to_writer(output, &hex::encode(content)),
         Token::Text(content) => return render_text(&content, output),

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 
 use crate::head::{self, Head};
+use crate::number::Number;
 use crate::{Error, MAX_DEPTH, Reason, check_size};
 
 /// Characters of a key that an error message shows.
@@ -73,8 +74,11 @@ impl Writer {
     }
 
     #[inline(always)]
-    pub fn write_number(&mut self, number: Head) {
-        number.encode(&mut self.output);
+    pub fn write_number(&mut self, number: Number) {
+        match number {
+            Number::Scalar(head) => head.encode(&mut self.output),
+            Number::Fraction(fraction) => fraction.encode(&mut self.output),
+        }
     }
 
     /// Writes a text or byte string, as `major` selects.

@@ -74,7 +74,9 @@ fn boundary_numbers_have_one_encoding() {
     for (json, expected_hex) in [
         ("1.8446744073709551615e19", "1bffffffffffffffff"),
         ("18446744073709551616.0", "fa5f800000"),
-        ("9007199254740992.5", "1b0020000000000000"),
+        ("9007199254740992.5", "c482201b0140000000000005"),
+        ("-9223372036854775809.0", "c482003b8000000000000000"),
+        ("5.684341886080802e-14", "fa29800000"),
         ("0.1000000000000000000000000", "fb3fb999999999999a"),
         ("0e99999999999999999999", "00"),
         ("-0.0e-5", "f98000"),
@@ -91,11 +93,60 @@ fn boundary_numbers_have_one_encoding() {
 }
 
 #[test]
+fn neighbouring_decimals_have_distinct_identities_and_reach_the_function_exactly() {
+    // Each range has several decimals per float. The last also has floats midway between two.
+    for (first, fraction_digits) in [
+        (9_007_199_254_740_900_i64, 2),
+        (17_000_000_001_234_500, 7),
+        (-1_700_000_000_123_456_789, 9),
+        (5_629_499_534_213_120, 1),
+    ] {
+        let mut encodings = BTreeSet::new();
+        for mantissa in (first..first + 1000).filter(|mantissa| mantissa % 10 != 0) {
+            let mut text = mantissa.to_string();
+            text.insert(text.len() - fraction_digits, '.');
+            let canonical = canonicalize_json(&wrap_json(&text)).unwrap();
+            assert!(is_canonical(&canonical), "{text}");
+            let rendered = to_json(&canonical).unwrap();
+            assert_eq!(canonicalize_json(rendered.as_bytes()).unwrap(), canonical);
+            let is_float = canonical[3] != 0xc4;
+            assert!(
+                is_float || rendered.as_bytes() == wrap_json(&text),
+                "{text}"
+            );
+            assert!(encodings.insert(canonical), "{text}");
+        }
+    }
+}
+
+#[test]
+fn decimal_fraction_has_the_identity_of_its_json() {
+    for (value_hex, json) in [
+        ("c4822001", "0.1"),
+        ("d8049f21186eff", "1.1"),
+        ("c4820203", "300"),
+        ("c482221b013fffffffffffda", "90071992547409.882"),
+        ("c482221b014000000000000a", "90071992547409.93"),
+        ("c48239014304", "4e-324"),
+    ] {
+        let expected = canonicalize_json(&wrap_json(json)).unwrap();
+        assert_eq!(
+            canonicalize(&wrap_cbor(value_hex)).unwrap(),
+            expected,
+            "{json}"
+        );
+        assert_eq!(
+            is_canonical(&wrap_cbor(value_hex)),
+            wrap_cbor(value_hex) == expected
+        );
+    }
+}
+
+#[test]
 fn invalid_json_reports_the_broken_rule() {
     for (json, expected) in [
         ("100000000000000000000", Reason::IntegerOutOfRange),
         ("18446744073709551617.0", Reason::PrecisionLoss),
-        ("-9223372036854775809.0", Reason::PrecisionLoss),
         ("1.00000000000000000001", Reason::PrecisionLoss),
         (&format!("0.{}", "3".repeat(70_000)), Reason::PrecisionLoss),
         ("1e99999999999999999999", Reason::FloatOverflow),
@@ -117,8 +168,13 @@ fn invalid_json_reports_the_broken_rule() {
 
 #[test]
 fn invalid_cbor_reports_the_broken_rule() {
+    let malformed_fraction = Reason::Expected("a decimal fraction of two 64-bit integers");
     for (value_hex, expected) in [
         ("c101", Reason::Tag),
+        ("c48101", malformed_fraction.clone()),
+        ("c48220c24101", malformed_fraction.clone()),
+        ("c49f200102ff", malformed_fraction),
+        ("c48219019001", Reason::FloatOverflow),
         ("f7", Reason::UnsupportedItem(0xf7)),
         ("f814", Reason::UnsupportedItem(0xf8)),
         ("ff", Reason::UnsupportedItem(0xff)),

@@ -7,7 +7,8 @@ use nearfield_canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
 use nearfield_client::{ErrorCode, Failure};
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
-use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyString, PyTuple};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyString, PyTuple, PyType};
 
 use crate::convert_failure;
 
@@ -21,6 +22,8 @@ const FALSE: u8 = 0xf4;
 const NULL: u8 = 0xf6;
 const FLOAT64: u8 = 0xfb;
 const BREAK: u8 = 0xff;
+
+static DECIMAL_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 
 /// Bytes that travel apart from the parameters, and only if the executor needs them.
 ///
@@ -129,8 +132,7 @@ impl Encoder {
         } else if value.is_instance_of::<PyInt>() {
             self.write_integer(value)?;
         } else if let Ok(float) = value.cast::<PyFloat>() {
-            self.buffer.push(FLOAT64);
-            self.buffer.extend(float.value().to_be_bytes());
+            self.write_float(float.value())?;
         } else if value.is_none() {
             self.buffer.push(NULL);
         } else if let Ok(dictionary) = value.cast::<PyDict>() {
@@ -149,6 +151,8 @@ impl Encoder {
             self.write_string(BYTES, &bytes)?;
         } else if let Ok(mapping) = value.cast::<PyMapping>() {
             self.write_map(mapping.items()?.extract::<Vec<_>>()?.into_iter(), depth)?;
+        } else if value.is_instance(DECIMAL_TYPE.import(value.py(), "decimal", "Decimal")?)? {
+            self.write_json_number(value.str()?.to_str()?)?;
         } else if let Ok(integer) = value.call_method0("__index__") {
             // NumPy's integers, as in a crop box from OpenCV.
             self.write_integer(&integer)?;
@@ -199,6 +203,24 @@ impl Encoder {
             }
         };
         self.write_head(major, argument);
+        Ok(())
+    }
+
+    /// JSON encoders spell a float by its shortest digits. From 2^53 on, those name another integer
+    /// than the float's exact value, so the same spelling is used here.
+    fn write_float(&mut self, value: f64) -> Result<(), EncodeError> {
+        if value.is_finite() && value.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64 {
+            return self.write_json_number(&format!("{value:e}"));
+        }
+        self.buffer.push(FLOAT64);
+        self.buffer.extend(value.to_be_bytes());
+        Ok(())
+    }
+
+    fn write_json_number(&mut self, text: &str) -> Result<(), EncodeError> {
+        let encoded = nearfield_canonical::canonicalize_json_number(text)
+            .map_err(|error| EncodeError::new(format!("{text:.40}: {error}")))?;
+        self.buffer.extend(encoded);
         Ok(())
     }
 
