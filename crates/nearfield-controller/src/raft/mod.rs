@@ -1,6 +1,7 @@
 //! The replicated log: openraft with Nearfield's storage, network and state machine.
 
 mod catch_up;
+mod format_1;
 mod log_store;
 mod network;
 mod state_file;

@@ -1,4 +1,7 @@
 //! Keeps a controller's vote, snapshot and log in one file, which each change replaces atomically.
+//!
+//! The file holds a SHA-256 checksum, a format version and JSON. A new field of the map needs only
+//! `#[serde(default)]`; any other change needs a new format version and a migration.
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -12,18 +15,18 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Mutex;
 
-use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote};
+use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote, format_1};
 
 const FILE_NAME: &str = "raft-state";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u8 = 2;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StateFileError {
     #[error("cannot read {}: {error}", path.display())]
     Read { path: PathBuf, error: io::Error },
-    #[error("{} is not in format version {FORMAT_VERSION}, which this release reads", .0.display())]
-    UnknownFormat(PathBuf),
+    #[error("cannot decode {}: {error}", path.display())]
+    UnknownFormat { path: PathBuf, error: anyhow::Error },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,10 +62,8 @@ impl StateFile {
         let state = match fs::read(&path) {
             Ok(content) => match content.split_first_chunk::<32>() {
                 Some((checksum, body)) if Sha256::digest(body)[..] == checksum[..] => {
-                    match postcard::from_bytes(body) {
-                        Ok((FORMAT_VERSION, state)) => state,
-                        _ => return Err(StateFileError::UnknownFormat(path)),
-                    }
+                    decode_state(body)
+                        .map_err(|error| StateFileError::UnknownFormat { path, error })?
                 }
                 _ => {
                     tracing::warn!(path = %path.display(), "discarding Raft state with a wrong checksum");
@@ -93,8 +94,8 @@ impl StateFile {
     }
 
     async fn save_state(&self, directory: PathBuf) -> io::Result<()> {
-        let body =
-            postcard::to_stdvec(&(FORMAT_VERSION, &*self.get_state())).map_err(io::Error::other)?;
+        let mut body = vec![FORMAT_VERSION];
+        serde_json::to_writer(&mut body, &*self.get_state())?;
         let write_file = move || {
             let path = directory.join(FILE_NAME);
             let temporary_path = path.with_extension("new");
@@ -109,22 +110,59 @@ impl StateFile {
     }
 }
 
+fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
+    Ok(match body {
+        [FORMAT_VERSION, json @ ..] => serde_json::from_slice(json)?,
+        [1, content @ ..] => serde_json::from_slice(&format_1::convert_to_json(content)?)?,
+        _ => anyhow::bail!("this release reads format versions 1 to {FORMAT_VERSION}"),
+    })
+}
+
 #[cfg(test)]
 mod tests {
+    use nearfield_control::ClusterMap;
+    use openraft::EntryPayload;
+
     use super::*;
+
+    /// Applies the log in `directory` to its snapshot.
+    fn read_latest_map(directory: &Path) -> ClusterMap {
+        let state = StateFile::open(directory).unwrap().get_state().clone();
+        let (_, mut map) = state.snapshot.unwrap();
+        for entry in state.entries.values() {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                command.apply_to(&mut map);
+            }
+        }
+        (*map.unwrap()).clone()
+    }
+
+    #[tokio::test]
+    async fn the_state_of_release_0_3_0_opens_whole_and_survives_a_rewrite() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = include_bytes!("../../tests/data/raft-state-0.3.0");
+        fs::write(directory.path().join(FILE_NAME), content).unwrap();
+        let expected: ClusterMap =
+            serde_json::from_str(include_str!("../../tests/data/map-0.3.0.json")).unwrap();
+        assert_eq!(read_latest_map(directory.path()), expected);
+
+        let file = StateFile::open(directory.path()).unwrap();
+        file.update_state(|_| {}).await;
+        assert_eq!(read_latest_map(directory.path()), expected);
+    }
 
     #[test]
     fn a_later_format_is_refused_rather_than_discarded() {
         let directory = tempfile::tempdir().unwrap();
-        let body = postcard::to_stdvec(&(FORMAT_VERSION + 1, RaftState::default())).unwrap();
+        let body = [FORMAT_VERSION + 1, b'{', b'}'];
         fs::write(
             directory.path().join(FILE_NAME),
-            [&Sha256::digest(&body)[..], &body].concat(),
+            [&Sha256::digest(body)[..], &body].concat(),
         )
         .unwrap();
         assert!(matches!(
             StateFile::open(directory.path()),
-            Err(StateFileError::UnknownFormat(_))
+            Err(StateFileError::UnknownFormat { .. })
         ));
     }
 }
