@@ -48,8 +48,8 @@ pub const OUTAGE_PROBE_TIMEOUT: Duration = Duration::from_millis(5);
 /// A download fails after this many consecutive retransmissions.
 pub const MAX_DOWNLOAD_RETRIES: u32 = 4;
 
-/// A write that nothing waits for, such as the grant of a short function, is synced with the next
-/// store or after this long. That bounds the attempts that a power loss can erase.
+/// A write that nothing waits for, such as a third copy, is synced with the next grant or store, or
+/// after this long.
 pub const MAX_SYNC_DELAY: Duration = Duration::from_millis(50);
 /// The period of change log polls, stale grant queries and expiry.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);

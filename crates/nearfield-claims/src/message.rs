@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nearfield_control::{Configuration, Incarnation, NodeId, Step};
 use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
 use crate::database::LogPosition;
@@ -34,7 +34,7 @@ pub(crate) enum Message {
     Step(Step, StepMessage),
     /// A message about a gap, with the number of its reporter's latest report.
     Gap(Gap, u64, GapMessage),
-    /// The election of the node that pulls an identity's inputs. Release 0.2.0 ignores it.
+    /// The election of the node that pulls an identity's inputs.
     Upload(Key, UploadMessage),
 }
 
@@ -110,14 +110,18 @@ pub(crate) enum ClaimMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Request {
     Lookup(Ballot),
-    /// With `sync_first` this is a *synced claim*: its grants are synced before they are acknowledged,
-    /// and the replica that misses it copies it like an outcome.
+    /// A *tracked* claim runs only once the third replica knows of it, and a replica that misses it
+    /// copies it like an outcome.
     Claim {
         ballot: Ballot,
         attempt: u8,
-        sync_first: bool,
+        is_tracked: bool,
     },
-    Prepare(Ballot),
+    /// With `is_holder` the sender has run the function, and will store that outcome.
+    Prepare {
+        ballot: Ballot,
+        is_holder: bool,
+    },
     /// `source` has the segments, if the record has any.
     Store {
         record: Arc<OutcomeRecord>,
@@ -128,7 +132,9 @@ pub(crate) enum Request {
 impl Request {
     pub fn get_ballot(&self) -> Ballot {
         match self {
-            Self::Lookup(ballot) | Self::Claim { ballot, .. } | Self::Prepare(ballot) => *ballot,
+            Self::Lookup(ballot) | Self::Claim { ballot, .. } | Self::Prepare { ballot, .. } => {
+                *ballot
+            }
             Self::Store { record, .. } => record.header.ballot,
         }
     }
@@ -137,8 +143,14 @@ impl Request {
         matches!(self, Self::Store { .. })
     }
 
-    pub fn is_synced_claim(&self) -> bool {
-        matches!(self, Self::Claim { sync_first, .. } if *sync_first)
+    pub fn is_tracked_claim(&self) -> bool {
+        matches!(
+            self,
+            Self::Claim {
+                is_tracked: true,
+                ..
+            }
+        )
     }
 }
 
@@ -177,7 +189,8 @@ pub(crate) enum Vote {
     DiskFull,
     /// The ballot's configuration has been replaced by this one.
     Outdated(Configuration),
-    /// The replica does not vote in the ballot's configuration at present.
+    /// The replica does not vote in the ballot's configuration at present, or its vote still waits
+    /// for a sync.
     Abstained,
 }
 
@@ -203,8 +216,7 @@ pub(crate) enum CatchUpMessage {
     Listing {
         listing: Listing,
         map_version: u64,
-        /// The records with synced claims that have changed within or after the listed range.
-        #[serde(deserialize_with = "deserialize_trailing_field")]
+        /// The records with tracked claims that have changed within or after the listed range.
         records: Vec<(Key, ClaimRecord)>,
     },
     /// The change log does not reach back to the position, or belongs to another disk.
@@ -242,7 +254,7 @@ pub(crate) enum StepMessage {
         records: Vec<(Key, ClaimRecord)>,
         position: LogPosition,
     },
-    Reassert(Vec<(Key, HeldClaim)>),
+    Reassert(Vec<(Key, Reassertion)>),
     Reasserted,
     /// Asks an observer about the sender's gaps in these shards.
     QueryGaps(Range<Shard>),
@@ -254,6 +266,14 @@ pub(crate) enum StepMessage {
 pub(crate) struct HeldClaim {
     pub ballot: Ballot,
     pub attempt: u8,
+}
+
+/// What a live executor tells the new members in a recovery without a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reassertion {
+    pub claim: HeldClaim,
+    /// The lost replicas may have saved the outcome, and a reader may have reported it.
+    pub has_sent_store: bool,
 }
 
 pub(crate) type ShardSet = RangeSet<Shard>;
@@ -293,51 +313,7 @@ impl Listing {
     }
 }
 
-/// Decodes the last field of a message, which the first release neither sends nor reads.
-fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
 /// Formats the payload of a message on the Replica channel, for traces.
 pub fn describe_message(payload: &[u8]) -> String {
     format!("{:?}", decode_message::<(u32, Message)>(payload))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn listing_extends_the_encoding_of_the_first_release() {
-        let released_bytes = [4, 7, 1, 0, 2, 9, 1, 5];
-        let create_message = |records| {
-            let listing = Listing {
-                entries: Vec::new(),
-                position: LogPosition {
-                    generation: 2,
-                    sequence: 9,
-                },
-                is_complete: true,
-            };
-            Message::CatchUp(
-                7,
-                CatchUpMessage::Listing {
-                    listing,
-                    map_version: 5,
-                    records,
-                },
-            )
-        };
-        assert_eq!(
-            decode_message(&released_bytes),
-            Ok(create_message(Vec::new()))
-        );
-
-        let message = create_message(vec![(Key([1; 32]), ClaimRecord::default())]);
-        let bytes = postcard::to_io(&message, Vec::new()).unwrap();
-        assert!(bytes.starts_with(&released_bytes));
-        assert_eq!(decode_message(&bytes), Ok(message));
-    }
 }

@@ -39,12 +39,18 @@ pub enum Rule {
     DoubtUnfinishedClaims,
     /// Live executors restore their grants in a recovery without a quorum.
     ReassertClaims,
-    /// A synced claim runs only after the third replica knows of it, or its gap is recorded.
+    /// A tracked claim runs only after the third replica knows of it, or its gap is recorded.
     AwaitThirdGrant,
     /// A short function does not rerun while missing disks may record an earlier attempt.
     DoubtShortReruns,
     /// Dead holders' first attempts in different configurations count separately.
     CountAttemptsPerConfiguration,
+    /// A replica syncs a grant before it acknowledges or names it.
+    SyncGrants,
+    /// An executor that has sent a store does not clear the doubt when it reasserts its claim.
+    StoreKeepsDoubt,
+    /// An executor's own prepare passes the doubt, since no other outcome can be saved.
+    HolderPassesDoubt,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -209,7 +209,6 @@ impl<S: Storage> ComputeNode<S> {
         }) = self.startup.take()
         {
             let settings = nearfield_claims::Settings {
-                sync_grants_first: self.config.settings.sync_grants_first,
                 hedge_delay: self.config.settings.hedge_delay,
             };
             let mut engine = Engine::new(

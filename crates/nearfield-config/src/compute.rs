@@ -28,9 +28,8 @@ pub struct ComputeSettings {
     pub result_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,
-    /// Syncs the grants of short functions before the run, as those of long functions always are.
-    /// No power loss can then forget an attempt. It is off because it adds a disk sync to every new
-    /// request; turn it on when short functions have side effects. See journal/claims.md.
+    /// Ignored, since every grant is synced before the run. Cluster files of release 0.3.0 may set it.
+    #[serde(skip_serializing)]
     pub sync_grants_first: bool,
     /// How long a short function's claim and store wait for two replicas before they ask the third.
     /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
@@ -49,7 +48,7 @@ impl Default for ComputeSettings {
             input_memory_bytes: 512 << 20,
             result_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
-            sync_grants_first: false,
+            sync_grants_first: true,
             hedge_delay: Duration::from_millis(4),
         }
     }

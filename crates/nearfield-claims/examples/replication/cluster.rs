@@ -20,7 +20,6 @@ const MAX_PENDING_REQUESTS: u64 = 2000;
 const FUNCTION_RUNTIME: Duration = Duration::from_millis(20);
 /// The defaults of a compute node.
 const SETTINGS: Settings = Settings {
-    sync_grants_first: false,
     hedge_delay: Duration::from_millis(4),
 };
 

@@ -112,7 +112,8 @@ impl<S: Storage> Database<S> {
         self.get_next_sync()
     }
 
-    fn get_next_sync(&self) -> SyncId {
+    /// Returns the sync that will cover the writes since the last flush.
+    pub fn get_next_sync(&self) -> SyncId {
         SyncId(self.requested_sync.0 + 1)
     }
 
@@ -123,6 +124,11 @@ impl<S: Storage> Database<S> {
 
     pub fn is_synced(&self, id: SyncId) -> bool {
         id <= self.completed_sync
+    }
+
+    /// Returns whether the sync `id` was requested by an earlier flush, and has not completed.
+    pub fn is_syncing(&self, id: SyncId) -> bool {
+        id <= self.requested_sync && !self.is_synced(id)
     }
 
     pub fn complete_sync(&mut self, id: SyncId) {

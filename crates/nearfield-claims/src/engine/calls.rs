@@ -23,14 +23,13 @@ impl<S: Storage> Engine<S> {
 
     /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
     pub fn start_claim(&mut self, now: Time, key: Key, identity: Identity, is_long: bool) -> bool {
-        let sync_first = is_long || self.settings.sync_grants_first;
         self.start_operation(
             now,
             key,
             identity,
             Goal::Claim {
                 attempt: 1,
-                sync_first,
+                is_long,
             },
         )
     }

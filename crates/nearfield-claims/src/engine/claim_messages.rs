@@ -7,7 +7,7 @@ use super::Engine;
 use super::downloads::Consumer;
 use crate::Storage;
 use crate::database::StorageResult;
-use crate::message::{ClaimMessage, HolderStatus, Message, Request, Vote};
+use crate::message::{ClaimMessage, HolderStatus, Message, Reply, Request, Vote};
 use crate::operation::LocatedOutcome;
 
 impl<S: Storage> Engine<S> {
@@ -70,11 +70,20 @@ impl<S: Storage> Engine<S> {
                 .handle_request(&mut self.topology, key, &request)?,
             request,
         ) {
-            (Some((reply, sync)), _) => self.send_after_sync(
-                sync,
-                sender,
-                Message::Claim(key, ClaimMessage::Reply(reply)),
-            ),
+            (Some((reply, sync)), request) => {
+                let create_message = |reply| Message::Claim(key, ClaimMessage::Reply(reply));
+                // A repeated claim tells a slow disk from a silent node.
+                if matches!(request, Request::Claim { .. })
+                    && self.replica.database.is_syncing(sync)
+                {
+                    let abstention = Reply {
+                        vote: Vote::Abstained,
+                        ..reply
+                    };
+                    self.links.send(sender, create_message(abstention));
+                }
+                self.send_after_sync(sync, sender, create_message(reply));
+            }
             (None, Request::Store { record, source }) => {
                 self.start_download(
                     key,

@@ -231,13 +231,7 @@ impl<S: Storage> Engine<S> {
         let indexmap::map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };
-        let is_short_claim = matches!(
-            goal,
-            Goal::Claim {
-                sync_first: false,
-                ..
-            }
-        );
+        let is_short_claim = matches!(goal, Goal::Claim { is_long: false, .. });
         let operation = Operation::new(key, identity, goal);
         self.claiming_count += usize::from(operation.is_claiming());
         slot.insert(Entry {

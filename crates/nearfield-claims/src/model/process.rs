@@ -189,7 +189,7 @@ impl Process {
         let claim = holder
             .operation
             .as_ref()
-            .and_then(Operation::get_held_claim);
+            .and_then(Operation::create_reassertion);
         self.update_record(|record| {
             claim
                 .into_iter()

@@ -13,6 +13,8 @@ pub enum Prefix {
     Step(Step),
     /// Delivers the messages in flight to these nodes, and loses the others.
     DeliverOnlyTo(&'static [usize]),
+    /// Like `DeliverOnlyTo`, but the replies are lost too.
+    DeliverWithoutReplies(&'static [usize]),
     /// Takes map updates and merges until every node has seen this many decisions.
     CompleteDecisions(usize),
 }
@@ -58,6 +60,19 @@ impl Scenario {
             Prefix::Step(Step::FinishExecution(coordinator)),
             Prefix::DeliverOnlyTo(replicas),
             Prefix::Step(Step::Crash(coordinator)),
+        ]);
+        self
+    }
+
+    /// Lets the store of `coordinator` reach only `replicas`, whose acknowledgements are lost.
+    pub fn store_without_acknowledgements(
+        mut self,
+        coordinator: usize,
+        replicas: &'static [usize],
+    ) -> Self {
+        self.prefix.extend([
+            Prefix::Step(Step::FinishExecution(coordinator)),
+            Prefix::DeliverWithoutReplies(replicas),
         ]);
         self
     }

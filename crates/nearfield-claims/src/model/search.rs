@@ -75,10 +75,14 @@ fn apply_prefix(system: &mut System, state: &mut State) {
                     system.apply_step(state, step);
                 }
             }
-            Prefix::DeliverOnlyTo(receivers) => {
+            Prefix::DeliverOnlyTo(receivers) | Prefix::DeliverWithoutReplies(receivers) => {
+                let create_step = match prefix {
+                    Prefix::DeliverOnlyTo(_) => Step::Deliver,
+                    _ => Step::DeliverAndLoseReply,
+                };
                 for id in std::mem::take(&mut state.network) {
                     if receivers.contains(&system.get_envelope(id).receiver) {
-                        system.apply_step(state, Step::Deliver(id));
+                        system.apply_step(state, create_step(id));
                     }
                 }
             }

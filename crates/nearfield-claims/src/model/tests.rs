@@ -12,11 +12,15 @@ const FIRST: usize = FIRST_COORDINATOR;
 const SECOND: usize = FIRST + 1;
 const CLAIM: Goal = Goal::Claim {
     attempt: 1,
-    sync_first: false,
+    is_long: false,
 };
 const SECOND_CLAIM: Goal = Goal::Claim {
     attempt: 2,
-    sync_first: false,
+    is_long: false,
+};
+const SECOND_LONG_CLAIM: Goal = Goal::Claim {
+    attempt: 2,
+    is_long: true,
 };
 const RESET: Goal = Goal::Reset { has_cleared: false };
 const REPLACE_REPLICA: [Decision; 2] =
@@ -153,6 +157,18 @@ fn reader_before_the_loss_of_both_copies() {
     scenario.decisions = LOSE_TWO_REPLICAS.into();
     scenario.finishes_executions = false;
     scenario.check(&[Rule::AwaitThirdReplica]);
+}
+
+#[test]
+fn reader_and_live_executor_before_the_loss_of_both_copies() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (Goal::Lookup, 1), (SECOND_LONG_CLAIM, 1)])
+        .start_round(FIRST, &[0, 1, 2])
+        .store_without_acknowledgements(FIRST, &[1, 2])
+        .start_round(SECOND, &[0, 1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.budget.crashes = 1;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::StoreKeepsDoubt, Rule::HolderPassesDoubt]);
 }
 
 #[test]

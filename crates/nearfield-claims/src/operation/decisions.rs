@@ -33,7 +33,7 @@ impl Operation {
                 Some(outcome.record.header.ballot)
             }
             Some(Decision::Granted) if Rule::AwaitThirdGrant.is_enforced() => {
-                round.request.is_synced_claim().then_some(ballot)
+                round.request.is_tracked_claim().then_some(ballot)
             }
             _ => None,
         };
@@ -70,12 +70,14 @@ impl Operation {
                 }
                 self.retry_round(context);
             }
-            (Some(Decision::Unconfirmed), _) if matches!(round.request, Request::Prepare(_)) => {
+            (Some(Decision::Unconfirmed), _)
+                if matches!(round.request, Request::Prepare { .. }) =>
+            {
                 self.retry_round(context)
             }
             (Some(Decision::Unconfirmed), _) => {
                 self.leave_round(context);
-                let request = Request::Prepare(self.create_ballot(context));
+                let request = self.create_prepare(self.create_ballot(context));
                 self.broadcast_request(context, request);
             }
             (

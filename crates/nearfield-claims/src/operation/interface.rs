@@ -16,7 +16,8 @@ pub(crate) enum Goal {
     Lookup,
     Claim {
         attempt: u8,
-        sync_first: bool,
+        /// Every attempt of a long function is a tracked claim.
+        is_long: bool,
     },
     /// Saves the outcome of this node's execution, whose ballot is that of the claim.
     Save(Arc<OutcomeRecord>),

@@ -19,7 +19,7 @@ pub(crate) use interface::{Action, Conclusion, Context, Goal, Timer};
 pub(crate) use round::LocatedOutcome;
 use round::{Holders, Round};
 
-use crate::message::{ClaimMessage, HeldClaim, Reply, Request, Vote};
+use crate::message::{ClaimMessage, HeldClaim, Reassertion, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::rule::Rule;
 use crate::topology::VoterSet;
@@ -73,6 +73,13 @@ impl Operation {
         self.held_claim
     }
 
+    pub fn create_reassertion(&self) -> Option<Reassertion> {
+        Some(Reassertion {
+            claim: self.held_claim?,
+            has_sent_store: matches!(self.goal, Goal::Save(_)),
+        })
+    }
+
     pub fn get_followers(&self) -> &[NodeId] {
         &self.followers
     }
@@ -104,14 +111,14 @@ impl Operation {
                 self.free_slot(context);
             }
         }
-        // Only a claim that is not synced can be unknown to a survivor.
+        // Only a claim that is not tracked can be unknown to a survivor.
         let may_have_run = context.topology.may_have_unknown_attempts(shard);
         let may_be_exhausted = may_have_run
             && matches!(
                 self.goal,
                 Goal::Claim {
                     attempt: MAX_ATTEMPTS..,
-                    sync_first: false
+                    is_long: false
                 }
             )
             && Rule::DoubtShortReruns.is_enforced();
@@ -124,15 +131,12 @@ impl Operation {
         let request = match self.goal {
             Goal::Lookup => Request::Lookup(ballot),
             // A second run may supersede a stored outcome, and no recovery may forget it.
-            Goal::Claim {
-                attempt,
-                sync_first,
-            } => Request::Claim {
+            Goal::Claim { attempt, is_long } => Request::Claim {
                 ballot,
                 attempt,
-                sync_first: sync_first || attempt > 1 || may_have_run,
+                is_tracked: is_long || attempt > 1 || may_have_run,
             },
-            Goal::Save(_) | Goal::Reset { .. } => Request::Prepare(ballot),
+            Goal::Save(_) | Goal::Reset { .. } => self.create_prepare(ballot),
         };
         self.broadcast_request(context, request);
     }
@@ -282,6 +286,13 @@ impl Operation {
                 .get_configuration(self.key.get_shard())
                 .number,
         )
+    }
+
+    fn create_prepare(&self, ballot: Ballot) -> Request {
+        Request::Prepare {
+            ballot,
+            is_holder: self.held_claim.is_some(),
+        }
     }
 
     fn broadcast_request(&mut self, context: &mut Context, request: Request) {

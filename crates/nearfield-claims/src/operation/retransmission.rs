@@ -1,6 +1,6 @@
 //! What an operation repeats or gives up when replicas stay silent or reconnect.
 
-use nearfield_control::NodeId;
+use nearfield_control::{NodeId, QUORUM};
 
 use super::{Action, Context, Operation, Phase, Timer};
 use crate::message::{ClaimMessage, HeldClaim, Request};
@@ -50,7 +50,7 @@ impl Operation {
             let request = ClaimMessage::Request(Request::Claim {
                 ballot,
                 attempt,
-                sync_first: attempt > 1,
+                is_tracked: attempt > 1,
             });
             let members = &context
                 .topology
@@ -81,12 +81,18 @@ impl Operation {
             return;
         };
         match (&round.request, round.timeout_count) {
+            // A replica with a slow disk abstains until its sync ends. A new round would wait again.
             (
                 Request::Claim {
-                    sync_first: false, ..
+                    is_tracked: false, ..
                 },
                 STALLED_ROUND_TIMEOUTS,
-            ) => {
+            ) if round
+                .iter_members()
+                .filter(|(_, vote)| vote.is_some())
+                .count()
+                < QUORUM =>
+            {
                 self.free_slot(context);
                 self.start_round(context);
             }

@@ -136,7 +136,7 @@ impl Round {
             Request::Lookup(_) | Request::Claim { .. } => {
                 find_saved_outcome(&votes).map(Decision::Saved)
             }
-            Request::Prepare(_) => decide_prepare(&votes, is_complete),
+            Request::Prepare { .. } => decide_prepare(&votes, is_complete),
             Request::Store { record, .. } if accepted_count >= QUORUM => {
                 let (source, _) = *votes.iter().find(|(_, vote)| **vote == Vote::Accepted)?;
                 Some(Decision::Saved(LocatedOutcome {

@@ -17,7 +17,7 @@ use crate::database::{Database, LogPosition, StorageResult};
 use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
-use crate::{Ballot, KeyMap, Storage, Table};
+use crate::{Ballot, KeyMap, Storage, SyncId, Table};
 
 /// An identity with unfinished claims. All of them are in memory.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +27,8 @@ struct Entry {
     outcome: Option<Arc<OutcomeRecord>>,
     /// Maintenance intervals since the entry was created or its holders were queried.
     age: u8,
+    /// The sync that makes `record` durable.
+    sync: SyncId,
 }
 
 impl Entry {
@@ -51,9 +53,9 @@ impl Entry {
 pub(crate) struct Replica<S> {
     pub database: Database<S>,
     entries: KeyMap<Entry>,
-    /// The entries in which this incarnation has granted a synced claim, each with the end of the
+    /// The entries in which this incarnation has granted a tracked claim, each with the end of the
     /// change log at its latest change.
-    synced_claims: BTreeMap<Key, LogPosition>,
+    tracked_claims: BTreeMap<Key, LogPosition>,
     /// The highest counter of any expired outcome. New claims must exceed it, so that a copy on a
     /// replica with a slow clock cannot override their outcomes.
     expired_counter: u64,
@@ -67,7 +69,7 @@ impl<S: Storage> Replica<S> {
         let mut replica = Self {
             database,
             entries: KeyMap::default(),
-            synced_claims: BTreeMap::new(),
+            tracked_claims: BTreeMap::new(),
             expired_counter: 0,
             expiry_start: 0,
         };
@@ -79,7 +81,7 @@ impl<S: Storage> Replica<S> {
                 Entry {
                     record,
                     outcome,
-                    age: 0,
+                    ..Entry::default()
                 },
             );
             // A crash may have separated the write of an outcome from the deletion of its record.
@@ -99,12 +101,12 @@ impl<S: Storage> Replica<S> {
             .map(|(key, entry)| (*key, &entry.record))
     }
 
-    /// Iterates over the records with synced claims that a peer with `cursor` may not have copied.
-    pub fn iter_synced_claims(
+    /// Iterates over the records with tracked claims that a peer with `cursor` may not have copied.
+    pub fn iter_tracked_claims(
         &self,
         cursor: Option<LogPosition>,
     ) -> impl Iterator<Item = (Key, &ClaimRecord)> {
-        self.synced_claims
+        self.tracked_claims
             .iter()
             .filter(move |(_, position)| Some(**position) >= cursor)
             .filter_map(|(key, _)| Some((*key, self.get_record(*key)?)))
@@ -153,7 +155,7 @@ impl<S: Storage> Replica<S> {
             }
             entry.age != 0 || entry.record.has_promise()
         });
-        self.synced_claims
+        self.tracked_claims
             .retain(|key, _| self.entries.contains_key(key));
         old_grants
     }
@@ -235,13 +237,14 @@ impl<S: Storage> Replica<S> {
         if entry.record.has_promise() {
             if entry.record != previous.record {
                 self.database.write(Table::Claims, &key.0, &entry.record)?;
+                entry.sync = self.database.get_next_sync();
             }
         } else if previous.record.has_promise() {
             self.database.delete(Table::Claims, &key.0)?;
         }
         if entry.record.is_empty() {
             slot.swap_remove();
-        } else if let Some(position) = self.synced_claims.get_mut(&key)
+        } else if let Some(position) = self.tracked_claims.get_mut(&key)
             && entry.record != previous.record
         {
             *position = self.database.get_log_end();

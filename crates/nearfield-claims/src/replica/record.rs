@@ -4,7 +4,7 @@ use nearfield_control::{ClusterMap, ConfigurationNumber, Incarnation};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::message::HeldClaim;
+use crate::message::{HeldClaim, Reassertion};
 use crate::rule::Rule;
 use crate::{Ballot, MAX_ATTEMPTS};
 
@@ -50,11 +50,15 @@ impl ClaimRecord {
     }
 
     pub fn get_promise(&self) -> Ballot {
+        self.iter_promises().max().unwrap_or(Ballot::ZERO)
+    }
+
+    fn iter_promises(&self) -> impl Iterator<Item = Ballot> {
         self.claims
             .iter()
             .filter(|claim| claim.state != ClaimState::Withdrawn)
             .map(|claim| claim.ballot)
-            .fold(self.promise_floor, Ballot::max)
+            .chain((self.promise_floor != Ballot::ZERO).then_some(self.promise_floor))
     }
 
     /// Iterates over the grants of live and dead holders.
@@ -104,8 +108,9 @@ impl ClaimRecord {
     /// Returns whether a round from before a survivor recovery may have saved an outcome.
     pub fn is_in_doubt(&self) -> bool {
         self.doubted_in > self.reasserted_in
-            && self.has_promise()
-            && self.get_promise().configuration < self.doubted_in
+            && self
+                .iter_promises()
+                .any(|promise| promise.configuration < self.doubted_in)
     }
 
     pub fn mark_in_doubt(&mut self, recovery: ConfigurationNumber) {
@@ -125,10 +130,12 @@ impl ClaimRecord {
         });
     }
 
-    pub fn reassert_claim(&mut self, claim: HeldClaim, recovery: ConfigurationNumber) {
+    pub fn reassert_claim(&mut self, reassertion: Reassertion, recovery: ConfigurationNumber) {
         if Rule::ReassertClaims.is_enforced() {
-            self.grant_claim(claim);
-            self.reasserted_in = self.reasserted_in.max(recovery);
+            self.grant_claim(reassertion.claim);
+            if !reassertion.has_sent_store || !Rule::StoreKeepsDoubt.is_enforced() {
+                self.reasserted_in = self.reasserted_in.max(recovery);
+            }
         }
     }
 

@@ -62,16 +62,26 @@ impl<S: Storage> Replica<S> {
         else {
             return Ok(None);
         };
+        if vote == Vote::Accepted && request.is_tracked_claim() {
+            self.tracked_claims.insert(key, self.database.get_log_end());
+        }
+        // Coordinators take a vote as proof that this replica knows of a claim or an outcome.
+        let get_record_sync = || {
+            self.entries
+                .get(&key)
+                .map(|entry| entry.sync)
+                .unwrap_or_default()
+        };
         let sync = match (request, &vote) {
-            (_, Vote::Accepted) if request.is_synced_claim() => {
-                self.synced_claims.insert(key, self.database.get_log_end());
+            (Request::Prepare { .. }, Vote::Empty { .. } | Vote::Outcome { .. }) => {
                 self.database.schedule_sync()
             }
-            (Request::Prepare(_), Vote::Empty { .. } | Vote::Outcome { .. }) => {
-                self.database.schedule_sync()
-            }
-            (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
-                self.database.recent_writes.get_sync(key)
+            (Request::Store { .. }, Vote::Accepted | Vote::Refused { .. })
+            | (_, Vote::Outcome { .. }) => self.database.recent_writes.get_sync(key),
+            (_, Vote::Accepted | Vote::Held(_) | Vote::Refused { .. })
+                if request.is_tracked_claim() || Rule::SyncGrants.is_enforced() =>
+            {
+                get_record_sync()
             }
             _ => SyncId::default(),
         };
@@ -134,8 +144,8 @@ impl Entry {
                 self.record.grant_claim(HeldClaim { ballot, attempt });
                 Vote::Accepted
             }
-            Request::Prepare(_) if is_below_promise => refusal,
-            Request::Prepare(_) => {
+            Request::Prepare { .. } if is_below_promise => refusal,
+            Request::Prepare { .. } => {
                 self.record.raise_promise(ballot);
                 self.report_outcome()
                     .unwrap_or(Vote::Empty { dead_attempt })
@@ -170,7 +180,7 @@ impl Entry {
         if request.is_store() {
             return None;
         }
-        let is_prepare = matches!(request, Request::Prepare(_));
+        let is_prepare = matches!(request, Request::Prepare { .. });
         if let Some(holder) = self
             .record
             .find_other_holder(conditions.map, request.get_ballot().owner)
@@ -178,7 +188,15 @@ impl Entry {
         {
             return Some(Vote::Held(holder));
         }
-        if conditions.has_missing_disks && self.record.is_in_doubt() {
+        // Only the holder's outcome can be on the missing disks, so it may store that again.
+        let passes_doubt = matches!(
+            request,
+            Request::Prepare {
+                is_holder: true,
+                ..
+            }
+        ) && Rule::HolderPassesDoubt.is_enforced();
+        if conditions.has_missing_disks && self.record.is_in_doubt() && !passes_doubt {
             return Some(Vote::InDoubt);
         }
         if is_prepare || self.outcome.as_ref()?.is_tombstone() {

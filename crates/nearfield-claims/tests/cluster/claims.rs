@@ -43,7 +43,6 @@ fn simultaneous_claims_on_every_node_run_once() {
 fn start_hedging_cluster(hedge_delay_ms: u64) -> Cluster {
     let settings = Settings {
         hedge_delay: Duration::from_millis(hedge_delay_ms),
-        ..Settings::default()
     };
     Cluster::start_with_settings(3, settings, 0)
 }
@@ -127,9 +126,10 @@ fn hedged_store_turns_to_the_third_replica_when_a_disk_stalls() {
 #[test]
 fn outcome_is_reported_only_after_two_syncs() {
     let mut cluster = Cluster::start(3);
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.wait_until(1, |cluster| cluster.history.count_executions(1) == 1);
     cluster.nodes[1].is_sync_stalled = true;
     cluster.nodes[2].is_sync_stalled = true;
-    cluster.start_call(Call::Claim, 0, 1);
     cluster.run_for_millis(100);
     cluster.start_call(Call::Claim, 1, 1);
     cluster.run_for_millis(8000);
@@ -219,29 +219,30 @@ fn two_crashed_attempts_exhaust_an_identity_until_it_is_reset() {
 }
 
 #[test]
-fn attempts_count_across_power_losses_once_their_grants_are_synced() {
-    for (sync_grants_first, age_millis) in [(true, 0), (false, 80)] {
-        let mut cluster = Cluster::start_with_settings(
-            3,
-            Settings {
-                sync_grants_first,
-                ..Settings::default()
-            },
-            0,
-        );
-        cluster.function.runtime = Duration::from_millis(500);
-        for execution_count in [1, 2] {
-            cluster.start_call(Call::Claim, 0, 1);
-            cluster.wait_until(1, |cluster| {
-                cluster.history.count_executions(1) == execution_count
-            });
-            cluster.run_for_millis(age_millis);
-            (0..3).for_each(|node| cluster.cut_power(node, 0));
-            (0..3).for_each(|node| cluster.start_node(node));
-            cluster.wait_until_replicated();
-        }
-        cluster.expect_failure(0, 1, FailureReason::Exhausted);
+fn attempts_count_across_power_losses_at_the_start_of_each_run() {
+    let mut cluster = Cluster::start(3);
+    cluster.function.runtime = Duration::from_millis(500);
+    for execution_count in [1, 2] {
+        cluster.start_call(Call::Claim, 0, 1);
+        cluster.wait_until(1, |cluster| {
+            cluster.history.count_executions(1) == execution_count
+        });
+        (0..3).for_each(|node| cluster.cut_power(node, 0));
+        (0..3).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
     }
+    cluster.expect_failure(0, 1, FailureReason::Exhausted);
+}
+
+#[test]
+fn claim_waits_for_slow_syncs_without_starting_over() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|node| cluster.nodes[node].is_sync_stalled = true);
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.run_for_millis(1500);
+    assert_eq!(cluster.history.count_executions(1), 0);
+    (0..3).for_each(|node| cluster.nodes[node].is_sync_stalled = false);
+    assert!(matches!(cluster.finish_call(0, 1), Event::Saved { .. }));
 }
 
 #[test]

@@ -10,8 +10,6 @@ pub struct History {
     executors: BTreeMap<u32, Vec<Incarnation>>,
     pub outcomes: BTreeMap<u32, Outcome>,
     pub dead_incarnations: BTreeSet<Incarnation>,
-    /// Set by a power loss, which may forget unsynced grants.
-    pub may_forget_attempts: bool,
 }
 
 impl History {
@@ -29,7 +27,7 @@ impl History {
         );
         executors.push(executor);
         assert!(
-            executors.len() <= MAX_ATTEMPTS.into() || self.may_forget_attempts,
+            executors.len() <= MAX_ATTEMPTS.into(),
             "request {request} has run on {executors:?}"
         );
     }

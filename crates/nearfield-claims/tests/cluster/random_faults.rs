@@ -43,7 +43,6 @@ fn run_seed(seed: u64) {
     let mut cluster = Cluster::start_with_settings(
         node_count,
         Settings {
-            sync_grants_first: seed.is_multiple_of(3),
             hedge_delay: Duration::from_millis(seed / 4 % 4 * 2),
         },
         seed,

@@ -1,6 +1,6 @@
 //! The loss of one, two or all three replicas of a shard.
 
-use nearfield_claims::{FailureReason, MemoryStorage, Table};
+use nearfield_claims::{Event, FailureReason, MemoryStorage, Table};
 use nearfield_control::Operation;
 
 use crate::harness::{Call, Cluster};
@@ -325,4 +325,50 @@ fn two_of_three_disks_recover_after_the_repair_delay() {
 
     cluster.wait_until(60, |cluster| cluster.get_engine(0).is_ready());
     cluster.expect_outcomes(Call::Lookup, 0, 0..100);
+}
+
+/// Returns a scenario in which a reader has reported request 0 from the lost nodes, whose live
+/// executor has heard no acknowledgement and cannot reach the survivor with its store.
+fn start_with_unacknowledged_store() -> Scenario {
+    let mut scenario = Scenario::assign_roles(Cluster::start(12));
+    let replicas = scenario.cluster.get_replicas(0);
+    let reader = scenario.non_replica;
+    scenario.non_replica = (0..12).rfind(|node| !replicas.contains(node)).unwrap();
+    let (cluster, executor) = (&mut scenario.cluster, scenario.non_replica);
+    cluster.start_execution(executor, 0, 1);
+    cluster.run_for_millis(900);
+    let blocked_links = &mut cluster.network.blocked_links;
+    blocked_links.insert((executor, scenario.survivor));
+    blocked_links.extend(scenario.lost_nodes.map(|node| (node, executor)));
+    blocked_links.extend(scenario.lost_nodes.map(|node| (node, scenario.survivor)));
+    cluster.run_for_millis(150);
+    cluster.expect_outcome(Call::Lookup, reader, 0);
+    scenario.kill_lost_nodes();
+    scenario.cluster.network.close_connections(executor);
+    scenario
+}
+
+#[test]
+fn executor_that_reasserts_after_its_store_leaves_the_identity_in_doubt() {
+    let mut scenario = start_with_unacknowledged_store();
+    let (cluster, executor) = (&mut scenario.cluster, scenario.non_replica);
+    cluster.wait_until(40, |cluster| cluster.get_copyset(0).is_sealed());
+    cluster.run_for_millis(1000);
+    cluster.restart_node(executor);
+    cluster.network.blocked_links.clear();
+    scenario.wait_for_recovery(5);
+    scenario
+        .cluster
+        .expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
+}
+
+#[test]
+fn executor_stores_its_outcome_again_although_the_identity_is_in_doubt() {
+    let mut scenario = start_with_unacknowledged_store();
+    scenario
+        .cluster
+        .wait_until(40, |cluster| cluster.get_copyset(0).is_sealed());
+    scenario.cluster.network.blocked_links.clear();
+    let event = scenario.cluster.finish_call(scenario.non_replica, 0);
+    assert!(matches!(event, Event::Saved { .. }), "{event:?}");
 }

@@ -80,7 +80,7 @@ impl<S: Storage> Engine<S> {
         };
         let records = self
             .replica
-            .iter_synced_claims(cursor)
+            .iter_tracked_claims(cursor)
             .filter(|(key, _)| shards.iter().any(|range| range.contains(&key.get_shard())));
         Ok(CatchUpMessage::Listing {
             listing,

@@ -16,7 +16,7 @@ use nearfield_wire::{Key, Time};
 use super::Engine;
 use super::gaps::SurvivorCheck;
 use crate::database::{LogPosition, StorageResult};
-use crate::message::{HeldClaim, Message, StepMessage};
+use crate::message::{Message, Reassertion, StepMessage};
 use crate::topology::has_enough_sources;
 use crate::{Event, Storage, SyncId};
 
@@ -29,7 +29,7 @@ enum Work {
         /// The sync that makes the complete merge durable.
         sync: Option<SyncId>,
     },
-    Reassert(Vec<(Key, HeldClaim)>),
+    Reassert(Vec<(Key, Reassertion)>),
 }
 
 struct Task {
@@ -191,7 +191,7 @@ impl<S: Storage> Engine<S> {
                     .iter()
                     .filter(|(key, _)| copyset.shards.contains(&key.get_shard()));
                 let claims: Vec<_> = operations
-                    .filter_map(|(key, entry)| Some((*key, entry.operation.get_held_claim()?)))
+                    .filter_map(|(key, entry)| Some((*key, entry.operation.create_reassertion()?)))
                     .collect();
                 let receivers = next
                     .receivers

@@ -50,7 +50,6 @@ impl Cluster {
             node_count,
             Settings {
                 hedge_delay: Duration::from_millis(4),
-                ..Settings::default()
             },
             0,
         )
@@ -175,7 +174,6 @@ impl Cluster {
     pub fn cut_power(&mut self, index: usize, surviving_write_count: usize) {
         self.kill_node(index);
         self.nodes[index].disk.lose_power(surviving_write_count);
-        self.history.may_forget_attempts = !self.settings.sync_grants_first;
     }
 
     pub fn set_isolated(&mut self, index: usize, is_isolated: bool) {
