@@ -4,6 +4,7 @@ mod change_log;
 mod identity;
 mod outcomes;
 mod recent_writes;
+mod salvage;
 mod segments;
 
 use std::ops::ControlFlow;
@@ -16,6 +17,7 @@ use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::get_first_key;
 use recent_writes::RecentWrites;
+pub use salvage::repair_salvaged_outcomes;
 
 use crate::{Storage, StorageError, SyncId, Table};
 

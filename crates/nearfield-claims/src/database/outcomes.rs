@@ -17,7 +17,7 @@ pub(crate) fn get_first_key(shard: Shard) -> Key {
     Key(key)
 }
 
-fn encode_expiry_key(expires_at: u64, key: Key) -> ExpiryKey {
+pub(super) fn encode_expiry_key(expires_at: u64, key: Key) -> ExpiryKey {
     let mut bytes = [0; 40];
     bytes[..8].copy_from_slice(&expires_at.to_be_bytes());
     bytes[8..].copy_from_slice(&key.0);

@@ -13,7 +13,7 @@ use crate::{Storage, Table};
 const MARKER_TAG: u8 = MetadataTag::UnreferencedBody as u8;
 const MARKER_KEY_BYTES: usize = 59;
 
-fn encode_segment_key(key: Key, body: SegmentedBody, index: u32) -> Vec<u8> {
+pub(super) fn encode_segment_key(key: Key, body: SegmentedBody, index: u32) -> Vec<u8> {
     let origin = body.origin;
     [
         &key.0[..],

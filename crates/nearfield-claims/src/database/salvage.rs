@@ -1,0 +1,149 @@
+//! Restores the invariants of outcomes that were copied out of a corrupt store.
+
+use std::ops::ControlFlow;
+
+use nearfield_wire::Key;
+
+use super::outcomes::encode_expiry_key;
+use super::segments::encode_segment_key;
+use super::{StorageResult, read_value};
+use crate::outcome::OutcomeRecord;
+use crate::{Storage, Table};
+
+const KEY_BYTES: usize = size_of::<Key>();
+const BATCH_SIZE: usize = 4096;
+
+/// Deletes the outcomes that do not decode or lack a segment, and the segments without an outcome.
+/// Rebuilds the expiry index. Returns the number of outcomes that remain.
+///
+/// `sync` must make all earlier writes durable. It is called after each batch of writes.
+pub fn repair_salvaged_outcomes<S: Storage>(
+    storage: &mut S,
+    mut sync: impl FnMut(&mut S) -> StorageResult,
+) -> StorageResult<u64> {
+    let mut outcome_count = 0;
+    visit_keys(storage, Table::Outcomes, &mut sync, |storage, key| {
+        let Some((key, record)) = read_complete_outcome(storage, key)? else {
+            return storage.delete(Table::Outcomes, key);
+        };
+        outcome_count += 1;
+        record.header.expires_at.map_or(Ok(()), |expires_at| {
+            storage.put(Table::Expiry, &encode_expiry_key(expires_at, key), &[])
+        })
+    })?;
+    visit_keys(storage, Table::Segments, &mut sync, |storage, key| {
+        if is_segment_referenced(storage, key)? {
+            return Ok(());
+        }
+        storage.delete(Table::Segments, key)
+    })?;
+    Ok(outcome_count)
+}
+
+fn read_complete_outcome(
+    storage: &impl Storage,
+    key: &[u8],
+) -> StorageResult<Option<(Key, OutcomeRecord)>> {
+    let value = storage.get(Table::Outcomes, key)?.unwrap_or_default();
+    let (Ok(key), Ok(record)) = (
+        key.try_into().map(Key),
+        postcard::from_bytes::<OutcomeRecord>(&value),
+    ) else {
+        return Ok(None);
+    };
+    if let Some(body) = record.get_segmented_body() {
+        for index in 0..body.count_segments() {
+            let segment_key = encode_segment_key(key, body, index);
+            if storage.get(Table::Segments, &segment_key)?.is_none() {
+                return Ok(None);
+            }
+        }
+    }
+    Ok(Some((key, record)))
+}
+
+fn is_segment_referenced(storage: &impl Storage, segment_key: &[u8]) -> StorageResult<bool> {
+    let (Some(key), Some(index)) = (
+        segment_key.first_chunk::<KEY_BYTES>(),
+        segment_key.last_chunk(),
+    ) else {
+        return Ok(false);
+    };
+    let record: Option<OutcomeRecord> = read_value(storage, Table::Outcomes, key)?;
+    let body = record.and_then(|record| record.get_segmented_body());
+    let index = u32::from_be_bytes(*index);
+    Ok(body.is_some_and(|body| encode_segment_key(Key(*key), body, index) == segment_key))
+}
+
+fn visit_keys<S: Storage>(
+    storage: &mut S,
+    table: Table,
+    sync: &mut impl FnMut(&mut S) -> StorageResult,
+    mut visit: impl FnMut(&mut S, &[u8]) -> StorageResult,
+) -> StorageResult {
+    let mut start = Vec::new();
+    loop {
+        let mut keys = Vec::new();
+        storage.scan(table, &start, &[u8::MAX; 65], &mut |key, _| {
+            keys.push(key.to_vec());
+            if keys.len() < BATCH_SIZE {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        })?;
+        keys.iter().try_for_each(|key| visit(storage, key))?;
+        sync(storage)?;
+        match keys.pop() {
+            Some(last_key) => start = [&last_key[..], &[0]].concat(),
+            None => return Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use nearfield_wire::IdentityRef;
+
+    use super::*;
+    use crate::limits::SEGMENT_BYTES;
+    use crate::outcome::OutcomeHeader;
+    use crate::{Ballot, MemoryStorage, OutcomeKind};
+
+    /// Stores an outcome of three segments, of which only `segment_count` exist.
+    fn put_outcome(storage: &mut MemoryStorage, key: Key, segment_count: u32) {
+        let header = OutcomeHeader {
+            ballot: Ballot::ZERO,
+            kind: OutcomeKind::Result,
+            attempt: 1,
+            expires_at: Some(7),
+        };
+        let identity = IdentityRef {
+            function: b"f",
+            version: b"1",
+            params: &[0xa0],
+        };
+        let content = Bytes::from(vec![0; 3 * SEGMENT_BYTES]);
+        let record = OutcomeRecord::new(header, identity.to_identity(), &content);
+        let value = postcard::to_stdvec(&record).unwrap();
+        storage.put(Table::Outcomes, &key.0, &value).unwrap();
+        for index in 0..segment_count {
+            let segment_key = encode_segment_key(key, record.get_segmented_body().unwrap(), index);
+            storage.put(Table::Segments, &segment_key, b"x").unwrap();
+        }
+    }
+
+    #[test]
+    fn only_complete_outcomes_remain_and_they_still_expire() {
+        let mut storage = MemoryStorage::new();
+        put_outcome(&mut storage, Key([1; 32]), 3);
+        put_outcome(&mut storage, Key([2; 32]), 2);
+        storage.put(Table::Outcomes, &[3; 32], &[0xff]).unwrap();
+        assert_eq!(repair_salvaged_outcomes(&mut storage, |_| Ok(())), Ok(1));
+        let entry_counts = [Table::Outcomes, Table::Segments, Table::Expiry]
+            .map(|table| storage.get_entry_count(table));
+        assert_eq!(entry_counts, [1, 3, 1]);
+        assert!(storage.get(Table::Outcomes, &[1; 32]).unwrap().is_some());
+    }
+}
