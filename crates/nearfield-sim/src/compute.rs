@@ -7,6 +7,7 @@ use nearfield_checker::ExecutionRecord;
 use nearfield_claims::{ResetResult, StorageError, SyncId};
 use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, ExitReason};
 use nearfield_wire::{Identity, Outbox, Shard, Time};
+use rand::Rng;
 
 use crate::disk::Disk;
 use crate::faults::Trigger;
@@ -134,7 +135,7 @@ impl Simulation {
             });
         }
         while let Some(shard) = self.get_compute_process_mut(host).finished_shards.pop() {
-            self.fire_trigger(Trigger::ExecutionEnd, shard, Some(host));
+            self.fire_trigger(Trigger::ExecutionEnd, Some(shard), Some(host));
         }
         if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
             let delay = extra_delay
@@ -142,10 +143,21 @@ impl Simulation {
                     .timeline
                     .draw_duration(0.000_1..=self.scenario.max_sync_seconds);
             self.schedule_for_process(host, delay, move |simulation| {
-                simulation.hosts[host].disk.complete_sync(id);
-                simulation.push_input(host, Input::SyncCompleted(id));
+                simulation.finish_sync(host, id)
             });
         }
+    }
+
+    /// A failed sync ends the process, and may have lost any suffix of the unsynced writes.
+    fn finish_sync(&mut self, host: HostId, id: SyncId) {
+        let disk = self.hosts[host].disk.clone();
+        if disk.are_syncs_failing() && self.timeline.rng.random() {
+            self.exit_process(host, "failed sync");
+            return disk.lose_unsynced_writes(&mut self.timeline.rng);
+        }
+        disk.complete_sync(id);
+        self.push_input(host, Input::SyncCompleted(id));
+        self.fire_trigger(Trigger::Sync, None, Some(host));
     }
 
     fn start_execution(&mut self, host: HostId, execution: &Execution) {
@@ -160,7 +172,6 @@ impl Simulation {
             process,
             started_us,
         });
-        self.record_unsynced_attempt(host, execution_id, execution);
         self.recorder.coverage.increment(
             "execution",
             if execution.attempt == 1 {
@@ -181,7 +192,7 @@ impl Simulation {
             .functions
             .insert(execution.id, function);
         self.push_input(host, Input::AdvanceExecution(execution.id));
-        self.fire_trigger(Trigger::ExecutionStart, shard, Some(host));
+        self.fire_trigger(Trigger::ExecutionStart, Some(shard), Some(host));
         self.schedule_grantor_loss(execution.identity.compute_key());
     }
 

@@ -173,8 +173,7 @@ impl Simulation {
                 self.check_fencing(self.network.resolve_address(&node.address));
             }
             for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
-                self.record_recovery_from_disks(copyset);
-                self.fire_trigger(Trigger::Seal, copyset.shards.start, None);
+                self.fire_trigger(Trigger::Seal, Some(copyset.shards.start), None);
                 self.schedule_calls_during_seal();
                 self.recorder.coverage.increment(
                     "reconfiguration",

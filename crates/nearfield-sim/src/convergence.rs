@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_control::NodeState;
+use nearfield_control::{NodeState, Operation};
 use nearfield_wire::{Key, Role, Shard};
 
 use crate::host::{HostId, Process};
@@ -58,6 +58,27 @@ impl Simulation {
         });
     }
 
+    /// In a cluster so small that nodes witness their own leases, two lost nodes could be renewing
+    /// each other's. Only an operator can declare them dead.
+    fn confirm_unprovable_deaths(&mut self) {
+        let map = self.consensus.get_map();
+        let unprovable = map.iter_records().filter(|record| {
+            !map.is_live(record.incarnation)
+                && record
+                    .witness_sets
+                    .iter()
+                    .any(|set| set.members.contains(&record.incarnation))
+        });
+        let nodes =
+            Vec::from_iter(unprovable.map(|record| map[record.incarnation.node].name.clone()));
+        if nodes.len() >= 2 {
+            self.recorder.coverage.increment("operator", "confirm-dead");
+            for node in nodes {
+                self.submit_operation(Operation::ConfirmDead { node });
+            }
+        }
+    }
+
     /// Requests every identity once more, and checks the tables and the whole history.
     pub fn verify_final_state(&mut self) {
         self.faults.exit_count_at_recovery = Some(self.recorder.history.exits.len());
@@ -85,9 +106,9 @@ impl Simulation {
                 .check_idle()
                 .and_then(|()| simulation.check_membership())
         });
-        self.exclude_erased_outcomes();
         self.wait_until("every outcome is replicated", Self::check_replication);
 
+        self.check_edge_replies();
         self.check_promises();
     }
 

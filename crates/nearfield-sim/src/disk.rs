@@ -24,6 +24,9 @@ struct DiskState {
     ever_synced_outcomes: BTreeSet<Key>,
     is_syncing: bool,
     extra_sync_delay: Duration,
+    are_syncs_failing: bool,
+    /// Earlier synced states.
+    backups: Vec<MemoryStorage>,
     /// The number of writes that succeed before one fails.
     writes_until_error: Option<u32>,
 }
@@ -69,7 +72,7 @@ impl Disk {
     }
 
     /// Keeps a random prefix of the unsynced writes.
-    pub fn lose_power(&self, rng: &mut SmallRng) {
+    pub fn lose_unsynced_writes(&self, rng: &mut SmallRng) {
         let state = &mut *self.0.borrow_mut();
         let surviving_count = if rng.random() {
             0
@@ -83,11 +86,29 @@ impl Disk {
             .extend(keys.filter(|key| contains_outcome(&state.content, key)));
     }
 
-    /// Returns the synced content, as a block-level backup would.
-    pub fn take_snapshot(&self) -> MemoryStorage {
-        let mut content = self.0.borrow().content.clone();
+    /// Copies the synced content, as a block-level backup would.
+    pub fn take_backup(&self) {
+        let mut state = self.0.borrow_mut();
+        let mut content = state.content.clone();
         content.lose_power(0);
-        content
+        state.backups.push(content);
+    }
+
+    /// Returns one of the backups, most often a recent one.
+    pub fn choose_backup(&self, rng: &mut SmallRng) -> MemoryStorage {
+        let backups = &self.0.borrow().backups;
+        let index = rng
+            .random_range(0..backups.len())
+            .max(rng.random_range(0..backups.len()));
+        backups[index].clone()
+    }
+
+    pub fn set_syncs_failing(&self, are_failing: bool) {
+        self.0.borrow_mut().are_syncs_failing = are_failing;
+    }
+
+    pub fn are_syncs_failing(&self) -> bool {
+        self.0.borrow().are_syncs_failing
     }
 
     /// The host must be powered off.

@@ -18,7 +18,6 @@ use crate::scenario::choose_value;
 use crate::timeline::Timeline;
 
 pub const FUNCTION_NAMES: [&str; 2] = ["/simulated/short", "/simulated/long"];
-pub const SHORT_FUNCTION_INDEX: u16 = 0;
 pub const FUNCTION_VERSION: &str = "1";
 /// The function that is declared in each of `VERSIONS`.
 pub const VERSIONED_FUNCTION: &str = "/simulated/versioned";
@@ -72,6 +71,22 @@ pub fn draw_request(
         blob,
     );
     (request, is_long.into())
+}
+
+/// Draws a request without blobs, which usually ends in a small result within a round of faults.
+pub fn draw_small_request(timeline: &mut Timeline, serial_number: usize) -> (Request, u16) {
+    let is_long = timeline.rng.random_ratio(1, 4);
+    let max_seconds = choose_value(&mut timeline.rng, &[0.04, 0.04, 0.04, 1.0, 25.0]);
+    let params = json!({
+        "serial_number": serial_number,
+        "runtime_us": timeline.draw_duration(0.001..=max_seconds).as_micros() as u64,
+        "stall_us": 0,
+        "result_bytes": 64,
+        "ending": if timeline.rng.random_ratio(1, 12) { "error" } else { "result" },
+        "image": [],
+    });
+    let request = Request::new(FUNCTION_NAMES[usize::from(is_long)], params.to_string());
+    (request.expect("the request is valid"), is_long.into())
 }
 
 /// Sometimes returns one of a few blobs, so that different identities share transfers.

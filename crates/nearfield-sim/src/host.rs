@@ -45,6 +45,8 @@ pub enum Input {
     Open(FaceId),
     /// Whole frames, and the time at which they would have arrived without a fault.
     Frames(FaceId, Vec<u8>, Time),
+    /// A frame that a message filter has held back.
+    DelayedFrame(FaceId, Vec<u8>),
     Close(FaceId),
     /// SIGTERM.
     Drain,
@@ -89,6 +91,8 @@ pub struct Host {
     pub pause_count: u32,
     /// The number of reasons for which no supervisor starts a process.
     pub outage_count: u32,
+    /// When the last fault that stops or partitions the host ends.
+    pub isolation_end: Time,
     pub disk: Disk,
     /// The host locks in the node's data directory. The last belongs to the current boot.
     pub host_locks: Vec<HostLockId>,
@@ -106,6 +110,7 @@ impl Host {
             immediate_timeout_count: 0,
             pause_count: 0,
             outage_count: 0,
+            isolation_end: Time::ZERO,
             disk: Disk::default(),
             host_locks: Vec::new(),
             traffic: Traffic::default(),

@@ -1,5 +1,7 @@
 //! Starts and ends processes, as their drivers and supervisors do on real hosts.
 
+use std::time::Duration;
+
 use nearfield_checker::{ProcessExit, ProcessId};
 use nearfield_client::{Device, DeviceConfig, Edge, select_edges};
 use nearfield_compute::ComputeConfig;
@@ -61,6 +63,10 @@ impl Simulation {
             return;
         }
         host.start_count += 1;
+        if host.start_count > 1 {
+            self.recorder.replies.draining_routers.remove(&id);
+            self.record_edge_fault(id, Duration::ZERO);
+        }
         let peer = self.peers[id].clone();
         trace!(self, "process {} starts", peer.name);
         let mut process = match peer.role {
@@ -131,15 +137,19 @@ impl Simulation {
         Process::Router(Forwarder::new(config, ()).into())
     }
 
-    fn create_device(&self, host: HostId) -> Process {
-        let (devices, edges) = (
-            self.list_hosts(Role::Device),
-            &self.peers[self.list_hosts(Role::Edge)],
-        );
+    /// Lists the edge routers of the device on `host`, in order of preference.
+    pub fn list_device_edges(&self, host: HostId) -> Vec<HostId> {
+        let (devices, edges) = (self.list_hosts(Role::Device), self.list_hosts(Role::Edge));
         let preferred = (host - devices.start) * edges.len() / devices.len();
-        let names = select_edges(preferred, edges.len())
+        let indexes = select_edges(preferred, edges.len()).into_iter();
+        indexes.map(|index| edges.start + index).collect()
+    }
+
+    fn create_device(&self, host: HostId) -> Process {
+        let names = self
+            .list_device_edges(host)
             .into_iter()
-            .map(|index| &edges[index].name);
+            .map(|edge| &self.peers[edge].name);
         let edges = names
             .map(|name| Edge {
                 name: name.clone(),

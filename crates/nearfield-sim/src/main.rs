@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use indicatif::ProgressBar;
 use nearfield_sim::scale::measure_control_traffic;
-use nearfield_sim::{Coverage, Suite, run_suite_seed};
+use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
 use rayon::prelude::*;
 
 #[derive(Parser)]
@@ -20,12 +20,28 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value = "faults")]
         suite: Suite,
+        /// Remove this safety rule
+        #[arg(long)]
+        mutation: Option<Mutation>,
     },
     /// Run one seed and print every event
     Replay {
         seed: u64,
         #[arg(long, default_value = "faults")]
         suite: Suite,
+        /// Remove this safety rule
+        #[arg(long)]
+        mutation: Option<Mutation>,
+    },
+    /// Remove one safety rule at a time, and find a seed that fails without it
+    Mutate {
+        /// Default: every rule
+        mutations: Vec<Mutation>,
+        /// Seeds to try for each rule and suite
+        #[arg(long, default_value_t = 10_000)]
+        seed_count: u64,
+        #[arg(long = "suite", default_values = ["interleavings", "faults"])]
+        suites: Vec<Suite>,
     },
     /// Measure control traffic per node, with four routers per compute node
     Scale {
@@ -41,8 +57,20 @@ fn main() -> ExitCode {
             count,
             first_seed,
             suite,
-        } => sweep_seeds(suite, first_seed, count),
-        Command::Replay { seed, suite } => run_suite_seed(suite, seed, true).failure.is_none(),
+            mutation,
+        } => sweep_seeds(suite, mutation, first_seed, count),
+        Command::Replay {
+            seed,
+            suite,
+            mutation,
+        } => run_mutated_seed(suite, seed, mutation, true)
+            .failure
+            .is_none(),
+        Command::Mutate {
+            mutations,
+            seed_count,
+            suites,
+        } => detect_mutations(mutations, &suites, seed_count),
         Command::Scale { sizes } => {
             sizes
                 .into_iter()
@@ -57,14 +85,37 @@ fn main() -> ExitCode {
     }
 }
 
-fn sweep_seeds(suite: Suite, first_seed: u64, count: u64) -> bool {
+fn detect_mutations(mut mutations: Vec<Mutation>, suites: &[Suite], seed_count: u64) -> bool {
+    std::panic::set_hook(Box::new(|_| {}));
+    if mutations.is_empty() {
+        mutations = Mutation::list_all();
+    }
+    let mut detected_count = 0;
+    for mutation in &mutations {
+        let Some(detection) = mutation.find_detection(suites, seed_count) else {
+            println!("{mutation:<30} not detected in {seed_count} seeds");
+            continue;
+        };
+        detected_count += 1;
+        let failure = detection.report.failure.unwrap_or_default();
+        let summary = failure.lines().next().unwrap_or_default();
+        println!(
+            "{mutation:<30} {:?} seed {}: {summary:.100}",
+            detection.suite, detection.seed
+        );
+    }
+    println!("{detected_count} of {} detected", mutations.len());
+    detected_count == mutations.len()
+}
+
+fn sweep_seeds(suite: Suite, mutation: Option<Mutation>, first_seed: u64, count: u64) -> bool {
     // Each failure is printed once, with its seed.
     std::panic::set_hook(Box::new(|_| {}));
     let (start, progress) = (Instant::now(), ProgressBar::new(count));
     let reports: Vec<_> = (first_seed..first_seed.saturating_add(count))
         .into_par_iter()
         .map(|seed| {
-            let report = run_suite_seed(suite, seed, false);
+            let report = run_mutated_seed(suite, seed, mutation, false);
             if let Some(failure) = &report.failure {
                 progress.suspend(|| {
                     println!(
@@ -72,9 +123,6 @@ fn sweep_seeds(suite: Suite, first_seed: u64, count: u64) -> bool {
                         report.simulated_time
                     )
                 });
-            }
-            for name in report.coverage.iter_names("exception") {
-                progress.suspend(|| println!("seed {seed} needs an exception: {name}"));
             }
             progress.inc(1);
             report

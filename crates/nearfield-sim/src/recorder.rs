@@ -1,14 +1,17 @@
 //! Records what devices see, and checks the properties that need a view of the whole cluster.
 
+use std::time::Duration;
+
 use nearfield_checker::{History, IdentityId, Outcome, RequestRecord};
 use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
 use nearfield_wire::{ErrorCode, Failure, Role, Time};
 
 use crate::Coverage;
 use crate::activation::FIRST_VERSIONED_CALL_ID;
+use crate::faults::Trigger;
 use crate::function::{has_stall, parse_error, parse_result};
 use crate::host::{HostId, Process};
-use crate::promises::Exceptions;
+use crate::replies::Replies;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::uploads::Uploads;
@@ -20,7 +23,10 @@ pub struct Recorder {
     pub coverage: Coverage,
     /// A hash of every delivered frame and its time.
     pub fingerprint: u64,
-    pub exceptions: Exceptions,
+    /// The longest time for which a fault has delayed a progress report. A report's age leaves that
+    /// time out, so a device can believe that progress is more recent than it is.
+    pub max_progress_delay: Duration,
+    pub replies: Replies,
     pub uploads: Uploads,
     /// By call ID, the resends to another edge router that have not been answered.
     resend_counts: Vec<u32>,
@@ -83,7 +89,10 @@ impl Simulation {
                 }
                 Event::Reply { id, reply, origin } => {
                     // The edge router still owes its own reply to a call that the device ended.
-                    resend_counts[id as usize] += u32::from(origin != ReplyOrigin::Network);
+                    if origin != ReplyOrigin::Network {
+                        resend_counts[id as usize] += 1;
+                        self.check_device_timeout(id);
+                    }
                     self.handle_reply(id as usize, reply);
                 }
             }
@@ -155,6 +164,7 @@ impl Simulation {
         let compute_hosts = &self.hosts[self.list_hosts(Role::Compute)];
         let subject = &mut self.workload.subjects[subject_index];
         if !std::mem::replace(&mut subject.is_saved, true) {
+            let shard = subject.key.get_shard();
             let copy_count = compute_hosts
                 .iter()
                 .filter(|host| host.disk.has_ever_synced(&subject.key))
@@ -164,6 +174,7 @@ impl Simulation {
                 "P3: a device saw the outcome of {:?} with {copy_count} synced copies",
                 subject.key
             );
+            self.fire_trigger(Trigger::FirstReply, Some(shard), None);
         }
     }
 

@@ -9,6 +9,7 @@ use nearfield_wire::Time;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::mutation::{Mutation, with_removed_rule};
 use crate::planned;
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
@@ -30,11 +31,6 @@ pub struct Coverage(BTreeMap<(&'static str, &'static str), u64>);
 impl Coverage {
     pub(crate) fn increment(&mut self, category: &'static str, name: &'static str) {
         *self.0.entry((category, name)).or_default() += 1;
-    }
-
-    pub fn iter_names(&self, category: &str) -> impl Iterator<Item = &'static str> {
-        let keys = self.0.keys().filter(move |key| key.0 == category);
-        keys.map(|(_, name)| *name)
     }
 
     pub fn get_count(&self, category: &'static str, name: &'static str) -> u64 {
@@ -71,6 +67,8 @@ pub enum Suite {
     Attempts,
     /// Random faults aimed at uploads, while several zones call each request with its own blob
     Uploads,
+    /// Random loss and delay of single replica messages, with faults aimed at protocol steps
+    Interleavings,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
 }
@@ -82,23 +80,37 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Report {
 
 /// Runs the scenario that `seed` selects. With `is_tracing`, prints every event to standard output.
 pub fn run_suite_seed(suite: Suite, seed: u64, is_tracing: bool) -> Report {
+    run_mutated_seed(suite, seed, None, is_tracing)
+}
+
+/// Like [`run_suite_seed`], but the system has the defect `mutation`.
+pub fn run_mutated_seed(
+    suite: Suite,
+    seed: u64,
+    mutation: Option<Mutation>,
+    is_tracing: bool,
+) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let scenario = match suite {
+    let mut scenario = match suite {
         Suite::Faults | Suite::Versions => Scenario::generate_random(&mut rng),
         Suite::Attempts => Scenario::generate_with_grantor_losses(&mut rng),
         Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
+        Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
     };
+    scenario.drops_replies = mutation == Some(Mutation::DropReplies);
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
     let run_suite = || match suite {
-        Suite::Faults | Suite::Attempts | Suite::Uploads => simulation.run_scenario(),
+        Suite::Faults | Suite::Attempts | Suite::Uploads | Suite::Interleavings => {
+            simulation.run_scenario()
+        }
         Suite::Versions => {
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();
         }
         Suite::Planned => simulation.run_planned_operations(),
     };
-    let failure = catch_unwind(AssertUnwindSafe(run_suite))
+    let failure = with_removed_rule(mutation, || catch_unwind(AssertUnwindSafe(run_suite)))
         .err()
         .map(|payload| {
             let literal = payload

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::faults::FaultKind;
+use crate::faults::{FaultKind, Interleavings};
 use crate::network::NetworkModel;
 
 #[derive(Clone, Debug)]
@@ -46,6 +46,9 @@ pub struct Scenario {
     pub grantor_loss_count: usize,
     /// Every request has its own blob, and bursts of calls are larger.
     pub has_contended_uploads: bool,
+    pub interleavings: Option<Interleavings>,
+    /// Edge routers lose some of their replies, which the run must detect.
+    pub drops_replies: bool,
     /// If false, even a busy reply fails the run.
     pub allows_failures: bool,
 }
@@ -75,6 +78,8 @@ impl Scenario {
             fault_count: 0,
             grantor_loss_count: 0,
             has_contended_uploads: false,
+            interleavings: None,
+            drops_replies: false,
             allows_failures: true,
         }
     }
@@ -119,7 +124,7 @@ impl Scenario {
     fn draw_settings(&mut self, rng: &mut SmallRng) {
         self.compute.slots = choose_value(rng, &[1, 2, 8]);
         self.compute.long_slots = choose_value(rng, &[1, 4]);
-        self.compute.sync_grants_first = rng.random();
+        self.compute.sync_grants_first = true;
         self.control.copyset_width = choose_value(rng, &[2, 4, self.control.copyset_width]);
         self.control.repair_delay /= choose_value(rng, &[1, 12, 60]);
         self.router_limits.content_store_bytes = choose_value(rng, &[0, 0, 1 << 12, 1 << 20]);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use nearfield_wire::{Endpoint, Peer, Role, Time, tlv};
+use nearfield_wire::{Endpoint, Peer, Role, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -13,12 +13,13 @@ use crate::activation::Activations;
 use crate::consensus::Consensus;
 use crate::controller::handle_consensus_input;
 use crate::faults::FaultState;
+use crate::frames::Link;
 use crate::host::{Host, HostId, Input, Process, list_peers, with_endpoint};
 use crate::network::{HostOutbox, Network};
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
 use crate::timeline::{Event, Timeline};
-use crate::trace::{describe_frame, trace};
+use crate::trace::trace;
 use crate::workload::Workload;
 
 /// The time from an event to the batch that handles it. Events within it share the batch.
@@ -208,30 +209,22 @@ impl Simulation {
                     .handle_open(now, face, peer, out));
             }
             (Some(Input::Frames(face, frames, due_time)), process) => {
-                self.recorder.fingerprint =
-                    compute_hash((self.recorder.fingerprint, time, &frames));
-                let mut remaining = frames.as_slice();
-                while let Some(sender) = out.find_sender(face).filter(|_| !remaining.is_empty()) {
-                    let frame = tlv::get_frame_length(remaining)
-                        .and_then(|length| remaining.split_off(..length))
-                        .expect("endpoints send whole frames");
-                    trace!(self at time, "{} -> {name}: {}", self.peers[sender].name, describe_frame(frame));
-                    self.recorder
-                        .exceptions
-                        .record_delay(frame, time - due_time);
-                    let roles = [sender, host].map(|host| self.peers[host].role);
-                    self.recorder
-                        .uploads
-                        .record_frame(sender, host, roles, frame);
-                    self.hosts[host].traffic.record_frame(frame);
-                    self.hosts[sender].traffic.record_frame(frame);
-                    with_endpoint!(&mut *process, |endpoint| endpoint
-                        .handle_frame(now, face, frame, out));
+                self.receive_frames(host, process, face, &frames, due_time)
+            }
+            (Some(Input::DelayedFrame(face, frame)), process) => {
+                if let Some(sender) = self.network.find_sender(host, face) {
+                    let link = Link {
+                        sender,
+                        receiver: host,
+                        face,
+                    };
+                    self.deliver_frame(link, process, &frame);
                 }
             }
             (Some(Input::Close(face)), process) => {
                 if let Some(remote) = out.release_face(face) {
                     trace!(self at time, "{name} closes a face to {}", self.peers[remote].name);
+                    self.recorder.replies.record_close(host, remote);
                     with_endpoint!(process, |endpoint| endpoint.handle_close(now, face, out));
                 }
             }
@@ -239,7 +232,10 @@ impl Simulation {
                 self.recorder.record_send(id, time, &request);
                 device.submit(now, id, *request, out);
             }
-            (Some(Input::Drain), Process::Router(router)) => router.start_drain(now, out),
+            (Some(Input::Drain), Process::Router(router)) => {
+                self.recorder.replies.draining_routers.insert(host);
+                router.start_drain(now, out)
+            }
             (Some(Input::Drain), Process::Compute(process)) => process.node.start_drain(now, out),
             (Some(Input::Reset(identity)), Process::Compute(process)) => {
                 process.start_reset(now, &identity)
@@ -263,6 +259,6 @@ impl Simulation {
     }
 }
 
-fn compute_hash(value: impl Hash) -> u64 {
+pub fn compute_hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }

@@ -73,7 +73,7 @@ pub fn draw_unique_blob(rng: &mut SmallRng, serial_number: usize) -> Blob {
 impl Simulation {
     pub fn fire_upload_triggers(&mut self) {
         while let Some((key, puller)) = self.recorder.uploads.new_pulls.pop() {
-            self.fire_trigger(Trigger::UploadStart, key.get_shard(), Some(puller));
+            self.fire_trigger(Trigger::UploadStart, Some(key.get_shard()), Some(puller));
         }
     }
 

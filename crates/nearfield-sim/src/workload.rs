@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use nearfield_checker::IdentityId;
 use nearfield_client::Request;
-use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
-use nearfield_wire::{BlobReference, Failure, Identity, IdentityRef, Key, Role};
+use nearfield_wire::{Failure, Identity, IdentityRef, Key, Role};
 use rand::Rng;
 
 use crate::function::{FUNCTION_VERSION, draw_request};
@@ -48,6 +47,17 @@ pub struct Workload {
     pub unfinished_count: usize,
 }
 
+pub fn to_wire_identity(request: &Request) -> Identity {
+    request.with_wire_params(|params| {
+        IdentityRef {
+            function: request.get_function().as_bytes(),
+            version: FUNCTION_VERSION.as_bytes(),
+            params,
+        }
+        .to_identity()
+    })
+}
+
 impl Simulation {
     pub fn schedule_workload(&mut self) {
         for _ in 0..self.scenario.identity_count {
@@ -79,22 +89,7 @@ impl Simulation {
             params_sha256: request.get_params_sha256(),
             function,
         };
-        let params = request.get_canonical_params();
-        let reference = BlobReference {
-            sha256: identity.params_sha256,
-            length: params.len() as u32,
-        }
-        .encode();
-        let wire_identity = IdentityRef {
-            function: request.get_function().as_bytes(),
-            version: FUNCTION_VERSION.as_bytes(),
-            params: if params.len() > MAX_INLINE_PARAMS_BYTES {
-                &reference
-            } else {
-                params
-            },
-        }
-        .to_identity();
+        let wire_identity = to_wire_identity(&request);
         let key = wire_identity.compute_key();
         trace!(
             self,

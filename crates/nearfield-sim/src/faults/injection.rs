@@ -29,7 +29,15 @@ impl Simulation {
             ],
         );
         let duration = self.timeline.draw_duration(minimum..=maximum);
-        self.apply_fault(kind, targets, duration);
+        match kind {
+            FaultKind::TwoReplicaLoss => self.inject_two_replica_loss(shard, executor),
+            FaultKind::ReplicaFaults => self.inject_replica_faults(shard),
+            FaultKind::OneWayLink => self.inject_one_way_links(shard, executor, duration),
+            FaultKind::SitePowerLoss => self.inject_site_power_loss(duration),
+            _ => return self.apply_fault(kind, targets, duration),
+        }
+        trace!(self, "fault {kind:?} in shard {shard}");
+        self.recorder.coverage.increment("fault", kind.into());
     }
 
     pub(super) fn apply_fault(
@@ -44,6 +52,15 @@ impl Simulation {
             Vec::from_iter(targets.iter().map(|&host| &self.peers[host].name))
         );
         self.recorder.coverage.increment("fault", kind.into());
+        if matches!(
+            kind,
+            FaultKind::Kill | FaultKind::Pause | FaultKind::Partition
+        ) {
+            for &host in &targets {
+                let end = &mut self.hosts[host].isolation_end;
+                *end = (*end).max(self.timeline.now + duration);
+            }
+        }
         match kind {
             FaultKind::CrashingRequest => {}
             FaultKind::Partition
@@ -51,6 +68,9 @@ impl Simulation {
             | FaultKind::PartialPartition
             | FaultKind::ControllerPartition => self.partition_hosts(kind, &targets, duration),
             FaultKind::PacketLoss => {
+                for edge in self.list_hosts(Role::Edge) {
+                    self.record_edge_fault(edge, duration);
+                }
                 self.network.loss_probability =
                     choose_value(&mut self.timeline.rng, &[0.03, 0.1, 0.3]);
                 self.schedule_fault_step(duration, |simulation| {
@@ -100,14 +120,21 @@ impl Simulation {
                 disk.set_writes_until_error(Some(self.timeline.rng.random_range(0..12)));
                 self.schedule_fault_step(duration, move |_| disk.set_writes_until_error(None));
             }
+            (FaultKind::FailedSync, _) => {
+                disk.set_syncs_failing(true);
+                let duration = duration.min(Duration::from_secs(10));
+                self.schedule_fault_step(duration, move |_| disk.set_syncs_failing(false));
+            }
             (FaultKind::EmptyDisk, Role::Compute) => {
                 self.replace_disk(host, MemoryStorage::new(), duration);
             }
             (FaultKind::OldDisk, Role::Compute) => {
-                let (backup, age) = (
-                    disk.take_snapshot(),
-                    self.timeline.draw_duration(0.02..=20.0),
-                );
+                let mut age = Duration::ZERO;
+                if self.timeline.rng.random_ratio(1, 3) {
+                    disk.take_backup();
+                    age = self.timeline.draw_duration(0.02..=20.0);
+                }
+                let backup = disk.choose_backup(&mut self.timeline.rng);
                 self.schedule_fault_step(age, move |simulation| {
                     simulation.replace_disk(host, backup, duration);
                 });
@@ -165,7 +192,9 @@ impl Simulation {
 
     fn cut_power(&mut self, host: HostId, duration: Duration) {
         self.end_process(host, "power loss", false);
-        self.lose_unsynced_writes(host);
+        self.hosts[host]
+            .disk
+            .lose_unsynced_writes(&mut self.timeline.rng);
         self.hosts[host].reboot(&mut self.timeline);
         let boot_time = self.timeline.draw_duration(0.0..=2.0);
         self.start_outage(host, duration + boot_time);
@@ -189,12 +218,12 @@ impl Simulation {
         }
         self.cut_power(host, duration);
         self.hosts[host].disk.replace_content(content);
-        self.recorder.exceptions.record_disk_loss(host, ..);
         self.hosts[host].disk.set_full(false);
         true
     }
 
     fn pause_host(&mut self, host: HostId, duration: Duration) {
+        self.record_edge_fault(host, duration);
         self.hosts[host].pause_count += 1;
         self.schedule_fault_step(duration, move |simulation| {
             simulation.hosts[host].pause_count -= 1;
@@ -206,6 +235,7 @@ impl Simulation {
     fn inject_connection_faults(&mut self, host: HostId) {
         for socket in self.network.list_open_sockets(host, None) {
             let stall = self.timeline.draw_duration(0.0..=1.9);
+            self.record_edge_fault(host, stall);
             self.network.stall_socket(&mut self.timeline, socket, stall);
             self.schedule_fault_step(stall, |_| {});
             if self.timeline.rng.random() {
@@ -237,7 +267,16 @@ impl Simulation {
                 _ => true,
             })
             .collect();
+        self.block_paths(paths, duration);
+    }
+
+    pub(super) fn block_paths(&mut self, paths: Vec<(HostId, HostId)>, duration: Duration) {
         for &(from, to) in &paths {
+            for (host, remote) in [(from, to), (to, from)] {
+                if self.peers[remote].role == Role::Device {
+                    self.record_edge_fault(host, duration);
+                }
+            }
             self.network.block_path(&mut self.timeline, from, to);
         }
         self.schedule_fault_step(duration, |simulation| {

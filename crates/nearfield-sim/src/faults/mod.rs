@@ -2,14 +2,20 @@
 
 mod grantors;
 mod injection;
+mod interleavings;
+mod messages;
+mod replicas;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use nearfield_claims::MessageKind;
 use nearfield_wire::{Role, Shard};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+pub use self::interleavings::Interleavings;
+use self::messages::MessageFilters;
 use crate::host::HostId;
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
@@ -25,7 +31,13 @@ pub enum FaultKind {
     Kill,
     /// The host falls silent, loses unsynced writes and reboots.
     PowerLoss,
+    /// Every node loses power at once.
+    SitePowerLoss,
     Pause,
+    /// Two replicas of one shard are lost for longer than a lease.
+    TwoReplicaLoss,
+    /// Each replica of one shard has another fault.
+    ReplicaFaults,
     /// SIGTERM, followed by a restart.
     Drain,
     /// A request crashes every node that runs it.
@@ -34,6 +46,8 @@ pub enum FaultKind {
     Partition,
     /// The targets lose one direction to all other hosts.
     OneWayPartition,
+    /// A few links among an executor and its replicas lose one direction.
+    OneWayLink,
     /// The targets lose a random subset of their directed paths.
     PartialPartition,
     /// The targets lose only the controllers, so their leases depend on their witnesses.
@@ -46,6 +60,8 @@ pub enum FaultKind {
     SlowDisk,
     FullDisk,
     WriteError,
+    /// Half of the syncs fail.
+    FailedSync,
     /// The disk is restored from a backup.
     OldDisk,
     EmptyDisk,
@@ -69,6 +85,44 @@ pub enum Trigger {
     ExecutionStart,
     ExecutionEnd,
     Seal,
+    /// A message of the Replica channel arrives.
+    Message(MessageKind),
+    /// A disk completes a sync, which its process has yet to handle.
+    Sync,
+    /// A device receives the first outcome of an identity.
+    FirstReply,
+}
+
+/// Repetition gives weight.
+const TRIGGERS: &[Trigger] = &[
+    Trigger::UploadStart,
+    Trigger::ExecutionStart,
+    Trigger::ExecutionStart,
+    Trigger::ExecutionEnd,
+    Trigger::ExecutionEnd,
+    Trigger::Seal,
+    Trigger::Seal,
+    Trigger::Message(MessageKind::Claim),
+    Trigger::Message(MessageKind::Granted),
+    Trigger::Message(MessageKind::Prepare),
+    Trigger::Message(MessageKind::Store),
+    Trigger::Message(MessageKind::Store),
+    Trigger::Message(MessageKind::Stored),
+    Trigger::Message(MessageKind::Release),
+    Trigger::Message(MessageKind::Reassert),
+    Trigger::Message(MessageKind::Step),
+    Trigger::Sync,
+    Trigger::FirstReply,
+    Trigger::FirstReply,
+];
+
+/// A fault that waits for its trigger.
+struct ArmedFault {
+    index: usize,
+    trigger: Trigger,
+    kind: FaultKind,
+    /// The shard to aim at if the trigger names none.
+    shard: Shard,
 }
 
 #[derive(Default)]
@@ -78,8 +132,8 @@ pub struct FaultState {
     /// Set once the faults have healed. Only a crashing request can cause a later exit.
     pub exit_count_at_recovery: Option<usize>,
     pub spare_hosts: Vec<HostId>,
-    /// Faults that wait for a [`Trigger`], each with its index.
-    armed: Vec<(usize, Trigger, FaultKind)>,
+    armed: Vec<ArmedFault>,
+    message_filters: MessageFilters,
     /// The hosts that have lost a disk since the cluster was last fully replicated.
     pub lost_disks: BTreeSet<HostId>,
 }
@@ -88,6 +142,10 @@ impl Simulation {
     /// Faults at random times seldom fall between two messages of one request. Each fault therefore
     /// follows a burst of calls closely, and often hits the replicas of that burst's identity.
     pub fn schedule_faults(&mut self) {
+        self.back_up_disks();
+        if self.scenario.interleavings.is_some() {
+            return self.run_interleaving_round(0);
+        }
         let (mut subject_index, mut delay) = (0, Duration::ZERO);
         for index in 0..self.scenario.fault_count {
             let kind = choose_value(&mut self.timeline.rng, &self.scenario.fault_kinds);
@@ -126,21 +184,20 @@ impl Simulation {
         }
         let triggers: &[Trigger] = match self.scenario.has_contended_uploads {
             true => &[Trigger::UploadStart],
-            false => &[
-                Trigger::UploadStart,
-                Trigger::ExecutionStart,
-                Trigger::ExecutionEnd,
-                Trigger::ExecutionEnd,
-                Trigger::Seal,
-            ],
+            false => TRIGGERS,
         };
         let trigger = choose_value(&mut self.timeline.rng, triggers);
-        self.faults.armed.push((index, trigger, kind));
+        self.faults.armed.push(ArmedFault {
+            index,
+            trigger,
+            kind,
+            shard,
+        });
         self.schedule_fault_step(TRIGGER_TIMEOUT, move |simulation| {
             if simulation
                 .faults
                 .armed
-                .extract_if(.., |fault| fault.0 == index)
+                .extract_if(.., |fault| fault.index == index)
                 .count()
                 > 0
             {
@@ -149,24 +206,34 @@ impl Simulation {
         });
     }
 
-    /// Injects some of the faults that wait for `trigger`, within about one round trip.
-    pub fn fire_trigger(&mut self, trigger: Trigger, shard: Shard, executor: Option<HostId>) {
-        let fired = Vec::from_iter(
-            self.faults
-                .armed
-                .extract_if(.., |fault| fault.1 == trigger && self.timeline.rng.random()),
-        );
-        for (.., kind) in fired {
-            // New claims then race with the step and with the fault.
-            let subject_index = self.create_subject(false);
-            self.schedule_burst(subject_index, Duration::ZERO);
-            let delay = self.timeline.draw_duration(
-                0.0..=2.0 * self.scenario.network.max_latency_seconds
-                    + self.scenario.max_sync_seconds,
+    /// Injects some of the faults that wait for `trigger`, at once or within about one round trip.
+    /// `host` took part in the step.
+    pub fn fire_trigger(&mut self, trigger: Trigger, shard: Option<Shard>, host: Option<HostId>) {
+        let fired = Vec::from_iter(self.faults.armed.extract_if(.., |fault| {
+            fault.trigger == trigger && self.timeline.rng.random()
+        }));
+        for fault in fired {
+            if self.scenario.interleavings.is_none() {
+                // New claims then race with the step and with the fault.
+                let subject_index = self.create_subject(false);
+                self.schedule_burst(subject_index, Duration::ZERO);
+            }
+            let round_trip_seconds =
+                2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
+            let max_seconds = choose_value(
+                &mut self.timeline.rng,
+                &[0.0, round_trip_seconds, round_trip_seconds],
             );
+            let delay = self.timeline.draw_duration(0.0..=max_seconds);
             self.schedule_fault_step(delay, move |simulation| {
-                simulation.inject_fault(kind, shard, executor)
+                simulation.inject_fault(fault.kind, shard.unwrap_or(fault.shard), host)
             });
+        }
+    }
+
+    fn back_up_disks(&self) {
+        for host in &self.hosts[self.list_hosts(Role::Compute)] {
+            host.disk.take_backup();
         }
     }
 
@@ -189,7 +256,11 @@ impl Simulation {
             .flatten()
             .next_back();
         let mut count = choose_value(&mut self.timeline.rng, &[1, 1, 1, 1, 2, 2, nodes.len()]);
-        let candidates: Vec<HostId> = match self.timeline.rng.random_range(0..18) {
+        let choices = match self.scenario.interleavings {
+            Some(_) => 2..10,
+            None => 0..18,
+        };
+        let candidates: Vec<HostId> = match self.timeline.rng.random_range(choices) {
             0..5 => self.list_replicas(shard),
             5..9 => Vec::from_iter(
                 executor.or(latest_executor.map(|execution| execution.process.node as HostId)),

@@ -153,6 +153,12 @@ impl Network {
         self.addresses[address]
     }
 
+    /// Returns the remote host of `face`, unless the process on `host` has closed it.
+    pub fn find_sender(&self, host: HostId, face: FaceId) -> Option<HostId> {
+        let face = self.interfaces[host].faces.get(face)?;
+        (!face.is_closed_by_process).then_some(face.remote)
+    }
+
     pub fn start_listening(&mut self, host: HostId) {
         self.interfaces[host].is_powered = true;
         self.interfaces[host].is_listening = true;

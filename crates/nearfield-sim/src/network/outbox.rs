@@ -34,12 +34,6 @@ impl HostOutbox<'_> {
         remote
     }
 
-    /// Returns the remote host of `face`, unless the process has closed it.
-    pub fn find_sender(&self, face: FaceId) -> Option<HostId> {
-        let face = &self.network.interfaces[self.host].faces[face];
-        (!face.is_closed_by_process).then_some(face.remote)
-    }
-
     /// Forgets a closed face. Returns its remote host if the handshake had completed.
     pub fn release_face(&mut self, id: FaceId) -> Option<HostId> {
         let interface = &mut self.network.interfaces[self.host];

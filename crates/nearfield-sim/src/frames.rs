@@ -1,0 +1,89 @@
+//! Delivers frames to processes, past the checkers and the faults that observe them.
+
+use std::time::Duration;
+
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{Channel, Endpoint, FaceId, Packet, Time, tlv};
+
+use crate::host::{HostId, Process, with_endpoint};
+use crate::network::HostOutbox;
+use crate::simulation::{Simulation, compute_hash};
+use crate::trace::{describe_frame, trace};
+
+/// The connection on which a frame arrives.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub sender: HostId,
+    pub receiver: HostId,
+    pub face: FaceId,
+}
+
+impl Simulation {
+    /// `due_time` is when `frames` would have arrived without a fault.
+    pub fn receive_frames(
+        &mut self,
+        receiver: HostId,
+        process: &mut Process,
+        face: FaceId,
+        frames: &[u8],
+        due_time: Time,
+    ) {
+        let time = self.timeline.now;
+        self.recorder.fingerprint = compute_hash((self.recorder.fingerprint, time, frames));
+        let mut remaining = frames;
+        while !remaining.is_empty()
+            && let Some(sender) = self.network.find_sender(receiver, face)
+        {
+            let frame = tlv::get_frame_length(remaining)
+                .and_then(|length| remaining.split_off(..length))
+                .expect("endpoints send whole frames");
+            let link = Link {
+                sender,
+                receiver,
+                face,
+            };
+            if !self.intercept_frame(link, frame) {
+                self.record_progress_delay(frame, time - due_time);
+                self.deliver_frame(link, process, frame);
+            }
+        }
+    }
+
+    pub fn deliver_frame(&mut self, link: Link, process: &mut Process, frame: &[u8]) {
+        let (sender, receiver) = (&self.peers[link.sender], &self.peers[link.receiver]);
+        trace!(
+            self,
+            "{} -> {}: {}",
+            sender.name,
+            receiver.name,
+            describe_frame(frame)
+        );
+        let roles = [sender.role, receiver.role];
+        self.recorder
+            .uploads
+            .record_frame(link.sender, link.receiver, roles, frame);
+        self.recorder.replies.record_frame(link, roles, frame);
+        for host in [link.sender, link.receiver] {
+            self.hosts[host].traffic.record_frame(frame);
+        }
+        let now = self.hosts[link.receiver]
+            .clock
+            .to_local_time(self.timeline.now);
+        let out = &mut HostOutbox {
+            host: link.receiver,
+            network: &mut self.network,
+            timeline: &mut self.timeline,
+        };
+        with_endpoint!(process, |endpoint| endpoint
+            .handle_frame(now, link.face, frame, out));
+    }
+
+    fn record_progress_delay(&mut self, frame: &[u8], delay: Duration) {
+        if delay > self.recorder.max_progress_delay
+            && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
+            && let Ok(LinkMessage::Progress(_)) = LinkMessage::decode(payload)
+        {
+            self.recorder.max_progress_delay = delay;
+        }
+    }
+}

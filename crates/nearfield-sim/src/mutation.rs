@@ -1,0 +1,95 @@
+//! Measures what the simulator can detect, by removing one safety rule at a time.
+
+use std::fmt;
+
+use rayon::prelude::*;
+use strum::VariantArray;
+
+use crate::report::{Report, Suite, run_mutated_seed};
+
+/// A defect that a run must detect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    ClaimRule(nearfield_claims::Rule),
+    ControlRule(nearfield_control::Rule),
+    /// Edge routers drop one reply in twenty.
+    DropReplies,
+}
+
+/// The first seed that fails with a mutation, and passes without it.
+#[derive(Debug)]
+pub struct Detection {
+    pub suite: Suite,
+    pub seed: u64,
+    pub report: Report,
+}
+
+impl Mutation {
+    pub fn list_all() -> Vec<Self> {
+        let claim_rules = nearfield_claims::Rule::VARIANTS.iter().copied();
+        let control_rules = nearfield_control::Rule::VARIANTS.iter().copied();
+        claim_rules
+            .map(Self::ClaimRule)
+            .chain(control_rules.map(Self::ControlRule))
+            .chain([Self::DropReplies])
+            .collect()
+    }
+
+    /// Runs the seeds below `seed_count` of each of `suites`, until one detects the mutation.
+    pub fn find_detection(self, suites: &[Suite], seed_count: u64) -> Option<Detection> {
+        let runs = (0..seed_count).flat_map(|seed| suites.iter().map(move |&suite| (suite, seed)));
+        let runs = Vec::from_iter(runs);
+        runs.chunks(16 * rayon::current_num_threads())
+            .find_map(|chunk| {
+                chunk.par_iter().find_map_first(|&(suite, seed)| {
+                    let report = run_mutated_seed(suite, seed, Some(self), false);
+                    (report.failure.is_some()
+                        && run_mutated_seed(suite, seed, None, false).failure.is_none())
+                    .then_some(Detection {
+                        suite,
+                        seed,
+                        report,
+                    })
+                })
+            })
+    }
+}
+
+/// Evaluates `run` with the rule of `mutation` removed on this thread.
+pub(crate) fn with_removed_rule<T>(mutation: Option<Mutation>, run: impl FnOnce() -> T) -> T {
+    let (claim_rule, control_rule) = match mutation {
+        Some(Mutation::ClaimRule(rule)) => (Some(rule), None),
+        Some(Mutation::ControlRule(rule)) => (None, Some(rule)),
+        Some(Mutation::DropReplies) | None => (None, None),
+    };
+    // While the checkers of one run wait for other threads, rayon may start another run on this one.
+    let outer_claim_rule = nearfield_claims::REMOVED_RULE.replace(claim_rule);
+    let outer_control_rule = nearfield_control::REMOVED_RULE.replace(control_rule);
+    let output = run();
+    nearfield_claims::REMOVED_RULE.set(outer_claim_rule);
+    nearfield_control::REMOVED_RULE.set(outer_control_rule);
+    output
+}
+
+impl fmt::Display for Mutation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&match self {
+            Self::ClaimRule(rule) => format!("{rule:?}"),
+            Self::ControlRule(rule) => format!("{rule:?}"),
+            Self::DropReplies => format!("{self:?}"),
+        })
+    }
+}
+
+impl std::str::FromStr for Mutation {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let mutations = Self::list_all();
+        let names = Vec::from_iter(mutations.iter().map(Self::to_string));
+        let index = names.iter().position(|known| known == name);
+        index
+            .map(|index| mutations[index])
+            .ok_or_else(|| format!("expected one of {}", names.join(", ")))
+    }
+}
