@@ -7,7 +7,6 @@
 mod control;
 mod demo;
 pub mod harness;
-mod host_tuning;
 mod inventory;
 mod isolation;
 mod overrides;

@@ -38,8 +38,6 @@ impl RunningCluster {
     pub fn start(arguments: &UpArguments, data_directory: &Path) -> Result<Self> {
         let mut ports = PortAllocator::new()?;
         let config = arguments.prepare_config(data_directory, &mut ports)?;
-        crate::host_tuning::tune_host(config.nodes.len())
-            .context("cannot set the scheduling policy")?;
         let mut cluster = Self {
             config: config.clone(),
             data_directory: data_directory.into(),

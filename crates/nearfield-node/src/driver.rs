@@ -7,7 +7,7 @@ use std::rc::Rc;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
 use nearfield_function::{Execution, Runner};
-use nearfield_server::{offload_work, spawn_task, yield_core_after_turn};
+use nearfield_server::{offload_work, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
@@ -102,9 +102,6 @@ impl Endpoint for Driver {
             }
         }
         self.node.handle_batch_end(now, out);
-        if (self.node.get_storage()).is_some_and(DiskStorage::take_segment_activity) {
-            yield_core_after_turn();
-        }
         while let Some(action) = self.node.poll_action() {
             self.perform_action(action);
         }
@@ -112,11 +109,5 @@ impl Endpoint for Driver {
 
     fn poll_timeout(&self) -> Option<Time> {
         self.node.poll_timeout()
-    }
-
-    fn count_pending_requests(&self) -> usize {
-        self.node
-            .get_executor()
-            .map_or(0, |executor| executor.count_jobs())
     }
 }

@@ -44,7 +44,6 @@ impl NodeTls {
         };
         let create_link_server = |verifier| {
             create_server(create_link_provider(), verifier).map(|mut config| {
-                config.enable_secret_extraction = true;
                 config.send_tls13_tickets = 0;
                 Arc::new(config)
             })
@@ -52,7 +51,7 @@ impl NodeTls {
         let no_verifier = WebPkiClientVerifier::no_client_auth();
         let client = start_client_config(roots)?;
         Ok(Self {
-            node_client: finish_client_config(
+            node_client: Arc::new(
                 client.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?,
             ),
             node_server: create_link_server(verifier)?,
@@ -63,7 +62,7 @@ impl NodeTls {
     }
 }
 
-/// The record layer of NDN links has only the cipher suite that TLS 1.3 makes mandatory.
+/// NDN links use the cipher suite that TLS 1.3 makes mandatory, which is also the fastest.
 fn create_link_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -86,14 +85,9 @@ fn start_client_config(
         .with_root_certificates(roots))
 }
 
-fn finish_client_config(mut config: ClientConfig) -> Arc<ClientConfig> {
-    config.enable_secret_extraction = true;
-    Arc::new(config)
-}
-
 /// Creates the configuration of a client that trusts only the cluster's authority.
 pub fn create_client_config(authority_pem: &str) -> Result<Arc<ClientConfig>, SecurityError> {
-    Ok(finish_client_config(
+    Ok(Arc::new(
         start_client_config(load_roots(authority_pem)?)?.with_no_client_auth(),
     ))
 }

@@ -18,7 +18,6 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::Listener;
 use nearfield_wire::{ErrorCode, Failure};
-use tokio_rustls::TlsAcceptor;
 
 pub use body::{
     Body, Request, Response, create_failure_response, create_json_response,
@@ -28,6 +27,7 @@ pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
+use crate::tls::accept_tls;
 use crate::{BoxedStream, Caller, NodeContext, Socket, spawn_task};
 
 /// Takes a JSON array of signed revocations.
@@ -109,8 +109,7 @@ impl Connection {
         let stream: BoxedStream = match &self.context.authenticator {
             None => Box::new(stream),
             Some(authenticator) => {
-                let accept =
-                    TlsAcceptor::from(authenticator.tls.http_server.clone()).accept(stream);
+                let accept = accept_tls(authenticator.tls.http_server.clone(), stream);
                 Box::new(Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??)
             }
         };

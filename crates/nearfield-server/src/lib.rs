@@ -11,6 +11,7 @@ pub mod http;
 mod node;
 mod offload;
 mod reactor;
+mod read_ahead;
 mod runtime;
 mod socket;
 mod tls;
@@ -24,8 +25,8 @@ pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{
-    Runtime, Task, consume_budget, create_runtime, request_batch_scheduling,
-    request_short_time_slice, sleep_until, spawn_scoped_task, spawn_task, yield_core_after_turn,
+    Runtime, Task, consume_budget, create_runtime, request_short_time_slice, sleep_until,
+    spawn_scoped_task, spawn_task,
 };
 pub use socket::{BoxedStream, Socket, Stream};
 pub use yielding_stream::{YieldingStream, grow_buffer};

@@ -132,7 +132,6 @@ pub fn run_node(
     reserve_descriptor_table(raise_file_limit()?)?;
     let context = NodeContext::load(arguments, roles)?;
     crate::request_short_time_slice();
-    crate::offload::install_yield_handler();
     create_runtime()?.block_on(main(context))
 }
 

@@ -1,14 +1,8 @@
-//! Keeps work on large buffers off the event loop. See `journal/http-uploads.md`.
-
-mod yield_timer;
+//! Keeps work on large buffers off the event loop.
 
 use nearfield_transfer::WorkSpawner;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::JoinHandle;
-
-use crate::runtime::request_batch_scheduling;
-pub(crate) use yield_timer::install_yield_handler;
 
 /// Parsing or hashing a larger buffer would delay the event loop by over about 0.1 ms.
 pub const MAX_EVENT_LOOP_BYTES: usize = 32 << 10;
@@ -25,7 +19,7 @@ pub async fn offload_work<T: Send + 'static>(
     let permit = PERMITS[usize::from(byte_count > LARGE_BUFFER_BYTES)]
         .acquire()
         .await;
-    let task = spawn_work(&Handle::current(), move || {
+    let task = tokio::task::spawn_blocking(move || {
         let _permit = permit;
         work()
     });
@@ -47,15 +41,5 @@ pub async fn offload_if_large<T: Send + 'static>(
 /// Returns a spawner onto the same threads, for a state machine that cannot await.
 pub fn create_work_spawner() -> WorkSpawner {
     let runtime = Handle::current();
-    WorkSpawner::new(move |work| drop(spawn_work(&runtime, work)))
-}
-
-fn spawn_work<T: Send + 'static>(
-    runtime: &Handle,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> JoinHandle<T> {
-    runtime.spawn_blocking(|| {
-        request_batch_scheduling();
-        yield_timer::run_with_yields(work)
-    })
+    WorkSpawner::new(move |work| drop(runtime.spawn_blocking(work)))
 }

@@ -3,7 +3,6 @@
 //! Each face has a task that reads it. One driver task runs after the readers that were ready
 //! together, ends the batch and writes each face once, so load turns into larger writes.
 
-mod batching;
 mod connections;
 mod framer;
 mod links;
@@ -19,13 +18,12 @@ use std::task::{Context, Poll, Waker};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
 
-use batching::Batching;
 pub use connections::Dialer;
 use framer::{Framer, FramerEvent};
 pub use links::Links;
 
 use crate::authenticator::Authenticator;
-use crate::runtime::{Timer, delay_next_poll};
+use crate::runtime::Timer;
 use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{Stream, Task, read_clock, spawn_scoped_task, spawn_task};
 
@@ -46,7 +44,6 @@ struct Core<E> {
     read_buffer: Box<[u8]>,
     /// The bytes of incomplete frames, over all faces.
     partial_frame_bytes: usize,
-    batching: Batching,
     /// `None` while the driver is scheduled.
     driver: Option<Waker>,
 }
@@ -75,7 +72,6 @@ impl<E: Endpoint + 'static> Reactor<E> {
             links: Links::default(),
             read_buffer,
             partial_frame_bytes: 0,
-            batching: Batching::default(),
             driver: None,
         };
         let authenticator = match &dialer {
@@ -217,7 +213,6 @@ impl<E: Endpoint + 'static> FaceReader<E> {
             links,
             read_buffer,
             partial_frame_bytes,
-            batching,
             ..
         } = core;
         links.register_task(face, context.waker());
@@ -234,32 +229,23 @@ impl<E: Endpoint + 'static> FaceReader<E> {
             }
             byte_count += input.filled().len();
             let now = read_clock();
-            framer.split_frames(input.filled(), partial_frame_bytes, |event| {
-                batching.count_frame();
-                match event {
-                    _ if links.get_open_stream(face).is_none() => {}
-                    FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                        reactor.handle_hello(&frame, links)
-                    }
-                    FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                        endpoint.handle_frame(now, face, frame, links)
-                    }
-                    FramerEvent::Frame(Cow::Owned(frame)) => {
-                        endpoint.handle_owned_frame(now, face, frame, links)
-                    }
-                    FramerEvent::Refused { .. } if is_node => links.close(face),
-                    FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
-                        framer::encode_refusal(buffer, head, &failure)
-                    }),
+            framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
+                _ if links.get_open_stream(face).is_none() => {}
+                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                    reactor.handle_hello(&frame, links)
                 }
+                FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                    endpoint.handle_frame(now, face, frame, links)
+                }
+                FramerEvent::Frame(Cow::Owned(frame)) => {
+                    endpoint.handle_owned_frame(now, face, frame, links)
+                }
+                FramerEvent::Refused { .. } if is_node => links.close(face),
+                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                    framer::encode_refusal(buffer, head, &failure)
+                }),
             });
-            if let Some(interval) =
-                batching.update_poll_interval(now, || endpoint.count_pending_requests())
-            {
-                delay_next_poll(interval);
-            }
         }
-        crate::yield_core_after_turn();
         Poll::Ready(true)
     }
 }

@@ -16,7 +16,6 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 pub use async_task::Task;
 use async_task::{ScheduleInfo, WithInfo};
@@ -25,8 +24,7 @@ use slab::Slab;
 use poller::Poller;
 pub(crate) use poller::{Direction, Registration};
 use queue::RunQueue;
-pub(crate) use scheduling::set_time_slice;
-pub use scheduling::{request_batch_scheduling, request_short_time_slice, yield_core_after_turn};
+pub use scheduling::request_short_time_slice;
 pub(crate) use timers::Timer;
 use timers::TimerQueue;
 pub use timers::sleep_until;
@@ -51,7 +49,6 @@ struct EventLoop {
     tasks: RefCell<Slab<Waker>>,
     /// What is left of the running task's [`TASK_BUDGET`].
     budget: Cell<u32>,
-    poll_delay: Cell<Option<Duration>>,
 }
 
 impl EventLoop {
@@ -103,7 +100,6 @@ pub fn create_runtime() -> io::Result<Runtime> {
             timers: timers.into(),
             tasks: RefCell::default(),
             budget: Cell::default(),
-            poll_delay: Cell::default(),
         }),
         background_handle: background.handle().clone(),
         background: Some(background).into(),
@@ -119,12 +115,10 @@ impl Runtime {
             queue,
             timers,
             budget,
-            poll_delay,
             ..
         } = &*self.event_loop;
         let (mut future, waker) = (pin!(future), Waker::from(queue.clone()));
         waker.wake_by_ref();
-        let mut turn_start = read_clock();
         loop {
             budget.set(TASK_BUDGET);
             if queue.take_main_wakeup()
@@ -136,16 +130,10 @@ impl Runtime {
                 budget.set(TASK_BUDGET);
                 task.run();
             }
-            scheduling::yield_core_if_requested();
             let may_block = queue.try_park();
-            if let Some(interval) = poll_delay.take()
-                && may_block
-            {
-                std::thread::sleep(turn_start + interval - read_clock());
-            }
             let may_block = may_block && timers.borrow_mut().try_arm_descriptor();
             poller.dispatch_events(may_block, || queue.unpark());
-            turn_start = read_clock();
+            let turn_start = read_clock();
             // Timers follow sockets, so that after a pause queued input precedes timeouts. A pause
             // may have begun after the poll, so an overdue timer costs another.
             if timers.borrow().has_overdue_timer(turn_start) {
@@ -183,11 +171,6 @@ impl Drop for Runtime {
             background.shutdown_background();
         }
     }
-}
-
-/// Lets events accumulate until `interval` after this turn began, unless a task has work left.
-pub(crate) fn delay_next_poll(interval: Duration) {
-    with_event_loop(|event_loop| event_loop.poll_delay.set(Some(interval)));
 }
 
 /// Yields now and then, so that a loop which always finds work does not starve the other tasks.

@@ -43,7 +43,6 @@ impl<S: Unpin> YieldingStream<S> {
     ) -> Poll<io::Result<usize>> {
         if self.byte_count >= BYTES_PER_TURN {
             self.byte_count = 0;
-            crate::yield_core_after_turn();
             context.waker().wake_by_ref();
             return Poll::Pending;
         }

@@ -1,12 +1,15 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
-mod allocator;
 mod credentials;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 use nearfield_security::SecurityError;
+
+// Its `no_thp` feature is on, because in a virtual machine faulting a huge page in can take 10 ms.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -47,10 +50,10 @@ fn main() -> ExitCode {
         Command::Local(command) => command.run(),
         Command::Monitor(command) => command.run(),
         Command::Bench(command) => command.run(),
-        Command::Node(command) => allocator::start_purge_thread().and_then(|()| command.run()),
+        Command::Node(command) => command.run(),
         Command::Function(command) => command.run(),
         Command::Controller(command) => command.run(),
-        Command::Router(command) => allocator::start_purge_thread().and_then(|()| command.run()),
+        Command::Router(command) => command.run(),
         Command::Deploy(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };

@@ -25,7 +25,7 @@ pub(crate) async fn accept_device(
             Caller::new_anonymous(&context.node, address),
         ));
     };
-    let (mut stream, _) = accept_tls(authenticator.tls.device_server.clone(), stream).await?;
+    let mut stream = accept_tls(authenticator.tls.device_server.clone(), stream).await?;
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
         return Err(io::Error::other("the peer is not a device"));
     };

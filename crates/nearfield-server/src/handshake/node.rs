@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::Hello;
 use crate::authenticator::Authenticator;
 use crate::socket::{NODE_SILENCE_TIMEOUT, connect_stream};
-use crate::tls::{TlsConnection, accept_tls, connect_tls};
+use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
 use crate::{BoxedStream, NodeContext, Socket, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
@@ -81,11 +81,11 @@ async fn exchange_plain_hellos(
 async fn exchange_tls_hellos(
     context: &NodeContext,
     authenticator: &Authenticator,
-    (mut stream, certificates): TlsConnection<Socket>,
+    mut stream: TlsStream<Socket>,
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()
-        .check_chain(certificates.as_deref())
+        .check_chain(get_peer_certificates(&stream))
         .map_err(io::Error::other)?;
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     certificate

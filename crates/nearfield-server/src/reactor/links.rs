@@ -255,7 +255,6 @@ impl Outbox for Links {
         };
         let mut frames = self.spare_buffers.pop().unwrap_or_default();
         write(&mut frames);
-        crate::yield_core_after_turn();
         link.bulk_bytes += frames.len();
         link.bulk.push_back(Bulk::Frames(frames));
         link.mark_dirty(face, &mut self.dirty);
