@@ -18,6 +18,7 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::Listener;
 use nearfield_wire::{ErrorCode, Failure};
+use tokio::net::TcpStream;
 
 pub use body::{
     Body, Request, Response, create_failure_response, create_json_response,
@@ -28,7 +29,7 @@ pub use refusal::Refusal;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
 use crate::tls::accept_tls;
-use crate::{BoxedStream, Caller, NodeContext, Socket, spawn_task};
+use crate::{BoxedStream, Caller, NodeContext, spawn_task};
 
 /// Takes a JSON array of signed revocations.
 pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
@@ -103,7 +104,7 @@ impl Connection {
 
     async fn serve<F: Future<Output = Response>>(
         &self,
-        stream: Socket,
+        stream: TcpStream,
         handler: &impl Fn(Request, Rc<Caller>) -> F,
     ) -> anyhow::Result<()> {
         let stream: BoxedStream = match &self.context.authenticator {

@@ -14,6 +14,7 @@ mod reactor;
 mod read_ahead;
 mod runtime;
 mod socket;
+mod time_slice;
 mod tls;
 mod yielding_stream;
 
@@ -25,8 +26,8 @@ pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{Dialer, Links, Reactor};
 pub use runtime::{
-    Runtime, Task, consume_budget, create_runtime, request_short_time_slice, sleep_until,
-    spawn_scoped_task, spawn_task,
+    Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
 };
-pub use socket::{BoxedStream, Socket, Stream};
+pub use socket::{BoxedStream, Stream};
+pub use time_slice::request_short_time_slice;
 pub use yielding_stream::{YieldingStream, grow_buffer};

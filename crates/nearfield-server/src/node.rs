@@ -132,7 +132,11 @@ pub fn run_node(
     reserve_descriptor_table(raise_file_limit()?)?;
     let context = NodeContext::load(arguments, roles)?;
     crate::request_short_time_slice();
-    create_runtime()?.block_on(main(context))
+    let runtime = create_runtime()?;
+    let outcome = runtime.block_on(main(context));
+    // A host name lookup cannot be cancelled, and must not delay the exit.
+    runtime.shutdown_background();
+    outcome
 }
 
 /// Logs JSON lines to standard error, at the level in `NEARFIELD_LOG` or else `info`.

@@ -6,6 +6,7 @@
 mod connections;
 mod framer;
 mod links;
+mod timer;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -17,13 +18,15 @@ use std::task::{Context, Poll, Waker};
 
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::task::coop::unconstrained;
+use tokio::task::yield_now;
 
 pub use connections::Dialer;
 use framer::{Framer, FramerEvent};
 pub use links::Links;
+use timer::Timer;
 
 use crate::authenticator::Authenticator;
-use crate::runtime::Timer;
 use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{Stream, Task, read_clock, spawn_scoped_task, spawn_task};
 
@@ -44,6 +47,7 @@ struct Core<E> {
     read_buffer: Box<[u8]>,
     /// The bytes of incomplete frames, over all faces.
     partial_frame_bytes: usize,
+    timer: Timer,
     /// `None` while the driver is scheduled.
     driver: Option<Waker>,
 }
@@ -65,13 +69,13 @@ impl<E> Clone for Reactor<E> {
 impl<E: Endpoint + 'static> Reactor<E> {
     /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
     pub fn new(endpoint: E, dialer: Dialer) -> Self {
-        let mut timer = Timer::default();
         let read_buffer = vec![0; BYTES_PER_TURN].into();
         let core = Core {
             endpoint,
             links: Links::default(),
             read_buffer,
             partial_frame_bytes: 0,
+            timer: Timer::new(),
             driver: None,
         };
         let authenticator = match &dialer {
@@ -85,10 +89,12 @@ impl<E: Endpoint + 'static> Reactor<E> {
             authenticator,
         }));
         let driver = reactor.clone();
-        spawn_task(poll_fn(move |context| {
-            driver.end_batch(context, &mut timer);
+        // tokio's budget would end a batch after 128 writes, and `Links` bounds the bytes instead.
+        spawn_task(unconstrained(poll_fn(move |context| {
+            driver.end_batch(context);
             Poll::<()>::Pending
-        }));
+        })));
+        spawn_task(reactor.clone().deliver_timeouts());
         spawn_task(reactor.clone().announce_revocations());
         reactor
     }
@@ -136,39 +142,41 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }
     }
 
-    fn end_batch(&self, context: &mut Context<'_>, timer: &mut Timer) {
+    async fn deliver_timeouts(self) {
+        loop {
+            poll_fn(|context| self.0.core.borrow_mut().timer.poll_expiry(context)).await;
+            // The runtime polls the sockets before it resumes this task. So after a pause of the
+            // process, which ends a wait with no events, queued input precedes the timeout.
+            yield_now().await;
+            self.with(|endpoint, now, links| {
+                if endpoint
+                    .poll_timeout()
+                    .is_some_and(|timeout| timeout <= now)
+                {
+                    endpoint.handle_timeout(now, links);
+                }
+            });
+        }
+    }
+
+    fn end_batch(&self, context: &mut Context<'_>) {
         let mut core = self.0.core.borrow_mut();
         let Core {
             endpoint,
             links,
+            timer,
             driver,
             ..
         } = &mut *core;
-        let mut now = read_clock();
-        loop {
-            endpoint.handle_batch_end(now, links);
-            if links.flush(now) {
-                context.waker().wake_by_ref();
-            }
-            let Some(deadline) = endpoint
-                .poll_timeout()
-                .into_iter()
-                .chain(links.get_lazy_deadline())
-                .min()
-            else {
-                break;
-            };
-            // Timeouts follow the timer, not the clock: after a pause, queued input is read first.
-            if timer.poll_expiry(context, deadline).is_pending() {
-                break;
-            }
-            now = read_clock();
-            if endpoint
-                .poll_timeout()
-                .is_some_and(|timeout| timeout <= now)
-            {
-                endpoint.handle_timeout(now, links);
-            }
+        let now = read_clock();
+        endpoint.handle_batch_end(now, links);
+        if links.flush(now) {
+            // The rest of a large transfer follows one poll of the sockets.
+            timer.expire_by(now, now);
+        }
+        let deadlines = [endpoint.poll_timeout(), links.get_lazy_deadline()];
+        if let Some(deadline) = deadlines.into_iter().flatten().min() {
+            timer.expire_by(read_clock(), deadline);
         }
         *driver = Some(context.waker().clone());
         let dial_requests = std::mem::take(&mut links.dial_requests);
@@ -190,9 +198,9 @@ struct FaceReader<E: Endpoint + 'static> {
 impl<E: Endpoint + 'static> FaceReader<E> {
     /// Reads in a task of its own, so that a frame does not poll whatever else the caller awaits.
     async fn read_until_closed(mut self) {
-        spawn_scoped_task(async move {
+        let _ = spawn_scoped_task(async move {
             while poll_fn(|context| self.poll_input(context)).await {
-                tokio::task::yield_now().await;
+                yield_now().await;
             }
         })
         .await;

@@ -2,19 +2,14 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
-use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-
-use crate::runtime::{Direction, Registration};
 
 /// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
 /// recovers from a partition sooner than TCP's exponential backoff, which could outlast a lease.
@@ -37,82 +32,6 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 pub type BoxedStream = Box<dyn Stream + Send>;
 
-/// A connected TCP or Unix socket. Only the runtime in which it was created may poll it.
-pub struct Socket(Registration);
-
-impl Socket {
-    /// `socket` must be non-blocking.
-    pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
-        Registration::new(socket.into()).map(Self)
-    }
-}
-
-impl AsyncRead for Socket {
-    #[inline]
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        self.0.poll_operation(context, Direction::Read, |socket| {
-            // SAFETY: `recv` writes only initialized bytes, the first `byte_count` of the slice.
-            let byte_count = unsafe {
-                let (_, byte_count) =
-                    rustix::net::recv(socket, buffer.unfilled_mut(), RecvFlags::empty())?;
-                buffer.assume_init(byte_count);
-                byte_count
-            };
-            buffer.advance(byte_count);
-            Ok(((), byte_count > 0 && buffer.remaining() > 0))
-        })
-    }
-}
-
-impl AsyncWrite for Socket {
-    #[inline]
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.0.poll_operation(context, Direction::Write, |socket| {
-            Ok((
-                rustix::net::send(socket, bytes, SendFlags::NOSIGNAL)?,
-                false,
-            ))
-        })
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        if let [bytes] = slices {
-            return self.poll_write(context, bytes);
-        }
-        self.0.poll_operation(context, Direction::Write, |socket| {
-            let control = &mut SendAncillaryBuffer::default();
-            Ok((
-                rustix::net::sendmsg(socket, slices, control, SendFlags::NOSIGNAL)?,
-                false,
-            ))
-        })
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(rustix::net::shutdown(&self.0, Shutdown::Write)?))
-    }
-}
-
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() {
         TcpSocket::new_v4()
@@ -134,7 +53,7 @@ fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
+fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<TcpStream> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -145,7 +64,7 @@ fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<
             .with_interval(silence_timeout / 2),
     )?;
     socket.set_tcp_user_timeout(Some(silence_timeout))?;
-    Socket::new(stream.into_std()?)
+    Ok(stream)
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -159,7 +78,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn accept_stream(
     listener: &TcpListener,
     silence_timeout: Duration,
-) -> (Socket, SocketAddr) {
+) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
@@ -179,7 +98,7 @@ pub(crate) async fn connect_stream(
     address: &str,
     source_ip: Option<IpAddr>,
     silence_timeout: Duration,
-) -> io::Result<Socket> {
+) -> io::Result<TcpStream> {
     let mut last_error = io::Error::other(format!("{address} resolves to no address"));
     for resolved in tokio::net::lookup_host(address).await? {
         let socket = create_socket(resolved)?;
@@ -207,7 +126,7 @@ mod tests {
             let address = listener.local_addr()?.to_string();
             let mut writer = connect_stream(&address, None, NODE_SILENCE_TIMEOUT).await?;
             let (mut reader, _) = accept_stream(&listener, NODE_SILENCE_TIMEOUT).await;
-            let buffer_bytes = SockRef::from(&reader.0).recv_buffer_size()?;
+            let buffer_bytes = SockRef::from(&reader).recv_buffer_size()?;
             assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
             writer.write_u8(7).await?;
             let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use nearfield_server::{Dialer, Reactor, Socket, create_runtime, spawn_task};
+use nearfield_server::{Dialer, Reactor, create_runtime, spawn_task};
 use nearfield_wire::{
     ChunkedData, Content, Data, Endpoint, FaceId, IdentityRef, Outbox, Peer, Signature, Time, tlv,
 };
@@ -161,7 +161,7 @@ fn input_that_arrived_during_a_pause_precedes_the_timeout() {
     run_with_reactor(async |reactor| {
         let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
         server.set_nonblocking(true).unwrap();
-        let server = Socket::new(server).unwrap();
+        let server = tokio::net::UnixStream::from_std(server).unwrap();
         let attached = reactor.clone();
         spawn_task(async move { attached.attach(server, &Peer::new_device("device")).await });
         wait_until(&reactor, |echo| !echo.faces.is_empty()).await;

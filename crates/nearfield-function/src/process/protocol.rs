@@ -3,11 +3,12 @@
 use std::io;
 
 use bytes::Bytes;
-use nearfield_server::{Socket, YieldingStream};
+use nearfield_server::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -47,11 +48,11 @@ impl From<io::Error> for ProtocolError {
 }
 
 pub(super) struct Connection {
-    socket: BufReader<YieldingStream<Socket>>,
+    socket: BufReader<YieldingStream<UnixStream>>,
 }
 
 impl Connection {
-    pub fn new(socket: Socket) -> Self {
+    pub fn new(socket: UnixStream) -> Self {
         Self {
             socket: BufReader::new(YieldingStream::new(socket)),
         }

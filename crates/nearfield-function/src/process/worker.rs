@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_server::{Socket, Task, spawn_scoped_task};
+use nearfield_server::{Task, spawn_scoped_task};
+use tokio::net::UnixStream;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -127,7 +128,7 @@ impl Worker {
 
 /// Makes stdin the protocol's socket, which leaves stdout and stderr free for any library to print
 /// to. Returns the node's end of the socket and of the pipe that those two share.
-fn redirect_streams(command: &mut Command) -> io::Result<(Socket, pipe::Receiver)> {
+fn redirect_streams(command: &mut Command) -> io::Result<(UnixStream, pipe::Receiver)> {
     let (node_socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
     let (output_reader, output_writer) = io::pipe()?;
     command
@@ -136,7 +137,7 @@ fn redirect_streams(command: &mut Command) -> io::Result<(Socket, pipe::Receiver
         .stderr(output_writer);
     node_socket.set_nonblocking(true)?;
     Ok((
-        Socket::new(node_socket)?,
+        UnixStream::from_std(node_socket)?,
         pipe::Receiver::from_owned_fd(output_reader.into())?,
     ))
 }

@@ -6,16 +6,17 @@ use std::net::SocketAddr;
 use nearfield_config::Listener;
 use nearfield_security::{SecurityError, get_role_name};
 use nearfield_wire::{Failure, Role};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
 use crate::tls::{ClientTls, accept_tls};
-use crate::{BoxedStream, Caller, NodeContext, Socket};
+use crate::{BoxedStream, Caller, NodeContext};
 
 pub(crate) async fn accept_device(
     context: &NodeContext,
-    stream: Socket,
+    stream: TcpStream,
     address: SocketAddr,
 ) -> io::Result<(BoxedStream, Caller)> {
     let is_open = context.node.open_listeners.contains(&Listener::Ndn);

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use nearfield_security::{NodeCertificate, get_role_name};
 use nearfield_wire::{Peer, Sha256Digest};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Hello;
 use crate::authenticator::Authenticator;
 use crate::socket::{NODE_SILENCE_TIMEOUT, connect_stream};
 use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
-use crate::{BoxedStream, NodeContext, Socket, Stream};
+use crate::{BoxedStream, NodeContext, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
 const NODE_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -54,7 +55,7 @@ pub(crate) async fn connect_node(
 
 pub(crate) async fn accept_node(
     context: &NodeContext,
-    stream: Socket,
+    stream: TcpStream,
 ) -> io::Result<NodeConnection> {
     match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await,
@@ -67,7 +68,7 @@ pub(crate) async fn accept_node(
 
 async fn exchange_plain_hellos(
     context: &NodeContext,
-    mut stream: Socket,
+    mut stream: TcpStream,
 ) -> io::Result<NodeConnection> {
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     Ok(NodeConnection {
@@ -81,7 +82,7 @@ async fn exchange_plain_hellos(
 async fn exchange_tls_hellos(
     context: &NodeContext,
     authenticator: &Authenticator,
-    mut stream: TlsStream<Socket>,
+    mut stream: TlsStream<TcpStream>,
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()

@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
-use crate::{
-    DeviceCredentials, NodeContext, Socket, connect_device, spawn_scoped_task, spawn_task,
-};
+use crate::{DeviceCredentials, NodeContext, connect_device, spawn_scoped_task, spawn_task};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
@@ -61,7 +60,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
     async fn serve_accepted(
         &self,
         context: &NodeContext,
-        stream: Socket,
+        stream: TcpStream,
         address: SocketAddr,
     ) -> io::Result<()> {
         if context.node.role == Role::Edge {
