@@ -120,7 +120,13 @@ impl AdminClient {
         body: Vec<u8>,
     ) -> Result<(StatusCode, Bytes), AdminError> {
         let exchange = async {
-            let stream = connect_stream(&node.http_address, None, DEVICE_SILENCE_TIMEOUT).await?;
+            let stream = connect_stream(
+                &node.http_address,
+                None,
+                self.timeout,
+                DEVICE_SILENCE_TIMEOUT,
+            )
+            .await?;
             let stream: BoxedStream = match &self.tls {
                 None => Box::new(stream),
                 Some(tls) => {

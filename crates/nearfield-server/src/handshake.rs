@@ -6,14 +6,16 @@ mod node;
 use std::io;
 use std::time::Duration;
 
-use nearfield_wire::limits::WIRE_VERSION;
-use nearfield_wire::{Channel, Packet, Role, Sha256Digest, decode_message, encode_message, tlv};
+use nearfield_wire::limits::{DEVICE_WIRE_VERSION, WIRE_VERSION};
+use nearfield_wire::{
+    Capabilities, Channel, Packet, Role, Sha256Digest, decode_message, encode_message, tlv,
+};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 pub(crate) use self::device::accept_device;
 pub use self::device::{DeviceCredentials, connect_device};
-pub(crate) use self::node::{NodeConnection, accept_node, connect_node};
+pub(crate) use self::node::{NodeConnection, accept_node, connect_node, dial_node};
 use crate::Stream;
 
 /// The time that a peer has for TLS and its Hello.
@@ -28,6 +30,7 @@ pub(crate) enum Hello {
         role: Role,
         zone: String,
         revocations_digest: Sha256Digest,
+        capabilities: Capabilities,
     },
     Device {
         token: String,
@@ -41,20 +44,29 @@ pub(crate) enum Hello {
 }
 
 impl Hello {
+    fn get_wire_version(&self) -> u32 {
+        match self {
+            Self::Node { .. } | Self::Revocation(_) => WIRE_VERSION,
+            Self::Device { .. } | Self::DeviceAccepted | Self::DeviceRefused { .. } => {
+                DEVICE_WIRE_VERSION
+            }
+        }
+    }
+
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        encode_message(buffer, Channel::Hello, &(WIRE_VERSION, self));
+        encode_message(buffer, Channel::Hello, &(self.get_wire_version(), self));
     }
 
     pub fn parse(frame: &[u8]) -> io::Result<Self> {
         let Ok(Packet::Message(Channel::Hello, payload)) = Packet::parse(frame) else {
             return Err(io::Error::other("the peer's first frame is not a Hello"));
         };
-        match decode_message::<u32>(payload).map_err(io::Error::other)? {
-            WIRE_VERSION => Ok(decode_message::<(u32, Self)>(payload)
-                .map_err(io::Error::other)?
-                .1),
-            version => Err(io::Error::other(format!(
-                "the peer has wire version {version}; this release has {WIRE_VERSION}"
+        let version = decode_message::<u32>(payload).map_err(io::Error::other)?;
+        match decode_message::<(u32, Self)>(payload) {
+            Ok((_, hello)) if version == hello.get_wire_version() => Ok(hello),
+            _ => Err(io::Error::other(format!(
+                "cannot read a Hello of wire version {version}; this release has {WIRE_VERSION} \
+                 between nodes and {DEVICE_WIRE_VERSION} for devices"
             ))),
         }
     }
@@ -79,5 +91,37 @@ impl Hello {
         frame.resize(length, 0);
         stream.read_exact(&mut frame[header_size..]).await?;
         Self::parse(&frame)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_hello(message: &impl Serialize) -> io::Result<Hello> {
+        let mut frame = Vec::new();
+        encode_message(&mut frame, Channel::Hello, message);
+        Hello::parse(&frame)
+    }
+
+    #[test]
+    fn a_later_release_may_add_capabilities_and_fields() {
+        let node = (0u8, "edge-0", Role::Edge, "quay", [0u8; 32]);
+        let Ok(Hello::Node { capabilities, .. }) =
+            parse_hello(&(WIRE_VERSION, node, u64::MAX, "new"))
+        else {
+            panic!("the Hello was refused");
+        };
+        assert_eq!(capabilities.negotiate(), Capabilities::SUPPORTED);
+    }
+
+    #[test]
+    fn wire_version_1_is_accepted_from_devices_only() {
+        assert!(matches!(
+            parse_hello(&(1u32, 1u8, "token")),
+            Ok(Hello::Device { .. })
+        ));
+        let error = parse_hello(&(1u32, 0u8, "edge-0", Role::Edge, "quay", [0u8; 32])).err();
+        assert!(error.unwrap().to_string().contains("wire version 1"));
     }
 }

@@ -18,7 +18,6 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::Listener;
 use nearfield_wire::{ErrorCode, Failure};
-use tokio::net::TcpStream;
 
 pub use body::{
     Body, Request, Response, create_failure_response, create_json_response,
@@ -104,11 +103,11 @@ impl Connection {
 
     async fn serve<F: Future<Output = Response>>(
         &self,
-        stream: TcpStream,
+        stream: BoxedStream,
         handler: &impl Fn(Request, Rc<Caller>) -> F,
     ) -> anyhow::Result<()> {
         let stream: BoxedStream = match &self.context.authenticator {
-            None => Box::new(stream),
+            None => stream,
             Some(authenticator) => {
                 let accept = accept_tls(authenticator.tls.http_server.clone(), stream);
                 Box::new(Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??)

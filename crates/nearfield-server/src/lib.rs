@@ -6,6 +6,7 @@
 mod admin_client;
 mod authenticator;
 mod clock;
+mod connection_table;
 mod handshake;
 pub mod http;
 mod node;

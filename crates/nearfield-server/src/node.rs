@@ -1,7 +1,7 @@
 //! Starts a node process: configuration, logging, credentials and the runtime.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -78,17 +78,15 @@ impl NodeContext {
     /// Binds `listener`. Off loopback it needs credentials, unless `open_listeners` names it.
     pub fn bind_listener(&self, listener: Listener) -> anyhow::Result<TcpListener> {
         let (key, text) = (listener.as_str(), self.node.get_address(listener));
+        let is_protected =
+            self.authenticator.is_some() || self.node.open_listeners.contains(&listener);
         let address = match self.node.listen_ip.zip(split_address(text)) {
             Some((ip, (_, port))) => SocketAddr::new(ip, port),
-            None => text
-                .to_socket_addrs()
-                .and_then(|mut addresses| addresses.next().ok_or(io::ErrorKind::NotFound.into()))
+            None => resolve_listen_address(text, is_protected)
                 .with_context(|| format!("cannot resolve {key}_address {text}"))?,
         };
         ensure!(
-            address.ip().is_loopback()
-                || self.authenticator.is_some()
-                || self.node.open_listeners.contains(&listener),
+            address.ip().is_loopback() || is_protected,
             "node {} refuses to listen on {address} without credentials: set `credentials` in the cluster file, \
              or add {key:?} to the node's `open_listeners` to accept anyone",
             self.node.name
@@ -114,6 +112,23 @@ impl NodeContext {
             tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
         })
     }
+}
+
+/// Debian and Ubuntu map a host's own name to 127.0.1.1, where no other host can reach it. A
+/// protected listener then takes every interface.
+fn resolve_listen_address(text: &str, is_protected: bool) -> io::Result<SocketAddr> {
+    let mut address = text
+        .to_socket_addrs()?
+        .next()
+        .ok_or(io::ErrorKind::NotFound)?;
+    let is_host_name = text.parse::<SocketAddr>().is_err() && !text.starts_with("localhost:");
+    if is_protected && is_host_name && address.ip().is_loopback() {
+        address.set_ip(match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
+    Ok(address)
 }
 
 /// Runs `main` on a one-thread runtime as the node that `arguments` name.

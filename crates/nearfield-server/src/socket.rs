@@ -1,15 +1,20 @@
 //! TCP sockets and their options.
 
+use std::error::Error;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
 use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tower_service::Service;
+
+use crate::connection_table::register_connection;
 
 /// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
 /// recovers from a partition sooner than TCP's exponential backoff, which could outlast a lease.
@@ -31,14 +36,6 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
 pub type BoxedStream = Box<dyn Stream + Send>;
-
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }
-}
 
 /// Raising the low-water mark grows the buffer, and restoring it does not shrink it. `SO_RCVBUF` would
 /// end the kernel's automatic tuning, and is capped by `rmem_max`.
@@ -68,7 +65,11 @@ fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -78,12 +79,12 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn accept_stream(
     listener: &TcpListener,
     silence_timeout: Duration,
-) -> (TcpStream, SocketAddr) {
+) -> (BoxedStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
                 if let Ok(socket) = configure_stream(stream, silence_timeout) {
-                    return (socket, address);
+                    return (register_connection(socket, address.ip()).await, address);
                 }
             }
             Err(error) => {
@@ -94,23 +95,30 @@ pub(crate) async fn accept_stream(
     }
 }
 
+/// Tries every address of the host name, racing IPv6 and IPv4 (RFC 8305). `connect_timeout` does not
+/// cover the name lookup, which the resolver's own timeouts bound.
 pub(crate) async fn connect_stream(
     address: &str,
     source_ip: Option<IpAddr>,
+    connect_timeout: Duration,
     silence_timeout: Duration,
 ) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::other(format!("{address} resolves to no address"));
-    for resolved in tokio::net::lookup_host(address).await? {
-        let socket = create_socket(resolved)?;
-        if let Some(source_ip) = source_ip {
-            socket.bind(SocketAddr::new(source_ip, 0))?;
+    let mut connector = HttpConnector::new();
+    connector.set_local_address(source_ip);
+    connector.set_connect_timeout(Some(connect_timeout));
+    let uri = format!("http://{address}")
+        .parse()
+        .map_err(io::Error::other)?;
+    let stream = connector.call(uri).await.map_err(|error| {
+        match error
+            .source()
+            .and_then(|cause| cause.downcast_ref::<io::Error>())
+        {
+            Some(cause) => io::Error::new(cause.kind(), cause.to_string()),
+            None => io::Error::other(error),
         }
-        match socket.connect(resolved).await {
-            Ok(stream) => return configure_stream(stream, silence_timeout),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
+    })?;
+    configure_stream(stream.into_inner(), silence_timeout)
 }
 
 #[cfg(test)]
@@ -124,9 +132,11 @@ mod tests {
         crate::create_runtime()?.block_on(async {
             let listener = bind_listener("127.0.0.1:0".parse()?)?;
             let address = listener.local_addr()?.to_string();
-            let mut writer = connect_stream(&address, None, NODE_SILENCE_TIMEOUT).await?;
+            let mut writer =
+                connect_stream(&address, None, DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT)
+                    .await?;
             let (mut reader, _) = accept_stream(&listener, NODE_SILENCE_TIMEOUT).await;
-            let buffer_bytes = SockRef::from(&reader).recv_buffer_size()?;
+            let buffer_bytes = SockRef::from(&writer).recv_buffer_size()?;
             assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
             writer.write_u8(7).await?;
             let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;

@@ -42,6 +42,21 @@ impl fmt::Display for Role {
     }
 }
 
+/// Additions to the wire format between nodes, one bit each. A node uses one on a link only if both
+/// ends have announced it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Capabilities(u64);
+
+impl Capabilities {
+    /// Wire version 2 has no addition yet.
+    pub const SUPPORTED: Self = Self(0);
+
+    /// Returns those of a peer's capabilities that this release has too.
+    pub fn negotiate(self) -> Self {
+        Self(self.0 & Self::SUPPORTED.0)
+    }
+}
+
 /// The authenticated other end of a face.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Peer {
@@ -52,6 +67,8 @@ pub struct Peer {
     pub zone: String,
     /// The name prefixes that a device may request. `None` allows every name.
     pub prefixes: Option<Vec<FunctionName>>,
+    /// What both ends of a link between nodes support.
+    pub capabilities: Capabilities,
 }
 
 impl Peer {
@@ -61,6 +78,7 @@ impl Peer {
             role,
             zone: zone.into(),
             prefixes: None,
+            capabilities: Capabilities::default(),
         }
     }
 

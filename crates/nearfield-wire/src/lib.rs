@@ -14,7 +14,7 @@ mod packet;
 mod time;
 pub mod tlv;
 
-pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
+pub use endpoint::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
 pub use failure::{ErrorCode, Failure};
 pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-/// The wire format version that nodes exchange when they connect.
-pub const WIRE_VERSION: u32 = 1;
+/// The wire format version between nodes. A later addition is a [capability](crate::Capabilities)
+/// instead of a new version, so that a cluster upgrades one node at a time.
+pub const WIRE_VERSION: u32 = 2;
+/// The wire format version between a device and an edge router. It gains only optional parts.
+pub const DEVICE_WIRE_VERSION: u32 = 1;
 /// The number of shards that identities hash to.
 pub const SHARD_COUNT: usize = 4096;
 /// Canonical parameters above this size travel as a [`BlobReference`](crate::BlobReference).

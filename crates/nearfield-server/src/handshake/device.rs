@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use nearfield_config::Listener;
 use nearfield_security::{SecurityError, get_role_name};
 use nearfield_wire::{Failure, Role};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
@@ -16,15 +15,12 @@ use crate::{BoxedStream, Caller, NodeContext};
 
 pub(crate) async fn accept_device(
     context: &NodeContext,
-    stream: TcpStream,
+    stream: BoxedStream,
     address: SocketAddr,
 ) -> io::Result<(BoxedStream, Caller)> {
     let is_open = context.node.open_listeners.contains(&Listener::Ndn);
     let Some(authenticator) = context.authenticator.as_ref().filter(|_| !is_open) else {
-        return Ok((
-            Box::new(stream),
-            Caller::new_anonymous(&context.node, address),
-        ));
+        return Ok((stream, Caller::new_anonymous(&context.node, address)));
     };
     let mut stream = accept_tls(authenticator.tls.device_server.clone(), stream).await?;
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
@@ -88,8 +84,8 @@ pub async fn connect_device(
     address: &str,
     credentials: Option<&DeviceCredentials>,
 ) -> io::Result<BoxedStream> {
+    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_SILENCE_TIMEOUT).await?;
     let connect = async {
-        let stream = connect_stream(address, None, DEVICE_SILENCE_TIMEOUT).await?;
         let Some(credentials) = credentials else {
             return Ok(Box::new(stream) as BoxedStream);
         };

@@ -1,12 +1,13 @@
 //! The handshake between two nodes.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use nearfield_security::{NodeCertificate, get_role_name};
-use nearfield_wire::{Peer, Sha256Digest};
+use nearfield_wire::{Capabilities, Peer, Sha256Digest};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::Hello;
 use crate::authenticator::Authenticator;
@@ -16,6 +17,7 @@ use crate::{BoxedStream, NodeContext, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
 const NODE_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const KNOWN_ADDRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A connection to another node, after the handshake.
 pub(crate) struct NodeConnection {
@@ -26,16 +28,43 @@ pub(crate) struct NodeConnection {
     pub certificate: Option<NodeCertificate>,
 }
 
+/// Connects to `address`. While its name lookup is slow, it also tries `known_address`, at which the
+/// node last answered, so that a silent name server does not keep a healed link down.
+pub(crate) async fn dial_node(
+    context: &NodeContext,
+    address: &str,
+    known_address: Option<SocketAddr>,
+) -> io::Result<TcpStream> {
+    let connect = async |address: &str| {
+        connect_stream(
+            address,
+            context.node.source_ip,
+            NODE_CONNECT_TIMEOUT,
+            NODE_SILENCE_TIMEOUT,
+        )
+        .await
+    };
+    let Some(known_address) = known_address.filter(|_| address.parse::<SocketAddr>().is_err())
+    else {
+        return connect(address).await;
+    };
+    let reconnect = async {
+        loop {
+            sleep(KNOWN_ADDRESS_INTERVAL).await;
+            if let Ok(stream) = connect(&known_address.to_string()).await {
+                return Ok(stream);
+            }
+        }
+    };
+    tokio::select! { outcome = connect(address) => outcome, outcome = reconnect => outcome }
+}
+
 pub(crate) async fn connect_node(
     context: &NodeContext,
     name: &str,
     address: &str,
+    stream: BoxedStream,
 ) -> io::Result<NodeConnection> {
-    let stream = timeout(
-        NODE_CONNECT_TIMEOUT,
-        connect_stream(address, context.node.source_ip, NODE_SILENCE_TIMEOUT),
-    )
-    .await??;
     let connection = match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await?,
         Some(authenticator) => {
@@ -55,7 +84,7 @@ pub(crate) async fn connect_node(
 
 pub(crate) async fn accept_node(
     context: &NodeContext,
-    stream: TcpStream,
+    stream: BoxedStream,
 ) -> io::Result<NodeConnection> {
     match &context.authenticator {
         None => exchange_plain_hellos(context, stream).await,
@@ -68,11 +97,11 @@ pub(crate) async fn accept_node(
 
 async fn exchange_plain_hellos(
     context: &NodeContext,
-    mut stream: TcpStream,
+    mut stream: BoxedStream,
 ) -> io::Result<NodeConnection> {
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     Ok(NodeConnection {
-        stream: Box::new(stream),
+        stream,
         peer,
         revocations_digest,
         certificate: None,
@@ -82,7 +111,7 @@ async fn exchange_plain_hellos(
 async fn exchange_tls_hellos(
     context: &NodeContext,
     authenticator: &Authenticator,
-    mut stream: TlsStream<TcpStream>,
+    mut stream: TlsStream<BoxedStream>,
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()
@@ -117,6 +146,7 @@ async fn exchange_hellos(
         role,
         zone,
         revocations_digest,
+        capabilities: Capabilities::SUPPORTED,
     }
     .write(stream)
     .await?;
@@ -126,7 +156,14 @@ async fn exchange_hellos(
             role,
             zone,
             revocations_digest,
-        } => Ok((Peer::new_node(name, role, zone), revocations_digest)),
+            capabilities,
+        } => {
+            let peer = Peer {
+                capabilities: capabilities.negotiate(),
+                ..Peer::new_node(name, role, zone)
+            };
+            Ok((peer, revocations_digest))
+        }
         _ => Err(io::Error::other("the peer is not a node")),
     }
 }

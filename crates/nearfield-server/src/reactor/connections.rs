@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
-use crate::{DeviceCredentials, NodeContext, connect_device, spawn_scoped_task, spawn_task};
+use crate::{
+    BoxedStream, DeviceCredentials, NodeContext, connect_device, spawn_scoped_task, spawn_task,
+};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
@@ -60,7 +61,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
     async fn serve_accepted(
         &self,
         context: &NodeContext,
-        stream: TcpStream,
+        stream: BoxedStream,
         address: SocketAddr,
     ) -> io::Result<()> {
         if context.node.role == Role::Edge {
@@ -87,17 +88,23 @@ impl<E: Endpoint + 'static> Reactor<E> {
         Ok(())
     }
 
-    async fn serve_dialed(&self, name: &str, address: &str) -> io::Result<()> {
+    async fn serve_dialed(
+        &self,
+        name: &str,
+        address: &str,
+        known_address: &mut Option<SocketAddr>,
+    ) -> io::Result<()> {
         match &self.0.dialer {
             Dialer::Node(context) => {
-                self.serve_node(
-                    Box::pin(timeout(
-                        HANDSHAKE_TIMEOUT,
-                        handshake::connect_node(context, name, address),
-                    ))
-                    .await??,
-                )
-                .await;
+                let stream =
+                    Box::pin(handshake::dial_node(context, address, *known_address)).await?;
+                let peer_address = stream.peer_addr()?;
+                // Another node may have taken the address over, which only the handshake shows.
+                *known_address = None;
+                let handshake = handshake::connect_node(context, name, address, Box::new(stream));
+                let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
+                *known_address = Some(peer_address);
+                self.serve_node(connection).await;
             }
             Dialer::Device(get_credentials) => {
                 let stream =
@@ -153,10 +160,13 @@ impl<E: Endpoint + 'static> Reactor<E> {
 
     async fn keep_connected(self, name: String, address: String) {
         let mut delay = MIN_REDIAL_DELAY;
-        let mut logged_error = None;
+        let (mut logged_error, mut known_address) = (None, None);
         loop {
             let start = Instant::now();
-            let error = self.serve_dialed(&name, &address).await.err();
+            let error = self
+                .serve_dialed(&name, &address, &mut known_address)
+                .await
+                .err();
             if error.is_none() && start.elapsed() > MAX_REDIAL_DELAY {
                 (delay, logged_error) = (MIN_REDIAL_DELAY, None);
             }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use nearfield_local::LocalNode;
 use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
 use nearfield_security::{Access, CredentialsDirectory, create_client_config};
-use nearfield_wire::limits::WIRE_VERSION;
+use nearfield_wire::limits::{DEVICE_WIRE_VERSION, WIRE_VERSION};
 use nearfield_wire::{Channel, ErrorCode, Failure, Packet, Role, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -30,6 +30,7 @@ pub enum Hello {
         role: Role,
         zone: String,
         revocations_digest: [u8; 32],
+        capabilities: u64,
     },
     Device {
         token: String,
@@ -151,6 +152,7 @@ pub fn connect_as_node(
         role,
         zone: target.zone.clone(),
         revocations_digest: [0; 32],
+        capabilities: 0,
     };
     exchange_hellos(&mut stream, hello)?;
     Ok(stream)
@@ -158,7 +160,11 @@ pub fn connect_as_node(
 
 pub fn exchange_hellos(stream: &mut TlsStream, hello: Hello) -> Result<Hello> {
     let mut frame = Vec::new();
-    encode_message(&mut frame, Channel::Hello, &(WIRE_VERSION, hello));
+    let version = match hello {
+        Hello::Device { .. } => DEVICE_WIRE_VERSION,
+        _ => WIRE_VERSION,
+    };
+    encode_message(&mut frame, Channel::Hello, &(version, hello));
     stream.write_all(&frame)?;
     match Packet::parse(&read_frame(stream)?)? {
         Packet::Message(Channel::Hello, payload) => Ok(decode_message::<(u32, Hello)>(payload)?.1),

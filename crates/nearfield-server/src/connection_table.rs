@@ -1,0 +1,150 @@
+//! Bounds a process's accepted connections, so that idle ones can neither lock callers out nor take
+//! the descriptors that the store and the links to other nodes need.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Shutdown};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
+
+use nix::sys::resource::{Resource, getrlimit};
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
+
+use crate::{BoxedStream, read_clock};
+
+/// Bounds the memory of connections where the descriptor limit is very high.
+const MAX_CONNECTIONS: usize = 131_072;
+/// One eviction closes this fraction of an address's connections, which pays for sorting them.
+const EVICTION_DIVISOR: usize = 16;
+
+static TABLE: LazyLock<Mutex<ConnectionTable>> = LazyLock::new(|| {
+    let (file_limit, _) = getrlimit(Resource::RLIMIT_NOFILE).expect("the resource is valid");
+    Mutex::new(ConnectionTable::new(
+        MAX_CONNECTIONS.min(file_limit as usize / 4 * 3),
+    ))
+});
+
+/// The time of a connection's last input, in nanoseconds.
+type Activity = Arc<AtomicU64>;
+
+struct ConnectionTable {
+    connections_by_ip: HashMap<IpAddr, HashMap<RawFd, Activity>>,
+    connection_count: usize,
+    limit: usize,
+}
+
+impl ConnectionTable {
+    fn new(limit: usize) -> Self {
+        Self {
+            connections_by_ip: HashMap::new(),
+            connection_count: 0,
+            limit,
+        }
+    }
+
+    /// Returns the connections to close: the least recently active of the address that has the most.
+    fn insert(&mut self, ip: IpAddr, descriptor: RawFd, activity: Activity) -> Vec<RawFd> {
+        let mut evicted = Vec::new();
+        if self.connection_count >= self.limit
+            && let Some((&evicted_ip, connections)) =
+                (self.connections_by_ip.iter()).max_by_key(|(_, connections)| connections.len())
+        {
+            evicted.extend(connections.keys());
+            evicted
+                .sort_by_cached_key(|descriptor| connections[descriptor].load(Ordering::Relaxed));
+            evicted.truncate(connections.len().div_ceil(EVICTION_DIVISOR));
+            for &descriptor in &evicted {
+                self.remove(evicted_ip, descriptor);
+            }
+        }
+        self.connections_by_ip
+            .entry(ip)
+            .or_default()
+            .insert(descriptor, activity);
+        self.connection_count += 1;
+        evicted
+    }
+
+    fn remove(&mut self, ip: IpAddr, descriptor: RawFd) {
+        if let Some(connections) = self.connections_by_ip.get_mut(&ip) {
+            self.connection_count -= usize::from(connections.remove(&descriptor).is_some());
+            if connections.is_empty() {
+                self.connections_by_ip.remove(&ip);
+            }
+        }
+    }
+}
+
+/// Keeps a connection in the table until it is dropped together with its stream.
+struct Entry {
+    ip: IpAddr,
+    descriptor: RawFd,
+    activity: Activity,
+}
+
+impl Entry {
+    fn record_activity(&self) {
+        self.activity
+            .store(read_clock().as_nanos(), Ordering::Relaxed);
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        TABLE
+            .lock()
+            .expect("a panic aborts")
+            .remove(self.ip, self.descriptor);
+    }
+}
+
+/// Adds `stream` to the table. If that is full, it shuts other connections down, and waits for their
+/// tasks to close them.
+pub(crate) async fn register_connection(stream: TcpStream, ip: IpAddr) -> BoxedStream {
+    let entry = Entry {
+        ip,
+        descriptor: stream.as_raw_fd(),
+        activity: Activity::default(),
+    };
+    entry.record_activity();
+    let evicted = (TABLE.lock().expect("a panic aborts")).insert(
+        ip,
+        entry.descriptor,
+        entry.activity.clone(),
+    );
+    let stream = Box::new(InspectReader::new(stream, move |_| entry.record_activity()));
+    for &descriptor in &evicted {
+        // SAFETY: a descriptor leaves the table when its stream is dropped, which happens on this thread.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let _ = SockRef::from(&descriptor).shutdown(Shutdown::Both);
+    }
+    if !evicted.is_empty() {
+        tracing::warn!(
+            count = evicted.len(),
+            "at the connection limit; closed the least recently active connections of the busiest address"
+        );
+        tokio::task::yield_now().await;
+    }
+    stream
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_evicts_the_idle_connections_of_the_busiest_address() {
+        let [crane, flooder] = [1, 2].map(|host| IpAddr::from([127, 0, 0, host]));
+        let mut table = ConnectionTable::new(33);
+        assert!(table.insert(crane, 100, Arc::new(0.into())).is_empty());
+        for descriptor in 0..32 {
+            let activity = Arc::new((1000 - descriptor as u64).into());
+            assert!(table.insert(flooder, descriptor, activity).is_empty());
+        }
+        assert_eq!(table.insert(crane, 101, Arc::default()), [31, 30]);
+        table.remove(flooder, 31);
+        assert_eq!(table.connection_count, 32);
+    }
+}

@@ -1,0 +1,83 @@
+//! Turns rustls's 4 KiB reads into one system call per arrival.
+
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+
+/// Holds an Interest with a 64 KiB image, and stays below the allocators' size for direct mapping.
+const READ_AHEAD_BYTES: usize = 80 << 10;
+
+/// Unlike a `BufReader`, it holds no buffer while idle, which most of a router's connections are.
+pub(crate) struct ReadAhead<S> {
+    stream: S,
+    buffer: Vec<u8>,
+    consumed_count: usize,
+}
+
+impl<S> ReadAhead<S> {
+    pub fn new(stream: S) -> Self {
+        Self {
+            stream,
+            buffer: Vec::new(),
+            consumed_count: 0,
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self {
+            stream,
+            buffer,
+            consumed_count,
+        } = self.get_mut();
+        if buffer.is_empty() {
+            let mut input = Vec::with_capacity(READ_AHEAD_BYTES);
+            ready!(pin!(stream.read_buf(&mut input)).poll(context))?;
+            *buffer = input;
+        }
+        let count = output.remaining().min(buffer.len() - *consumed_count);
+        output.put_slice(&buffer[*consumed_count..][..count]);
+        *consumed_count += count;
+        if *consumed_count == buffer.len() {
+            (*buffer, *consumed_count) = (Vec::new(), 0);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
