@@ -27,7 +27,7 @@ mod storage;
 mod topology;
 
 pub use ballot::Ballot;
-pub use database::{OpenError, read_disk_label, repair_salvaged_outcomes};
+pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
 pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use event::{Event, FailureReason, ResetResult, UploadEvent};
 pub use limits::MAX_ATTEMPTS;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nearfield_claims::{Engine, OpenError, Storage, read_disk_label};
+use nearfield_claims::{Engine, OpenError, Storage, read_disk_label, read_stored_map};
 use nearfield_config::{ComputeSettings, FunctionConfig};
 use nearfield_control::{Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor};
 use nearfield_transfer::WorkSpawner;
@@ -70,6 +70,7 @@ impl<S: Storage> ComputeNode<S> {
             launch: config.launch,
             dead_host_locks: config.dead_host_locks.clone(),
             disk_label: read_disk_label(&storage).map_err(convert_open_error)?,
+            stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
         Ok(Self {
             startup: Some(Startup {
@@ -151,9 +152,10 @@ impl<S: Storage> ComputeNode<S> {
     }
 
     /// Returns why the node does not yet take its full part in the cluster.
-    pub fn find_not_ready_reason(&self, now: Time) -> Option<&'static str> {
+    pub fn find_not_ready_reason(&self, now: Time) -> Option<&str> {
         let Some(executor) = &self.executor else {
-            return Some("the node has not registered with the controllers");
+            let problem = self.agent.get_map_problem();
+            return problem.or(Some("the node has not registered with the controllers"));
         };
         [
             (self.agent.is_draining(), "the node is draining"),

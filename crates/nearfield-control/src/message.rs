@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{
-    ClusterId, ClusterMap, HostLockId, Incarnation, Launch, MapDelta, NodeDescriptor, Step,
+    ClusterId, ClusterMap, HostLockId, Incarnation, Launch, MapDelta, MapPosition, NodeDescriptor,
+    Step,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -25,6 +26,17 @@ pub struct Registration {
     /// The node's locks from earlier boots of this host.
     pub dead_host_locks: Vec<HostLockId>,
     pub disk_label: Option<DiskLabel>,
+    /// The map on the node's disk.
+    pub map_position: Option<MapPosition>,
+}
+
+/// A node's contribution to `bootstrap --recover`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MapReport {
+    /// `None` unless the node has registered.
+    pub incarnation: Option<Incarnation>,
+    /// The node's map, or before its registration the one on its disk.
+    pub map: Option<Arc<ClusterMap>>,
 }
 
 /// What an incarnation asks the controllers to do with it.
@@ -53,8 +65,8 @@ pub struct Heartbeat {
     pub request: LeaseRequest,
     /// False while the sender receives no renewals.
     pub has_lease: bool,
-    /// The sender's map version, which also acknowledges the witness sets in it.
-    pub map_version: u64,
+    /// The sender's map, which also acknowledges the witness sets in it.
+    pub map_position: MapPosition,
     /// The sender has missed a delta.
     pub needs_snapshot: bool,
     pub intent: Intent,
@@ -74,6 +86,7 @@ pub enum ControlMessage {
         reporter: Incarnation,
         steps: Vec<Step>,
     },
+    MapReport(MapReport),
 
     // From a controller to a compute node.
     /// The sender has become the leader.
@@ -90,6 +103,9 @@ pub enum ControlMessage {
         launch: Launch,
         reason: String,
     },
+    /// The sender leads, but does not act on its map for the given reason.
+    MapProblem(String),
+    RequestMap,
 
     // Between compute nodes.
     WitnessRequest(LeaseRequest),

@@ -23,6 +23,8 @@ pub enum Rule {
     IgnoreFormerWitnesses,
     /// A lease counts from the heartbeat's send time.
     CountFromSendTime,
+    /// Controllers and nodes use only a map that descends from the nodes' stored maps.
+    CheckMapLineage,
 }
 
 #[cfg(any(test, feature = "simulation"))]

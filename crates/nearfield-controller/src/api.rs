@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use hyper::{Method, StatusCode};
 use nearfield_config::ClusterConfig;
-use nearfield_control::{ClusterId, ClusterMap, Command, NodeDescriptor, OperationError};
+use nearfield_control::{
+    ClusterId, ClusterMap, Command, MapProblem, NodeDescriptor, OperationError, RecoveryError,
+};
 use nearfield_monitor::serve_node_endpoint;
 use nearfield_monitor::status::{ControllerStatus, NodeStatus, RoleStatus};
 use nearfield_server::http::{self, Request, Response};
@@ -18,6 +20,7 @@ use crate::process::Process;
 use crate::raft::Raft;
 
 pub const BOOTSTRAP_PATH: &str = "/v1/admin/bootstrap";
+pub const RECOVER_PATH: &str = "/v1/admin/recover";
 pub const MAP_PATH: &str = "/v1/admin/map";
 pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
 
@@ -38,6 +41,7 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
     }
     match (request.method(), request.uri().path()) {
         (&Method::POST, BOOTSTRAP_PATH) => create_response(bootstrap_cluster(&process).await),
+        (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),
         (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
         (&Method::POST, OPERATIONS_PATH) => {
             create_response(submit_operation(&process, request).await)
@@ -62,6 +66,7 @@ fn create_response(outcome: Result<impl Serialize, Failure>) -> Response {
 fn get_status(process: &Process) -> NodeStatus {
     let mut status = ControllerStatus {
         leader: get_leader(process),
+        map_problem: find_map_problem(process).map(|problem| problem.to_string()),
         ..ControllerStatus::default()
     };
     if let Some(map) = process.get_map() {
@@ -83,7 +88,7 @@ fn get_status(process: &Process) -> NodeStatus {
     }
     NodeStatus {
         name: process.context.node.name.clone(),
-        not_ready_reason: get_not_ready_reason(process).map(str::to_owned),
+        not_ready_reason: get_not_ready_reason(process),
         detail: RoleStatus::Controller(status),
     }
 }
@@ -98,22 +103,41 @@ fn get_leader(process: &Process) -> Option<String> {
         .clone()
 }
 
-fn get_not_ready_reason(process: &Process) -> Option<&'static str> {
-    match process.raft.get() {
-        None => Some(CATCHING_UP),
-        Some(raft) if raft.voter_ids().next().is_none() => {
-            Some("there is no cluster yet; run `nearfield bootstrap`")
-        }
-        Some(_) if get_leader(process).is_none() => Some("the controllers have no leader"),
-        Some(_) if process.get_map().is_none() => Some("no cluster map has committed yet"),
-        Some(_) => None,
+/// Only a leader's map is current enough to compare with the nodes', unless there is no log at all.
+fn find_map_problem(process: &Process) -> Option<MapProblem> {
+    let raft = process.raft.get()?;
+    let is_comparable = raft.voter_ids().next().is_none()
+        || raft.is_leader() && process.has_applied_initial_log(raft);
+    is_comparable.then(|| {
+        process
+            .reactor
+            .inspect(|endpoint| endpoint.controller.find_map_problem())
+    })?
+}
+
+fn get_not_ready_reason(process: &Process) -> Option<String> {
+    if let Some(problem) = find_map_problem(process) {
+        return Some(problem.to_string());
     }
+    let reason = match process.raft.get() {
+        None => CATCHING_UP,
+        Some(raft) if raft.voter_ids().next().is_none() => {
+            "there is no cluster yet; run `nearfield bootstrap`"
+        }
+        Some(_) if get_leader(process).is_none() => "the controllers have no leader",
+        Some(raft) if !process.has_applied_initial_log(raft) => {
+            "the controller is replaying its log"
+        }
+        Some(_) if process.get_map().is_none() => "no cluster map has committed yet",
+        Some(_) => return None,
+    };
+    Some(reason.to_owned())
 }
 
 fn create_unavailable_failure(process: &Process) -> Failure {
     Failure::new(
         ErrorCode::Unavailable,
-        get_not_ready_reason(process).unwrap_or("this controller does not lead a quorum"),
+        get_not_ready_reason(process).unwrap_or("this controller does not lead a quorum".into()),
     )
 }
 
@@ -142,7 +166,9 @@ async fn submit_operation(process: &Process, request: Request) -> Result<(), Fai
         .reactor
         .with(|endpoint, now, _| endpoint.controller.submit_operation(now, operation));
     outcome.map_err(|error| match error {
-        OperationError::NotLeader => create_unavailable_failure(process),
+        OperationError::NotLeader | OperationError::MapProblem(MapProblem::Unconfirmed { .. }) => {
+            Failure::new(ErrorCode::Unavailable, error.to_string())
+        }
         error => Failure::new(ErrorCode::InvalidParams, error.to_string()),
     })
 }
@@ -154,9 +180,13 @@ async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failu
     if process.get_map().is_none() {
         let config = &process.context.config;
         let map = create_initial_map(new_id, config)?;
-        let raft = get_raft(process)?;
-        if let Err(error) = raft.initialize(process.list_controllers()).await {
-            tracing::debug!(%error, "the Raft group already exists");
+        let raft = initialize_raft(process).await?;
+        // A controller that has just started may have a map in its log.
+        raft.ensure_linearizable(ReadPolicy::ReadIndex)
+            .await
+            .map_err(|_| create_unavailable_failure(process))?;
+        if let Some(problem @ MapProblem::Lost { .. }) = find_map_problem(process) {
+            return Err(Failure::new(ErrorCode::InvalidParams, problem.to_string()));
         }
         raft.client_write(Command::Bootstrap(Arc::new(map)))
             .await
@@ -167,6 +197,30 @@ async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failu
         cluster_id,
         is_new: cluster_id == new_id,
     })
+}
+
+async fn initialize_raft(process: &Process) -> Result<&Raft, Failure> {
+    let raft = get_raft(process)?;
+    if let Err(error) = raft.initialize(process.list_controllers()).await {
+        tracing::debug!(%error, "the Raft group already exists");
+    }
+    Ok(raft)
+}
+
+/// Takes one step of `bootstrap --recover`. Returns what it waits for, or `None` once it is done.
+async fn recover_map(process: &Process, request: Request) -> Result<Option<String>, Failure> {
+    let offline_nodes: Vec<String> = http::read_json(request).await?;
+    let raft = initialize_raft(process).await?;
+    raft.ensure_linearizable(ReadPolicy::ReadIndex)
+        .await
+        .map_err(|_| create_unavailable_failure(process))?;
+    let outcome = process
+        .reactor
+        .with(|endpoint, now, _| endpoint.controller.recover_map(now, &offline_nodes));
+    match outcome {
+        Err(RecoveryError::NotLeader) => Err(create_unavailable_failure(process)),
+        outcome => Ok(outcome.err().map(|error| error.to_string())),
+    }
 }
 
 fn create_initial_map(

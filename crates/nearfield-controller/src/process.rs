@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::api;
 use crate::endpoint::{ControllerEndpoint, Job, RaftAdapter};
-use crate::raft::{self, Network, Raft, Rpc, StateFile, StateMachine, Vote};
+use crate::raft::{self, LogId, Network, Raft, Rpc, StateFile, StateMachine, Vote};
 
 /// The limit on queued jobs, and on running ones.
 const MAX_JOBS: usize = 256;
@@ -31,6 +31,8 @@ pub struct Process {
     /// Empty until the controller has caught up.
     pub raft: OnceCell<Raft>,
     file: StateFile,
+    /// The end of the log after the catch-up. The map is outdated until Raft has applied that far.
+    initial_log_end: RefCell<Option<LogId>>,
     /// The vote that made the state machine a leader.
     leader_vote: RefCell<Option<Vote>>,
 }
@@ -44,12 +46,14 @@ pub async fn run_controller(
     let endpoint = ControllerEndpoint::new(
         context.config.control.0.clone(),
         RaftAdapter::new(job_sender),
+        rand::random(),
     );
     let process = Rc::new(Process {
         reactor: Reactor::listen(&context, endpoint)?,
         dashboard: Dashboard::default(),
         raft: OnceCell::new(),
         file: StateFile::open(&context.directory)?,
+        initial_log_end: RefCell::new(None),
         leader_vote: RefCell::new(None),
         context,
     });
@@ -71,6 +75,11 @@ impl Process {
     pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
         self.reactor
             .inspect(|endpoint| endpoint.controller.get_map().cloned())
+    }
+
+    /// Returns whether the map includes whatever had committed before this process started.
+    pub fn has_applied_initial_log(&self, raft: &Raft) -> bool {
+        raft.metrics().borrow_watched().last_applied >= *self.initial_log_end.borrow()
     }
 
     /// Returns the names of the controllers in the cluster file.
@@ -100,6 +109,8 @@ impl Process {
         tracing::info!(?peers, trust_disk, "catching up before voting");
         raft::catch_up_with_peers(&self.file, &network, &peers, trust_disk).await;
         tracing::info!("caught up");
+        self.initial_log_end
+            .replace(self.file.get_state().get_last_log_id().cloned());
 
         let state_machine = StateMachine::new(self.reactor.clone(), self.file.clone());
         let raft = Raft::new(

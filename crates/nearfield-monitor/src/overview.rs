@@ -25,6 +25,8 @@ pub(crate) struct Overview {
     pub under_replicated_shards: Option<u64>,
     pub unavailable_shards: Option<u64>,
     pub leader: Option<String>,
+    /// Why the controllers do not act on their map. The shard counts are then `None`.
+    pub map_problem: Option<String>,
     /// From the cluster map, or from routers for a function that was never activated explicitly.
     pub function_versions: BTreeMap<String, String>,
     pub totals: Totals,
@@ -131,6 +133,9 @@ impl Overview {
                     }
                     _ => None,
                 });
+        overview.map_problem = controllers
+            .clone()
+            .find_map(|(_, controller)| controller.map_problem.clone());
         if let Some((_, controller)) =
             controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
         {
@@ -201,9 +206,12 @@ impl Overview {
     }
 
     fn apply_cluster_map(&mut self, controller: &ControllerStatus) {
+        self.leader = controller.leader.clone();
+        if self.map_problem.is_some() {
+            return;
+        }
         self.under_replicated_shards = Some(controller.under_replicated_shards);
         self.unavailable_shards = Some(controller.unavailable_shards);
-        self.leader = controller.leader.clone();
         self.function_versions
             .extend(controller.function_versions.clone());
         for node in &mut self.nodes {

@@ -103,6 +103,8 @@ pub struct ControllerStatus {
     /// Name of the Raft leader, as far as this controller knows.
     pub leader: Option<String>,
     pub map_version: u64,
+    /// Why the leader does not act on its map, with the command that resolves it.
+    pub map_problem: Option<String>,
     /// Shards with fewer live, caught-up replicas than their configuration calls for.
     pub under_replicated_shards: u64,
     /// Shards that lack a quorum of live, caught-up replicas.

@@ -72,7 +72,12 @@ impl Simulation {
         let mut process = match peer.role {
             Role::Compute => self.create_compute_node(id),
             Role::Controller => Process::Controller(
-                ControllerProcess::new(self.scenario.control.clone(), LogReplica::default()).into(),
+                ControllerProcess::new(
+                    self.scenario.control.clone(),
+                    LogReplica::default(),
+                    self.timeline.rng.random(),
+                )
+                .into(),
             ),
             Role::Edge | Role::ZoneRouter => self.create_router(&peer),
             Role::Device | Role::Admin => self.create_device(id),

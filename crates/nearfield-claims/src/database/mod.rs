@@ -6,6 +6,7 @@ mod outcomes;
 mod recent_writes;
 mod salvage;
 mod segments;
+mod stored_map;
 
 use std::ops::ControlFlow;
 
@@ -18,6 +19,7 @@ pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::get_first_key;
 use recent_writes::RecentWrites;
 pub use salvage::repair_salvaged_outcomes;
+pub use stored_map::read_stored_map;
 
 use crate::{Storage, StorageError, SyncId, Table};
 
@@ -33,6 +35,8 @@ pub(crate) enum MetadataTag {
     Cursors = 3,
     /// Followed by a segment key prefix: segments that no record may refer to.
     UnreferencedBody = 4,
+    /// Followed by a map version and a chunk index: a record of the cluster map.
+    ClusterMap = 16,
 }
 
 #[derive(Clone, Debug)]

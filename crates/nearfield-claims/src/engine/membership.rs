@@ -14,6 +14,10 @@ impl<S: Storage> Engine<S> {
     pub fn set_map(&mut self, now: Time, map: Arc<ClusterMap>) {
         if map.get_version() > self.topology.map.get_version() {
             self.process_input(now, |engine| {
+                engine
+                    .replica
+                    .database
+                    .store_map(&map, Some(&engine.topology.map))?;
                 let previous = engine.topology.replace_map(map);
                 engine.apply_map(Some(&previous))
             });

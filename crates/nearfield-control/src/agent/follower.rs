@@ -11,10 +11,13 @@ use crate::message::{DiskLabel, Intent};
 
 impl Agent {
     pub(super) fn handle_snapshot(&mut self, now: Time, snapshot: Arc<ClusterMap>) {
+        if self.get_latest_map().is_some_and(|map| {
+            map.get_cluster_id() != snapshot.get_cluster_id()
+                || snapshot.conflicts_with(map.get_position())
+        }) {
+            return;
+        }
         match &mut self.membership {
-            Some((_, map)) if map.get_cluster_id() != snapshot.get_cluster_id() => {
-                return self.handle_eviction();
-            }
             Some((_, map)) if map.get_version() > snapshot.get_version() => return,
             Some((_, map)) => *map = snapshot,
             None => {

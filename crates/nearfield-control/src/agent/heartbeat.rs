@@ -42,7 +42,7 @@ impl Agent {
         self.send_to_leader(ControlMessage::Heartbeat(Box::new(Heartbeat {
             request,
             has_lease: self.lease.is_valid(now),
-            map_version: map.get_version(),
+            map_position: map.get_position(),
             needs_snapshot: self.needs_snapshot,
             intent: self.intent,
             refusals: self.witness.list_refusals(now, holder, &map),
@@ -63,6 +63,11 @@ impl Agent {
             launch: self.config.launch,
             dead_host_locks: self.config.dead_host_locks.clone(),
             disk_label: self.config.disk_label.clone(),
+            map_position: self
+                .config
+                .stored_map
+                .as_ref()
+                .map(|map| map.get_position()),
         })));
     }
 

@@ -24,6 +24,8 @@ pub struct AgentConfig {
     pub dead_host_locks: Vec<HostLockId>,
     /// The label from the last [`AgentAction::Registered`], or `None` for an empty disk.
     pub disk_label: Option<DiskLabel>,
+    /// The last map that the node stored. The driver stores each one before it acts on it.
+    pub stored_map: Option<Arc<ClusterMap>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +67,7 @@ pub struct Agent {
     /// Set by the registration.
     membership: Option<(Incarnation, Arc<ClusterMap>)>,
     needs_snapshot: bool,
+    map_problem: Option<String>,
     lease: Holder,
     witness: Witness,
     intent: Intent,
@@ -87,6 +90,7 @@ impl Agent {
             config,
             membership: None,
             needs_snapshot: false,
+            map_problem: None,
             lease: Holder::default(),
             witness: Witness::default(),
             intent: Intent::Serve,
@@ -110,6 +114,16 @@ impl Agent {
 
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
         self.membership.as_ref().map(|(_, map)| map)
+    }
+
+    /// Returns why the leading controller does not answer, if it has said so.
+    pub fn get_map_problem(&self) -> Option<&str> {
+        self.map_problem.as_deref()
+    }
+
+    /// Returns the node's map, or before its registration the stored one.
+    fn get_latest_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.get_map().or(self.config.stored_map.as_ref())
     }
 
     /// Returns the time by which a node that holds a claim must be dead. It never decreases.
@@ -160,7 +174,9 @@ impl Agent {
     }
 
     pub fn handle_peer_up(&mut self, now: Time, name: &str) {
-        if self.leader_index.is_none() && self.find_controller(name).is_some() {
+        // Every controller checks its map against this node's, so that it is ready to lead.
+        if self.find_controller(name).is_some() {
+            self.leader_index = None;
             self.next_heartbeat_at = now;
         }
     }
@@ -233,8 +249,19 @@ impl Agent {
             {
                 self.exit(ExitReason::Refused(reason));
             }
+            ControlMessage::MapProblem(problem) => return self.map_problem = Some(problem),
+            ControlMessage::RequestMap => {
+                return self.actions.push_back(AgentAction::Send {
+                    to: self.config.controllers[controller_index].clone(),
+                    message: ControlMessage::MapReport(MapReport {
+                        incarnation: self.get_incarnation(),
+                        map: self.get_latest_map().cloned(),
+                    }),
+                });
+            }
             _ => return,
         }
+        self.map_problem = None;
         self.leader_index = Some(controller_index);
     }
 

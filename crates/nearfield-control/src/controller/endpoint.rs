@@ -34,9 +34,10 @@ pub struct ControllerEndpoint<L> {
 }
 
 impl<L: ReplicatedLog> ControllerEndpoint<L> {
-    pub fn new(settings: ControlSettings, log: L) -> Self {
+    /// `seed` must be random, and differ for each start.
+    pub fn new(settings: ControlSettings, log: L, seed: u64) -> Self {
         Self {
-            controller: Controller::new(settings),
+            controller: Controller::new(settings, seed),
             log,
             peers: BTreeMap::new(),
             faces: BTreeMap::new(),

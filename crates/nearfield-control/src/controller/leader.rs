@@ -26,6 +26,7 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
+    branch: BranchId,
     grantor: Grantor,
     observations: Observations,
     reconfigurator: Reconfigurator,
@@ -43,8 +44,9 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, branch: BranchId) -> Self {
         Self {
+            branch,
             grantor: Grantor::new(now),
             observations: Observations::new(now),
             reconfigurator: Reconfigurator::default(),
@@ -57,6 +59,10 @@ impl Leader {
             proposed_at: None,
             next_plan_at: now,
         }
+    }
+
+    pub fn is_map_current(&self) -> bool {
+        self.is_map_current
     }
 
     pub fn handle_peer_down(&mut self, name: &str) {
@@ -96,7 +102,7 @@ impl Leader {
                 let is_new_subscriber =
                     !self.subscribers.contains(from) && self.subscribers.insert(from.to_owned());
                 if heartbeat.needs_snapshot
-                    || is_new_subscriber && heartbeat.map_version != map.get_version()
+                    || is_new_subscriber && heartbeat.map_position.version != map.get_version()
                 {
                     out.send(from, ControlMessage::Snapshot(Arc::clone(map)));
                 }
@@ -113,7 +119,7 @@ impl Leader {
     fn handle_heartbeat(&mut self, now: Time, heartbeat: &Heartbeat, map: &ClusterMap) {
         let sender = heartbeat.request.holder;
         self.grantor
-            .handle_request(now, heartbeat.request, heartbeat.map_version, map);
+            .handle_request(now, heartbeat.request, heartbeat.map_position.version, map);
         for holder in &heartbeat.refusals {
             self.grantor.handle_refusal(*holder, sender, map);
         }
@@ -135,14 +141,18 @@ impl Leader {
         now: Time,
         id: u64,
         map: &ClusterMap,
+        is_map_verified: bool,
         out: &mut Actions,
     ) {
         if self.confirming_since == Some(Time::from_nanos(id)) {
             self.is_map_current = true;
-            self.observations.record_quorum(now);
+            // The silence of nodes that this leader does not answer must not count against them.
+            if is_map_verified {
+                self.observations.record_quorum(now);
+            }
             self.registrations
                 .send_refusals(Time::from_nanos(id), map, out);
-            self.end_confirmation(true, map, out);
+            self.end_confirmation(is_map_verified, map, out);
         }
     }
 
@@ -188,6 +198,7 @@ impl Leader {
         now: Time,
         map: &ClusterMap,
         settings: &ControlSettings,
+        find_problem: impl FnOnce() -> Option<MapProblem>,
         out: &mut Actions,
     ) {
         if now >= self.get_confirmation_deadline() {
@@ -200,7 +211,14 @@ impl Leader {
         }
         if now >= self.get_plan_deadline() {
             self.next_plan_at = now + TICK_INTERVAL;
-            let delta = self.plan_delta(now, map, settings);
+            let mut draft = Draft::new(map);
+            match find_problem() {
+                None => self.plan_changes(now, settings, &mut draft),
+                // Only an operator's removals can lower the number of nodes to hear from.
+                Some(MapProblem::Unconfirmed { .. }) => self.apply_operations(&mut draft),
+                Some(_) => self.operations.clear(),
+            }
+            let delta = draft.into_delta(self.branch);
             self.proposed_at = delta.is_some().then_some(now);
             out.0.extend(
                 delta.map(|delta| ControllerAction::Propose(Command::Update(Arc::new(delta)))),
@@ -232,31 +250,29 @@ impl Leader {
         self.next_plan_at = self.next_plan_at.min(earliest + PLAN_BATCH_DELAY);
     }
 
-    /// Computes the next version of the map.
-    fn plan_delta(
-        &mut self,
-        now: Time,
-        map: &ClusterMap,
-        settings: &ControlSettings,
-    ) -> Option<MapDelta> {
-        let mut draft = Draft::new(map);
-        if self.registrations.plan_incarnations(now, &mut draft) {
-            self.schedule_plan(self.registrations.get_next_batch_time());
-        }
+    fn apply_operations(&mut self, draft: &mut Draft) {
         self.operations
             .drain(..)
-            .for_each(|operation| operation.apply_to(&mut draft));
+            .for_each(|operation| operation.apply_to(draft));
+    }
+
+    /// Computes the next version of the map.
+    fn plan_changes(&mut self, now: Time, settings: &ControlSettings, draft: &mut Draft) {
+        let map = draft.get_base();
+        if self.registrations.plan_incarnations(now, draft) {
+            self.schedule_plan(self.registrations.get_next_batch_time());
+        }
+        self.apply_operations(draft);
         self.observations.refresh(now, map);
-        incarnations::update_liveness(now, &self.observations, &self.grantor, &mut draft);
-        witnesses::assign_witnesses(&self.grantor, &mut draft);
+        incarnations::update_liveness(now, &self.observations, &self.grantor, draft);
+        witnesses::assign_witnesses(&self.grantor, draft);
         self.reconfigurator.plan_copysets(
             &Context {
                 now,
                 settings,
                 observations: &self.observations,
             },
-            &mut draft,
+            draft,
         );
-        draft.into_delta()
     }
 }

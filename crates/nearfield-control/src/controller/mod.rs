@@ -9,12 +9,14 @@ mod drain;
 mod endpoint;
 mod incarnations;
 mod leader;
+mod map_recovery;
 mod members;
 mod observations;
 mod operation;
 mod reconfiguration;
 mod recovery;
 mod registrations;
+mod verification;
 mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -26,8 +28,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
 use self::leader::Leader;
+use self::map_recovery::MapRecovery;
+pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
-use crate::{ClusterMap, ControlMessage, ControlSettings, MapDelta};
+pub use self::verification::MapProblem;
+use self::verification::Verification;
+use crate::{BranchId, ClusterMap, ControlMessage, ControlSettings, MapDelta, MapPosition};
 
 /// An entry of the replicated log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +42,11 @@ pub enum Command {
     Bootstrap(Arc<ClusterMap>),
     /// Advances the map, unless another proposal has taken this version.
     Update(Arc<MapDelta>),
+    /// Installs a map that was rebuilt from the compute nodes, if the current one is `replaced`.
+    Recover {
+        replaced: Option<MapPosition>,
+        map: Arc<ClusterMap>,
+    },
 }
 
 impl fmt::Display for Command {
@@ -45,6 +56,7 @@ impl fmt::Display for Command {
                 write!(formatter, "bootstrap of cluster {}", map.get_cluster_id())
             }
             Self::Update(delta) => write!(formatter, "map version {}", delta.version),
+            Self::Recover { map, .. } => write!(formatter, "recovered map {}", map.get_position()),
         }
     }
 }
@@ -55,6 +67,12 @@ impl Command {
         match (self, state) {
             (Self::Bootstrap(map), state @ None) => state.replace(Arc::clone(map)).is_none(),
             (Self::Update(delta), Some(map)) => Arc::make_mut(map).apply_delta(delta).is_ok(),
+            (Self::Recover { replaced, map }, state)
+                if *replaced == state.as_ref().map(|map| map.get_position()) =>
+            {
+                *state = Some(Arc::clone(map));
+                true
+            }
             _ => false,
         }
     }
@@ -89,18 +107,25 @@ pub struct Controller {
     settings: ControlSettings,
     map: Option<Arc<ClusterMap>>,
     leader: Option<Leader>,
+    /// The branch of the latest term that this process has led.
+    branch: BranchId,
+    verification: Verification,
+    recovery: MapRecovery,
     /// The names of the connected compute nodes.
     peers: BTreeSet<String>,
     actions: Actions,
 }
 
 impl Controller {
-    /// Creates a follower with an empty log.
-    pub fn new(settings: ControlSettings) -> Self {
+    /// Creates a follower with an empty log. `seed` must be random, and differ for each start.
+    pub fn new(settings: ControlSettings, seed: u64) -> Self {
         Self {
             settings,
             map: None,
             leader: None,
+            branch: BranchId(seed),
+            verification: Verification::default(),
+            recovery: MapRecovery::default(),
             peers: BTreeSet::new(),
             actions: Actions::default(),
         }
@@ -118,7 +143,8 @@ impl Controller {
     /// Starts a new term as the leader, or ends the current one. Call it for every term that this
     /// controller wins, even if it also led the previous one.
     pub fn handle_leadership(&mut self, now: Time, is_leader: bool) {
-        self.leader = is_leader.then(|| Leader::new(now));
+        self.branch.0 = self.branch.0.wrapping_add(1);
+        self.leader = is_leader.then(|| Leader::new(now, self.branch));
         self.announce_leadership();
     }
 
@@ -136,6 +162,7 @@ impl Controller {
             (Command::Update(delta), Some(leader), Some((previous_map, map))) => {
                 leader.handle_commit(now, delta, previous_map, map, &mut self.actions);
             }
+            (Command::Recover { .. }, ..) => self.handle_leadership(now, self.is_leader()),
             _ => self.announce_leadership(),
         }
     }
@@ -148,8 +175,9 @@ impl Controller {
 
     /// Completes a [`ControllerAction::ConfirmQuorum`].
     pub fn handle_quorum_confirmed(&mut self, now: Time, id: u64) {
+        let problem = self.find_map_problem();
         if let (Some(leader), Some(map)) = (&mut self.leader, &self.map) {
-            leader.handle_quorum_confirmed(now, id, map, &mut self.actions);
+            leader.handle_quorum_confirmed(now, id, map, problem.is_none(), &mut self.actions);
         }
     }
 
@@ -159,6 +187,7 @@ impl Controller {
 
     pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
         self.peers.remove(name);
+        self.recovery.handle_peer_down(name);
         if let Some(leader) = &mut self.leader {
             leader.handle_peer_down(name);
         }
@@ -166,8 +195,35 @@ impl Controller {
 
     /// Handles a message from the authenticated compute node named `from`.
     pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
-        let Some(map) = &self.map else { return };
+        let position = match message {
+            ControlMessage::MapReport(report) => return self.recovery.handle_report(from, report),
+            ControlMessage::Register(ref registration) => Some(registration.map_position),
+            ControlMessage::Heartbeat(ref heartbeat) => Some(Some(heartbeat.map_position)),
+            _ => None,
+        };
+        if let Some(position) = position {
+            self.verification.record_position(from, position);
+        }
+        let conflicts = |map: &ClusterMap| {
+            position
+                .flatten()
+                .is_some_and(|position| map.conflicts_with(position))
+        };
+        let Some(map) = self.map.as_ref().filter(|map| !conflicts(map)) else {
+            // A follower's map, or that of a leader whose term has just begun, may merely lag.
+            let is_current = |leader: &Leader| leader.is_map_current() || self.map.is_none();
+            if self.leader.as_ref().is_some_and(is_current)
+                && let Some(problem) = self.find_map_problem()
+            {
+                self.actions
+                    .send(from, ControlMessage::MapProblem(problem.to_string()));
+            }
+            return;
+        };
         if let ControlMessage::Heartbeat(heartbeat) = &message {
+            if heartbeat.map_position.cluster_id != map.get_cluster_id() {
+                return;
+            }
             // Eviction is irreversible, so even a follower with an old map may report it.
             let holder = heartbeat.request.holder;
             if map.is_named(holder.node, from)
@@ -192,14 +248,58 @@ impl Controller {
         let (Some(leader), Some(map)) = (&mut self.leader, &self.map) else {
             return Err(OperationError::NotLeader);
         };
+        match (self.verification.find_problem(Some(map)), &operation) {
+            (None, _)
+            | (Some(MapProblem::Unconfirmed { .. }), Operation::Remove { force: true, .. }) => {}
+            (Some(problem), _) => return Err(OperationError::MapProblem(problem)),
+        }
         operation.validate(map)?;
         leader.submit_operation(now, operation);
         Ok(())
     }
 
+    /// Returns why this controller would not act on its map. A follower's map may merely lag.
+    pub fn find_map_problem(&self) -> Option<MapProblem> {
+        self.verification.find_problem(self.map.as_deref())
+    }
+
+    /// Takes the next step in replacing a lost or stale map with one rebuilt from the compute nodes.
+    /// Call it until it succeeds. The operator vouches that `offline_nodes` are not running.
+    pub fn recover_map(
+        &mut self,
+        now: Time,
+        offline_nodes: &[String],
+    ) -> Result<(), RecoveryError> {
+        let leader = self.leader.as_ref().ok_or(RecoveryError::NotLeader)?;
+        match self.find_map_problem() {
+            _ if self.map.is_some() && !leader.is_map_current() => {
+                return Err(RecoveryError::NotLeader);
+            }
+            None if self.map.is_some() => return Ok(()),
+            Some(MapProblem::Unconfirmed { .. }) => return Ok(()),
+            _ => {}
+        }
+        self.branch.0 = self.branch.0.wrapping_add(1);
+        let map = self.recovery.collect_maps(
+            now,
+            &self.peers,
+            offline_nodes,
+            self.branch,
+            &mut self.actions,
+        )?;
+        self.actions
+            .0
+            .push_back(ControllerAction::Propose(Command::Recover {
+                replaced: self.map.as_ref().map(|map| map.get_position()),
+                map: Arc::new(map),
+            }));
+        Err(RecoveryError::Uncommitted)
+    }
+
     pub fn handle_timeout(&mut self, now: Time) {
         if let (Some(leader), Some(map)) = (&mut self.leader, &self.map) {
-            leader.handle_timeout(now, map, &self.settings, &mut self.actions);
+            let find_problem = || self.verification.find_problem(Some(map));
+            leader.handle_timeout(now, map, &self.settings, find_problem, &mut self.actions);
         }
     }
 

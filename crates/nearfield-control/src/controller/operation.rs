@@ -32,6 +32,8 @@ pub enum Operation {
 pub enum OperationError {
     #[error("this controller is not the leader of a bootstrapped cluster")]
     NotLeader,
+    #[error(transparent)]
+    MapProblem(super::MapProblem),
     #[error("the cluster map has no compute node named {0:?}")]
     UnknownNode(String),
     #[error(

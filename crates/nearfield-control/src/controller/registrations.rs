@@ -148,7 +148,7 @@ fn check_registration(registration: &Registration, map: &ClusterMap) -> Registra
     };
     let problem = if label.cluster_id != map.get_cluster_id() {
         format!(
-            "belongs to cluster {}, but the controllers run cluster {}",
+            "belongs to cluster {}, but the controllers run cluster {} (if that one replaced it by mistake, restart the controllers with empty disks and run `nearfield bootstrap --recover`)",
             label.cluster_id,
             map.get_cluster_id()
         )
@@ -171,6 +171,7 @@ fn add_incarnation(registration: &Registration, draft: &mut Draft) {
         launch,
         dead_host_locks,
         disk_label,
+        ..
     } = registration;
     let known_id = draft.find_node(&descriptor.name).map(|node| node.id);
     let Some(id) = known_id.or_else(|| draft.add_node(descriptor.clone())) else {

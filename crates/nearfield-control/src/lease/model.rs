@@ -125,7 +125,7 @@ impl State {
         let map = &mut self.leaders[0].map.0;
         let mut draft = Draft::new(map);
         edit(&mut draft);
-        let delta = draft.into_delta()?;
+        let delta = draft.into_delta(Default::default())?;
         Arc::make_mut(map).apply_delta(&delta).ok()
     }
 

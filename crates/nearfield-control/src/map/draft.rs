@@ -96,12 +96,14 @@ impl<'a> Draft<'a> {
     }
 
     /// Returns the edits, or `None` if they changed nothing.
-    pub fn into_delta(mut self) -> Option<MapDelta> {
+    pub fn into_delta(mut self, branch: BranchId) -> Option<MapDelta> {
         self.map
             .active_versions
             .retain(|name, version| self.base.active_versions.get(name) != Some(version));
         let delta = MapDelta {
             version: self.map.version,
+            parent_branch: self.base.get_position().branch,
+            branch,
             nodes: select_changed(&self.base.nodes, self.map.nodes),
             copysets: select_changed(&self.base.copysets, self.map.copysets),
             active_versions: self.map.active_versions,
@@ -112,7 +114,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-fn select_changed<T: Eq>(before: &[Arc<T>], after: Vec<Arc<T>>) -> Vec<Arc<T>> {
+pub(super) fn select_changed<T: Eq>(before: &[Arc<T>], after: Vec<Arc<T>>) -> Vec<Arc<T>> {
     let entries = after.into_iter().enumerate();
     entries
         .filter(|(index, entry)| before.get(*index) != Some(entry))

@@ -2,7 +2,10 @@
 
 mod copyset;
 mod draft;
+mod lineage;
 mod node;
+mod rebuild;
+mod record;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,10 +14,15 @@ use serde::{Deserialize, Serialize};
 
 pub use copyset::*;
 pub(crate) use draft::Draft;
+use lineage::Lineage;
+pub use lineage::{BranchId, MapPosition};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
+pub(crate) use rebuild::{choose_base_map, rebuild_map};
+pub use record::MapRecord;
 
 use crate::placement;
+use crate::rules::Rule;
 
 /// The number of replicas of a shard, in a cluster with at least that many nodes.
 pub const REPLICA_COUNT: usize = 3;
@@ -40,6 +48,8 @@ pub enum MapError {
         map_version: u64,
         delta_version: u64,
     },
+    #[error("delta {0} belongs to a fork of this map")]
+    WrongBranch(u64),
     #[error("delta {0} has a node, copyset or shard index that is out of range")]
     IndexOutOfRange(u64),
 }
@@ -48,16 +58,24 @@ pub enum MapError {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MapDelta {
     pub version: u64,
+    #[serde(default)]
+    pub parent_branch: BranchId,
+    #[serde(default)]
+    pub branch: BranchId,
     pub nodes: Vec<Arc<Node>>,
     pub copysets: Vec<Arc<Copyset>>,
     pub active_versions: BTreeMap<String, String>,
 }
 
 /// Incarnations, shard configurations and active function versions.
+///
+/// Disks hold it as JSON, so a new field of this or any contained type needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterMap {
     cluster_id: ClusterId,
     version: u64,
+    #[serde(default)]
+    lineage: Lineage,
     copyset_width: usize,
     nodes: Vec<Arc<Node>>,
     copysets: Vec<Arc<Copyset>>,
@@ -85,6 +103,7 @@ impl ClusterMap {
         let mut map = Self {
             cluster_id,
             version: 1,
+            lineage: Lineage::default(),
             copyset_width,
             nodes,
             copysets,
@@ -127,6 +146,30 @@ impl ClusterMap {
 
     pub fn get_version(&self) -> u64 {
         self.version
+    }
+
+    pub fn get_position(&self) -> MapPosition {
+        MapPosition {
+            cluster_id: self.cluster_id,
+            version: self.version,
+            branch: self.lineage.find_branch(self.version).unwrap_or_default(),
+        }
+    }
+
+    /// Returns whether the map at `position` is this one, an ancestor, or one that a recovery has
+    /// superseded.
+    pub fn descends_from(&self, position: MapPosition) -> bool {
+        let branch = self.lineage.find_branch(position.version);
+        position.cluster_id == self.cluster_id
+            && position.version <= self.version
+            && branch.is_none_or(|branch| branch == position.branch)
+    }
+
+    /// Returns whether `position` is a later version of this map, or a fork of it.
+    pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
+        position.cluster_id == self.cluster_id
+            && !self.descends_from(position)
+            && Rule::CheckMapLineage.is_enforced()
     }
 
     pub fn get_copyset_width(&self) -> usize {
@@ -252,6 +295,10 @@ impl ClusterMap {
                 delta_version: delta.version,
             });
         }
+        if delta.parent_branch != self.get_position().branch && Rule::CheckMapLineage.is_enforced()
+        {
+            return Err(MapError::WrongBranch(delta.version));
+        }
         let is_in_range =
             are_indexes_dense(self.nodes.len(), delta.nodes.iter().map(|node| node.id.0))
                 && are_indexes_dense(
@@ -266,6 +313,7 @@ impl ClusterMap {
             return Err(MapError::IndexOutOfRange(delta.version));
         }
         self.version = delta.version;
+        self.lineage.append_version(delta.version, delta.branch);
         for node in &delta.nodes {
             replace_or_push(&mut self.nodes, node.id.0, node);
         }

@@ -67,7 +67,7 @@ impl Cluster {
         let descriptors = (0..node_count).map(|index| describe_node(index, index % zone_count));
         let map =
             ClusterMap::new(ClusterId(7), descriptors.collect(), DEFAULT_COPYSET_WIDTH).unwrap();
-        let mut controller = Controller::new(ControlSettings::default());
+        let mut controller = Controller::new(ControlSettings::default(), 0);
         controller.handle_commit(now, &Command::Bootstrap(Arc::new(map)));
         controller.handle_leadership(now, true);
         let mut cluster = Self {
@@ -92,6 +92,7 @@ impl Cluster {
             launch: Launch::default(),
             dead_host_locks: Vec::new(),
             disk_label: None,
+            stored_map: None,
         };
         let agent = Agent::new(config.clone(), self.now);
         self.hosts.push(Host {
@@ -117,6 +118,19 @@ impl Cluster {
         host.agent = Agent::new(host.config.clone(), self.now);
         host.is_running = true;
         host.exit_reason = None;
+    }
+
+    /// Replaces the controller with a new process whose disk holds `map`.
+    pub fn restart_controller(&mut self, map: Option<Arc<ClusterMap>>) {
+        self.controller = Controller::new(ControlSettings::default(), self.now.as_nanos());
+        self.controller.handle_snapshot(self.now, map);
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            if host.is_running {
+                self.controller.handle_peer_up(self.now, &index.to_string());
+                host.agent.handle_peer_up(self.now, CONTROLLER_NAME);
+            }
+        }
+        self.controller.handle_leadership(self.now, true);
     }
 
     pub fn submit_operation(&mut self, operation: Operation) -> Result<(), OperationError> {
@@ -246,10 +260,8 @@ impl Cluster {
         if !host.is_running {
             return;
         }
-        let is_dead = host
-            .agent
-            .get_incarnation()
-            .is_some_and(|incarnation| self.controller.get_map().unwrap().is_dead(incarnation));
+        let is_dead = (host.agent.get_incarnation().zip(self.controller.get_map()))
+            .is_some_and(|(incarnation, map)| map.is_dead(incarnation));
         assert!(
             !is_dead || host.agent.is_draining() || host.agent.get_lease_expiry() <= Some(self.now),
             "node {index} is dead in the map, but has a lease"
@@ -264,7 +276,10 @@ impl Cluster {
                 AgentAction::Registered { disk_label, .. } => {
                     host.config.disk_label = Some(disk_label)
                 }
-                AgentAction::MapChanged => host.report_steps(self.is_copying_stalled),
+                AgentAction::MapChanged => {
+                    host.config.stored_map = host.agent.get_map().cloned();
+                    host.report_steps(self.is_copying_stalled)
+                }
                 AgentAction::Drained => host.agent.leave(),
                 AgentAction::Exit(reason) => {
                     (host.exit_reason, host.is_running) = (Some(reason), false)

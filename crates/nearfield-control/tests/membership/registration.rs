@@ -19,6 +19,7 @@ fn a_delayed_registration_does_not_kill_its_successor() {
         launch,
         dead_host_locks,
         disk_label,
+        map_position: None,
     });
     cluster
         .controller

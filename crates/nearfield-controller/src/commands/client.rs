@@ -10,10 +10,12 @@ use nearfield_server::{AdminClient, AdminError};
 use nearfield_wire::{ErrorCode, Role};
 use tokio::time::{Instant, sleep};
 
-use crate::api::{BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH};
+use crate::api::{BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH};
 
 /// Covers a restart of the controllers, their catch-up and an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Covers the start of compute nodes, which open their stores before they connect.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Administers a cluster through its controllers.
@@ -46,6 +48,27 @@ impl ControllerClient {
             self.admin.post_json(controller, BOOTSTRAP_PATH, &()).await
         })
         .await
+    }
+
+    /// Rebuilds a lost or stale map from the compute nodes, and returns the map in effect.
+    pub async fn recover_cluster(&self, offline_nodes: &[String]) -> anyhow::Result<ClusterMap> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while let Some(progress) = self
+            .ask_leader::<Option<String>>(async |controller| {
+                self.admin
+                    .post_json(controller, RECOVER_PATH, &offline_nodes)
+                    .await
+            })
+            .await?
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "the map is not recovered after {RECOVERY_TIMEOUT:?}: {progress}\n\
+                 Start every compute node, or name those whose machines are off with --offline"
+            );
+            self.report_and_wait(progress).await;
+        }
+        self.read_map().await
     }
 
     /// Returns the latest committed map.

@@ -27,7 +27,16 @@ pub enum Command {
         trust_disk: bool,
     },
     /// Create the cluster on its running controllers; a second call changes nothing
-    Bootstrap(ClusterArguments),
+    Bootstrap {
+        /// Rebuild a lost or outdated cluster map from the compute nodes, which must be running
+        #[arg(long)]
+        recover: bool,
+        /// With --recover, confirm that this compute node's machine is off (repeatable)
+        #[arg(long, value_name = "NODE", requires = "recover")]
+        offline: Vec<String>,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
     /// Drain or remove a compute node
     #[command(subcommand)]
     Node(NodeCommand),
@@ -100,7 +109,19 @@ impl Command {
                     .run_until(run_controller(context, trust_disk))
                     .await
             }),
-            Self::Bootstrap(cluster) => run_with_client(&cluster, async |client| {
+            Self::Bootstrap {
+                recover: true,
+                offline,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                let map = client.recover_cluster(&offline).await?;
+                Ok(format!(
+                    "cluster {} has map version {}, and no connected node has a newer one",
+                    map.get_cluster_id(),
+                    map.get_version()
+                ))
+            }),
+            Self::Bootstrap { cluster, .. } => run_with_client(&cluster, async |client| {
                 let response = client.bootstrap_cluster().await?;
                 let state = if response.is_new {
                     "created"

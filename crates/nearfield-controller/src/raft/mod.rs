@@ -24,7 +24,7 @@ openraft::declare_raft_types!(
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type Vote = openraft::alias::VoteOf<Types>;
-type LogId = openraft::alias::LogIdOf<Types>;
+pub type LogId = openraft::alias::LogIdOf<Types>;
 type Entry = openraft::alias::EntryOf<Types>;
 type SnapshotMeta = openraft::alias::SnapshotMetaOf<Types>;
 type SnapshotData = Option<Arc<ClusterMap>>;

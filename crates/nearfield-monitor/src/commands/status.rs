@@ -155,7 +155,13 @@ fn format_totals(overview: &Overview) -> String {
         Some((under_replicated, unavailable)) => {
             format!("{under_replicated} ({unavailable} unavailable)")
         }
-        None => "unknown, because no controller answered".into(),
+        None => format!(
+            "unknown, because {}",
+            overview
+                .map_problem
+                .as_deref()
+                .unwrap_or("no controller answered")
+        ),
     };
     let functions = overview
         .function_versions

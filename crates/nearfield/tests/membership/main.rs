@@ -1,6 +1,7 @@
 //! Changes the membership of a cluster of real processes under load.
 
 mod controllers;
+mod lineage;
 mod load;
 mod losses;
 mod resizing;

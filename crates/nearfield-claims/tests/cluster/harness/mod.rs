@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use nearfield_claims::{
     Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_disk_label,
+    read_stored_map,
 };
 use nearfield_control::{
     Agent, AgentConfig, ClusterId, ClusterMap, Command, ControlSettings, Controller, Copyset,
@@ -58,7 +59,7 @@ impl Cluster {
     pub fn start_with_settings(node_count: usize, settings: Settings, seed: u64) -> Self {
         let descriptors = (0..node_count).map(create_descriptor).collect();
         let map = ClusterMap::new(ClusterId(7), descriptors, DEFAULT_COPYSET_WIDTH).unwrap();
-        let mut controller = Controller::new(ControlSettings::default());
+        let mut controller = Controller::new(ControlSettings::default(), seed);
         controller.handle_commit(Time::ZERO, &Command::Bootstrap(Arc::new(map)));
         controller.handle_leadership(Time::ZERO, true);
         let mut cluster = Self {
@@ -126,6 +127,7 @@ impl Cluster {
             },
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&node.disk).unwrap(),
+            stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);
         agent.handle_peer_up(self.now, CONTROLLER_NAME);

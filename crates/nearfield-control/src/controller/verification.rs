@@ -1,0 +1,93 @@
+//! Checks a controller's map against the maps of the compute nodes.
+//!
+//! Every controller's disk may be old or empty at once, which Raft cannot notice. A controller
+//! therefore acts only while no node has a map that its own does not descend from, and only once it
+//! has heard from most nodes.
+
+use std::collections::BTreeMap;
+
+use crate::rules::Rule;
+use crate::{ClusterMap, MapPosition, NodeState};
+
+/// Why a controller renews no lease and changes no map.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapProblem {
+    #[error(
+        "the controllers have no cluster map, but {node} has version {} of cluster {}; run `nearfield bootstrap --recover`",
+        position.version, position.cluster_id
+    )]
+    Lost { node: String, position: MapPosition },
+    #[error(
+        "the controllers' map ({own}) is older than that of {node} ({position}), or forked from it; run `nearfield bootstrap --recover`"
+    )]
+    Stale {
+        node: String,
+        position: MapPosition,
+        own: MapPosition,
+    },
+    #[error(
+        "the controllers' map is unconfirmed until more than half of the {member_count} compute nodes have connected, and {heard_count} have; start more, or give up lost ones with `nearfield node remove --force`"
+    )]
+    Unconfirmed {
+        heard_count: usize,
+        member_count: usize,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Verification {
+    /// The latest position that each node has reported to this process. `None` is a disk without a map.
+    positions: BTreeMap<String, Option<MapPosition>>,
+}
+
+impl Verification {
+    pub fn record_position(&mut self, name: &str, position: Option<MapPosition>) {
+        match self.positions.get_mut(name) {
+            Some(recorded) => *recorded = position,
+            None => _ = self.positions.insert(name.to_owned(), position),
+        }
+    }
+
+    /// A node of another cluster is no evidence either way: its registration is refused.
+    pub fn find_problem(&self, map: Option<&ClusterMap>) -> Option<MapProblem> {
+        if !Rule::CheckMapLineage.is_enforced() {
+            return None;
+        }
+        let mut positions = self
+            .positions
+            .iter()
+            .filter_map(|(node, position)| Some((node, (*position)?)));
+        let Some(map) = map else {
+            let (node, position) = positions.max_by_key(|(_, position)| position.version)?;
+            return Some(MapProblem::Lost {
+                node: node.clone(),
+                position,
+            });
+        };
+        let own = map.get_position();
+        if let Some((node, position)) =
+            positions.find(|(_, position)| map.conflicts_with(*position))
+        {
+            return Some(MapProblem::Stale {
+                node: node.clone(),
+                position,
+                own,
+            });
+        }
+        let members = map
+            .get_nodes()
+            .iter()
+            .filter(|node| node.state == NodeState::Member);
+        let member_count = members.clone().count();
+        let heard_count = members
+            .filter_map(|node| self.positions.get(&node.name))
+            .filter(|position| {
+                position.is_none_or(|position| position.cluster_id == own.cluster_id)
+            })
+            .count();
+        (2 * heard_count <= member_count).then_some(MapProblem::Unconfirmed {
+            heard_count,
+            member_count,
+        })
+    }
+}

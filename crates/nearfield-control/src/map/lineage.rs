@@ -1,0 +1,64 @@
+//! Tells an earlier version of a map from a fork of it.
+//!
+//! Controllers that start from old disks reuse version numbers, so each term of leadership marks its
+//! versions with a random branch identifier.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::ClusterId;
+
+/// The number of latest terms that a map remembers.
+const MAX_BRANCH_COUNT: usize = 256;
+
+/// A random number that identifies the map versions of one term of leadership.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BranchId(pub u64);
+
+/// Identifies the content of one map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MapPosition {
+    pub cluster_id: ClusterId,
+    pub version: u64,
+    pub branch: BranchId,
+}
+
+impl fmt::Display for MapPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{:016x}", self.version, self.branch.0)
+    }
+}
+
+/// The first version of each branch that a map descends from, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Lineage(Vec<(u64, BranchId)>);
+
+impl Default for Lineage {
+    fn default() -> Self {
+        Self::starting_at(0, BranchId::default())
+    }
+}
+
+impl Lineage {
+    /// Creates a lineage that supersedes every version below `version`, on any branch.
+    pub fn starting_at(version: u64, branch: BranchId) -> Self {
+        Self(vec![(version, branch)])
+    }
+
+    /// Returns the branch of `version`, or `None` if the lineage starts after it.
+    pub fn find_branch(&self, version: u64) -> Option<BranchId> {
+        let index = self.0.partition_point(|(start, _)| *start <= version);
+        Some(self.0[index.checked_sub(1)?].1)
+    }
+
+    pub fn append_version(&mut self, version: u64, branch: BranchId) {
+        if self.find_branch(version) != Some(branch) {
+            self.0.push((version, branch));
+            self.0
+                .drain(..self.0.len().saturating_sub(MAX_BRANCH_COUNT));
+        }
+    }
+}

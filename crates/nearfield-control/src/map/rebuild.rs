@@ -1,0 +1,127 @@
+//! Builds a successor of every map that the compute nodes hold, for controllers that have lost it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::lineage::Lineage;
+use super::*;
+use crate::MapReport;
+
+/// Exceeds the number of versions that may have committed without reaching a reporting node. Ballots
+/// and routes contain version numbers, so none may be used twice.
+const VERSION_GAP: u64 = 1_000_000;
+/// The same for a node's generations.
+const GENERATION_GAP: u32 = 1_000;
+
+/// Returns the map that the most nodes hold or precede. A fork's version number says nothing.
+pub(crate) fn choose_base_map(reports: &BTreeMap<String, MapReport>) -> Option<&Arc<ClusterMap>> {
+    let maps = reports.values().filter_map(|report| report.map.as_ref());
+    maps.clone().max_by_key(|map| {
+        let ancestors = maps
+            .clone()
+            .filter(|other| map.descends_from(other.get_position()));
+        (ancestors.count(), map.version)
+    })
+}
+
+/// Returns a map with the functions, active versions and shards of `base`.
+pub(crate) fn rebuild_map(
+    base: &ClusterMap,
+    reports: &BTreeMap<String, MapReport>,
+    branch: BranchId,
+) -> ClusterMap {
+    let maps = reports.values().filter_map(|report| report.map.as_deref());
+    let forks: Vec<_> = maps
+        .filter(|map| map.cluster_id == base.cluster_id && !base.descends_from(map.get_position()))
+        .collect();
+    let mut map = base.clone();
+    map.version = forks
+        .iter()
+        .map(|fork| fork.version)
+        .fold(base.version, u64::max)
+        + VERSION_GAP;
+    map.lineage = Lineage::starting_at(map.version, branch);
+
+    // A sealed reconfiguration may have opened in a lost version. A fork has opened others.
+    let mut unsettled_nodes = Vec::new();
+    for copyset in map.copysets.iter_mut().map(Arc::make_mut) {
+        let other_holders = list_other_holders(copyset, base, &forks);
+        if !copyset.is_sealed() && other_holders.is_empty() {
+            continue;
+        }
+        let members = copyset.current.members.iter();
+        unsettled_nodes.extend(
+            members
+                .chain(copyset.get_target_members())
+                .map(|member| member.node),
+        );
+        copyset.missing_disks.extend(other_holders);
+        copyset.missing_disks.sort_unstable();
+        copyset.missing_disks.dedup();
+    }
+
+    // An incarnation that has reported from memory has acted on no version after `base`.
+    for node in map.nodes.iter_mut().map(Arc::make_mut) {
+        let may_continue = reports.get(&node.name).is_some_and(|report| {
+            let position = report.map.as_ref().map(|map| map.get_position());
+            report.incarnation == Some(node.get_latest_incarnation())
+                && position.is_some_and(|position| base.descends_from(position))
+        });
+        if !may_continue || unsettled_nodes.contains(&node.id) {
+            evict_all_incarnations(node, &forks);
+        }
+    }
+    map
+}
+
+/// Lists the nodes outside the current configuration of `copyset` that may hold its outcomes.
+fn list_other_holders(copyset: &Copyset, base: &ClusterMap, forks: &[&ClusterMap]) -> Vec<NodeId> {
+    let mut holders = Vec::new();
+    for map in forks.iter().chain([&base]) {
+        let overlapping = map.copysets.iter().filter(|other| {
+            other.shards.start < copyset.shards.end && copyset.shards.start < other.shards.end
+        });
+        for other in overlapping {
+            let sealed = other.next.iter().filter(|_| other.is_sealed());
+            let members = other
+                .current
+                .members
+                .iter()
+                .chain(sealed.flat_map(|next| &next.receivers));
+            holders.extend(
+                members
+                    .filter_map(|member| base.find_node(&map[member.node].name))
+                    .map(|node| node.id),
+            );
+        }
+    }
+    holders.retain(|id| {
+        !copyset
+            .current
+            .members
+            .iter()
+            .any(|member| member.node == *id)
+    });
+    holders
+}
+
+/// Known incarnations die by the usual proofs, and those of lost versions by their generation.
+fn evict_all_incarnations(node: &mut Node, forks: &[&ClusterMap]) {
+    let forked_nodes = forks.iter().filter_map(|fork| fork.get_node(node.id));
+    for forked in forked_nodes.filter(|forked| forked.name == node.name) {
+        node.generation = node.generation.max(forked.generation);
+        for record in &forked.records {
+            if !node
+                .records
+                .iter()
+                .any(|known| known.incarnation == record.incarnation)
+            {
+                node.records.push(record.clone());
+            }
+        }
+    }
+    node.generation += GENERATION_GAP;
+    for record in &mut node.records {
+        record.liveness = Liveness::Evicting;
+    }
+}

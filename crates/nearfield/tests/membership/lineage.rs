@@ -1,0 +1,71 @@
+//! Controllers that have all lost their disks, or have only old ones.
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_local::harness::{LocalCluster, build_ocr_params, wait_until};
+
+use crate::load::{call_ocr, run_under_load};
+use crate::support::*;
+
+const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+fn wait_for_recovery_advice(cluster: &LocalCluster) -> Result<()> {
+    wait_until("status advises a recovery", TIMEOUT, || {
+        Ok(cluster
+            .run_command(&["status"])?
+            .contains("bootstrap --recover"))
+    })
+}
+
+#[test]
+fn no_request_notices_the_loss_and_recovery_of_every_controller_disk() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let lost_map = read_map(&cluster)?;
+    let history = run_under_load(&cluster, || {
+        apply_faults(&cluster, Kill, &CONTROLLERS)?;
+        apply_faults(&cluster, RestartEmpty, &CONTROLLERS)?;
+        wait_for_recovery_advice(&cluster)?;
+        assert_command_fails(&cluster, &["bootstrap"], "bootstrap --recover");
+        cluster.run_command(&["bootstrap", "--recover"])?;
+        cluster.run_command(&["status", "--wait", "30s"]).map(drop)
+    })?;
+    let map = read_map(&cluster)?;
+    assert!(map.descends_from(lost_map.get_position()));
+    assert!(
+        lost_map
+            .iter_records()
+            .all(|record| map.is_live(record.incarnation))
+    );
+    history.check_no_failures(&cluster)
+}
+
+#[test]
+fn results_survive_a_restart_on_a_map_that_is_older_than_the_nodes_disks() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    cluster.apply_fault(Kill, CONTROLLERS[2])?;
+    let mut compute_nodes = Vec::from_iter((0..3).map(|index| format!("compute-{index}")));
+    for _ in 0..3 {
+        let node = cluster.add_node(nearfield_local::AddedRole::Compute, None)?;
+        cluster.wait_until_ready(&node.name)?;
+        compute_nodes.push(node.name);
+    }
+    wait_until_replicated(&cluster)?;
+    let params =
+        Vec::from_iter((0..100).map(|seed| build_ocr_params(1 << 40 | seed, 1).to_string()));
+    let call_all =
+        || Result::<Vec<_>>::from_iter(params.iter().map(|params| call_ocr(&cluster, params)));
+    let expected = call_all()?;
+
+    let others = Vec::from_iter(compute_nodes.iter().map(String::as_str).chain(["edge-0"]));
+    apply_faults(&cluster, Kill, &CONTROLLERS[..2])?;
+    apply_faults(&cluster, Kill, &others)?;
+    apply_faults(&cluster, RestartEmpty, &CONTROLLERS[..2])?;
+    cluster.apply_fault(Restart, CONTROLLERS[2])?;
+    apply_faults(&cluster, Restart, &others)?;
+    wait_for_recovery_advice(&cluster)?;
+    cluster.run_command(&["bootstrap", "--recover"])?;
+    cluster.run_command(&["status", "--wait", "30s"])?;
+    assert_eq!(call_all()?, expected);
+    assert_eq!(cluster.read_executions()?.len(), params.len());
+    Ok(())
+}
