@@ -3,12 +3,10 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
 
-use anyhow::Context;
 use nearfield_claims::{StorageError, SyncId};
 use nearfield_config::StoreSettings;
-use nearfield_store::DiskStorage;
+use nearfield_store::{DiskStorage, salvage_stores};
 use tokio::sync::Notify;
 
 const STORE_DIRECTORY_NAME: &str = "store";
@@ -43,25 +41,19 @@ pub(crate) fn open_store(
     node_directory: &Path,
     settings: StoreSettings,
 ) -> Result<(DiskStorage, Arc<SyncStatus>), StorageError> {
+    let directory = node_directory.join(STORE_DIRECTORY_NAME);
+    salvage_stores(&directory, &settings)?;
     let status = Arc::new(SyncStatus::default());
     let callback_status = status.clone();
-    let storage = DiskStorage::open(
-        &node_directory.join(STORE_DIRECTORY_NAME),
-        settings,
-        move |result| callback_status.record_result(result),
-    )?;
+    let storage = DiskStorage::open(&directory, settings, move |result| {
+        callback_status.record_result(result)
+    })?;
     Ok((storage, status))
 }
 
-/// Renames the store, so that the next incarnation starts empty and catches up from its peers.
-///
-/// It is never deleted: after further losses it may hold the last copy of a result.
+/// Renames the store. The next incarnation salvages its outcomes and catches up from its peers.
 pub(crate) fn quarantine_store(node_directory: &Path) -> anyhow::Result<()> {
-    let source = node_directory.join(STORE_DIRECTORY_NAME);
-    let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-    let target = source.with_extension(format!("corrupt-{unix_ms}"));
-    std::fs::rename(&source, &target)
-        .with_context(|| format!("cannot rename {} to {}", source.display(), target.display()))?;
-    tracing::error!(path = %target.display(), "moved the corrupt store; delete it once the node is ready");
+    let path = nearfield_store::quarantine_store(&node_directory.join(STORE_DIRECTORY_NAME))?;
+    tracing::error!(path = %path.display(), "moved the corrupt store");
     Ok(())
 }

@@ -9,11 +9,11 @@ use std::thread::{self, JoinHandle};
 use bytes::Bytes;
 use nearfield_claims::{ScanVisitor, Storage, StorageError, SyncId, Table};
 use nearfield_config::StoreSettings;
-use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 
 use crate::DiskUsage;
+use crate::directory::lock_directory;
 use crate::error::{PathContext, Result, build_corruption_error};
-use crate::format::{check_format, remove_format, write_format};
+use crate::format::{check_format, finish_creation, is_incomplete, start_creation, write_format};
 use crate::key::{encode_key, get_prefix};
 use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
 use crate::maintenance::Maintenance;
@@ -58,15 +58,16 @@ pub struct DiskStorage {
 impl DiskStorage {
     /// Opens the store in `directory`, or creates one there.
     ///
-    /// `on_synced` receives each completed sync, and any failure of a background thread. It may be
-    /// called from another thread or from inside [`Storage::request_sync`].
+    /// `on_synced` receives each completed sync, and any failure of a background thread. It is
+    /// called from the store's threads.
     pub fn open(
         directory: &Path,
         settings: StoreSettings,
         on_synced: impl Fn(Result<SyncId>) + Send + Sync + 'static,
     ) -> Result<Self> {
         let directory_lock = lock_directory(directory)?;
-        let (tree, files) = if check_format(directory)? {
+        let (tree, files) = if !is_incomplete(directory) && check_format(directory)? {
+            write_format(directory)?;
             let tree = Tree::open(directory, &settings)?;
             (tree, LogFiles::open(directory, settings.log_segment_bytes)?)
         } else {
@@ -74,11 +75,9 @@ impl DiskStorage {
         };
         let files = Arc::new(files);
         let (log, sealed_segment) = recover_log(files.clone(), tree.read_checkpoint()?)?;
-        let is_in_memory = statfs(directory).with_path(directory)?.filesystem_type() == TMPFS_MAGIC;
         let syncer = Arc::new(Syncer::new(
             files.clone(),
             log.get_position(),
-            is_in_memory,
             Box::new(on_synced),
         ));
         let space = SpaceMonitor::new(directory, settings.clone());
@@ -281,40 +280,24 @@ impl Drop for DiskStorage {
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<fs::File> {
-    fs::create_dir_all(directory).with_path(directory)?;
-    let lock = fs::File::open(directory).with_path(directory)?;
-    lock.try_lock().map_err(|error| {
-        let directory = directory.display();
-        StorageError::Io(format!("{directory} is in use by another process: {error}"))
-    })?;
-    Ok(lock)
-}
-
 fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
     if Tree::exists(directory) {
-        return Err(build_corruption_error(
-            directory,
-            "the format file is missing",
-        ));
+        if !is_incomplete(directory) {
+            return Err(build_corruption_error(
+                directory,
+                "the format file is missing",
+            ));
+        }
+        Tree::remove_directory(directory).with_path(directory)?;
     }
-    // The slow step comes first, while an interrupted start leaves nothing that looks corrupt.
+    start_creation(directory)?;
     let files = LogFiles::create(directory, settings.log_segment_bytes)?;
-    let tree = create_tree(directory, settings).inspect_err(|_| {
-        // The next start would take a partial store for a corrupt one, and keep a copy of it.
-        let _ = remove_format(directory);
-        let _ = Tree::remove_directory(directory);
-    })?;
-    Ok((tree, files))
-}
-
-fn create_tree(directory: &Path, settings: &StoreSettings) -> Result<Tree> {
     let mut tree = Tree::open_or_create(directory, settings)?;
     let checkpoint = Checkpoint {
         next_segment: 1,
         salt: rand::random(),
     };
     tree.flush_records(std::iter::empty(), checkpoint)?;
-    write_format(directory)?;
-    Ok(tree)
+    finish_creation(directory)?;
+    Ok((tree, files))
 }

@@ -1,14 +1,16 @@
 //! The file that marks a directory as a complete store and names its format version.
 
 use std::fs::{self, File};
-use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use nearfield_claims::StorageError;
 
+use crate::directory::resync_directory;
 use crate::error::{PathContext, Result, build_corruption_error};
 
 const FILE_NAME: &str = "format";
+const INCOMPLETE_FILE_NAME: &str = "incomplete";
 const PREFIX: &str = "nearfield-store ";
 const FORMAT_VERSION: u32 = 1;
 
@@ -30,21 +32,35 @@ pub(crate) fn check_format(directory: &Path) -> Result<bool> {
     }
 }
 
-/// Writes the format file. This is the last step of creating a store.
+/// Writes the format file. Every start repeats this, in place,
+/// because the previous process may have failed to sync it.
 pub(crate) fn write_format(directory: &Path) -> Result<()> {
     let path = directory.join(FILE_NAME);
-    fs::write(&path, format!("{PREFIX}{FORMAT_VERSION}\n")).with_path(&path)?;
-    sync_path(&path)?;
-    sync_path(directory)?;
-    sync_path(&directory.join(".."))
+    let mut options = File::options();
+    let file = options.write(true).create(true).truncate(false).open(&path);
+    file.and_then(|file| {
+        file.write_all_at(format!("{PREFIX}{FORMAT_VERSION}\n").as_bytes(), 0)?;
+        file.sync_all()
+    })
+    .with_path(&path)?;
+    resync_directory(directory)?;
+    resync_directory(&directory.join(".."))
 }
 
-pub(crate) fn remove_format(directory: &Path) -> io::Result<()> {
-    fs::remove_file(directory.join(FILE_NAME))
+/// Marks `directory` as a store that has never been opened, until [`finish_creation`].
+pub(crate) fn start_creation(directory: &Path) -> Result<()> {
+    let path = directory.join(INCOMPLETE_FILE_NAME);
+    File::create(&path).with_path(&path)?;
+    resync_directory(directory)
 }
 
-pub(crate) fn sync_path(path: &Path) -> Result<()> {
-    File::open(path)
-        .and_then(|file| file.sync_all())
-        .with_path(path)
+pub(crate) fn finish_creation(directory: &Path) -> Result<()> {
+    write_format(directory)?;
+    let path = directory.join(INCOMPLETE_FILE_NAME);
+    fs::remove_file(&path).with_path(&path)?;
+    resync_directory(directory)
+}
+
+pub(crate) fn is_incomplete(directory: &Path) -> bool {
+    directory.join(INCOMPLETE_FILE_NAME).exists()
 }

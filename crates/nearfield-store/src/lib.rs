@@ -8,6 +8,7 @@
 //! The crate depends on `nearfield-claims` for the trait and `nearfield-config` for its settings,
 //! and on no async runtime.
 
+mod directory;
 mod disk_storage;
 mod error;
 mod format;
@@ -15,10 +16,12 @@ mod key;
 mod log;
 mod maintenance;
 mod pacer;
+mod salvage;
 mod space;
 mod syncer;
 mod tree;
 mod write_buffer;
 
 pub use disk_storage::DiskStorage;
+pub use salvage::{quarantine_store, salvage_stores};
 pub use space::DiskUsage;

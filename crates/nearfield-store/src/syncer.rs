@@ -28,8 +28,6 @@ struct State {
 
 pub(crate) struct Syncer {
     files: Arc<LogFiles>,
-    /// A file system in memory has no device to wait for, so its syncs need no second thread.
-    is_in_memory: bool,
     on_synced: SyncCallback,
     state: Mutex<State>,
     state_changed: Condvar,
@@ -39,12 +37,10 @@ impl Syncer {
     pub fn new(
         files: Arc<LogFiles>,
         synced_position: LogPosition,
-        is_in_memory: bool,
         on_synced: SyncCallback,
     ) -> Self {
         Self {
             files,
-            is_in_memory,
             on_synced,
             state: Mutex::new(State {
                 synced_position,
@@ -61,10 +57,6 @@ impl Syncer {
     pub fn request_sync(&self, request: SyncRequest) {
         let mut state = self.lock_state();
         let is_idle = state.request.is_none() && !state.is_paused && !state.is_stopped;
-        if is_idle && self.is_in_memory {
-            drop(state);
-            return self.complete_request(request);
-        }
         state.request = Some(request);
         drop(state);
         if is_idle {

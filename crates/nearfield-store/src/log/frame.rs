@@ -4,6 +4,7 @@
 //! segment, synced offset) and a payload of records. A record is a `u8` key length, a `u32` value
 //! length (`u32::MAX` for a deletion), the key and the value.
 
+use memchr::memmem;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::LogPosition;
@@ -11,7 +12,7 @@ use super::LogPosition;
 const WORD_LENGTH: usize = 8;
 pub(super) const HEADER_LENGTH: usize = 5 * WORD_LENGTH;
 /// The offset of the tag in a frame. The checksum covers the frame from here on.
-pub(super) const TAG_OFFSET: usize = WORD_LENGTH;
+const TAG_OFFSET: usize = WORD_LENGTH;
 const DELETION_LENGTH: u32 = u32::MAX;
 
 /// A stored key and its value, which is `None` for a deletion.
@@ -23,9 +24,23 @@ pub(super) struct FrameHeader {
     pub synced_position: LogPosition,
 }
 
-/// Returns the bytes that every frame of `segment` has at [`TAG_OFFSET`].
-pub(super) fn compute_tag(segment: u64, salt: u64) -> [u8; WORD_LENGTH] {
+/// The bytes that every frame of one segment has at [`TAG_OFFSET`].
+pub(super) type Tag = [u8; WORD_LENGTH];
+
+pub(super) fn compute_tag(segment: u64, salt: u64) -> Tag {
     (segment ^ salt).to_le_bytes()
+}
+
+/// Returns the offsets in a log file at which a frame with `tag` may start.
+pub(super) fn find_tag_offsets(file: &[u8], tag: Tag) -> Vec<usize> {
+    let indexes = memmem::find_iter(file, &tag);
+    (indexes.filter_map(|index| index.checked_sub(TAG_OFFSET))).collect()
+}
+
+pub(super) fn erase_tag(frame: &mut [u8]) {
+    for byte in &mut frame[TAG_OFFSET..][..WORD_LENGTH] {
+        *byte = !*byte;
+    }
 }
 
 impl FrameHeader {

@@ -6,10 +6,10 @@
 mod allocation;
 mod frame;
 mod recovery;
+mod salvage;
 mod writer;
 
 use std::fs::File;
-use std::io::{self, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space}
 use crate::write_buffer::WriteBuffer;
 pub(crate) use frame::{Record, decode_record};
 pub(crate) use recovery::recover_log;
+pub(crate) use salvage::read_intact_payloads;
 pub(crate) use writer::LogWriter;
 
 /// The number of log files, and so of segments that may be missing from the tree.
@@ -54,12 +55,12 @@ pub(crate) struct LogFiles {
 }
 
 impl LogFiles {
-    /// Creates the files with all their blocks written, so that even the first syncs change no extent.
+    /// Creates the files. Recovery writes all their blocks, so that no later sync changes an extent.
     pub fn create(directory: &Path, segment_bytes: u64) -> Result<Self> {
         for index in 0..FILE_COUNT {
             let path = get_file_path(directory, index);
-            let mut file = File::create(&path).with_path(&path)?;
-            io::copy(&mut io::repeat(0).take(segment_bytes), &mut file).with_path(&path)?;
+            let file = File::create(&path).with_path(&path)?;
+            posix_fallocate(&file, 0, segment_bytes as i64).with_path(&path)?;
             file.sync_all().with_path(&path)?;
         }
         Self::open(directory, segment_bytes)

@@ -5,9 +5,9 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use memchr::memmem;
-
-use super::frame::{FrameHeader, HEADER_LENGTH, TAG_OFFSET, compute_tag, decode_record};
+use super::frame::{
+    FrameHeader, HEADER_LENGTH, compute_tag, decode_record, erase_tag, find_tag_offsets,
+};
 use super::{Checkpoint, LogFiles, LogPosition, LogWriter, SealedSegment};
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::write_buffer::WriteBuffer;
@@ -32,9 +32,9 @@ pub(crate) fn recover_log(
         .ok_or_else(|| {
             build_corruption_error(&files.get_file(next_segment + 1).1, OUTDATED_TREE)
         })?;
-    for (segment, buffer) in (next_segment..).zip([&first_buffer, &second_buffer]) {
-        erase_frames(&files, &buffer.segment, segment, salt, log_end)?;
-        files.sync_segment(segment)?;
+    for (segment, buffer) in (next_segment..).zip([&mut first_buffer, &mut second_buffer]) {
+        erase_frames(&files, &mut buffer.segment, segment, salt, log_end)?;
+        rewrite_file(&files, segment, &buffer.segment)?;
     }
 
     let is_first_sealed = log_end.segment > next_segment;
@@ -76,7 +76,6 @@ fn replay_segment(buffer: &mut WriteBuffer, segment: u64, salt: u64) -> Option<L
     {
         offset += HEADER_LENGTH;
         if payload.is_empty() {
-            buffer.segment.truncate(offset);
             return None;
         }
         let frame_end = offset + payload.len();
@@ -98,31 +97,36 @@ fn replay_segment(buffer: &mut WriteBuffer, segment: u64, salt: u64) -> Option<L
 /// Erases the frames of `segment` after `log_end`, which new frames could reconnect to the log.
 fn erase_frames(
     files: &LogFiles,
-    contents: &[u8],
+    contents: &mut [u8],
     segment: u64,
     salt: u64,
     log_end: LogPosition,
 ) -> Result<()> {
-    let (file, path) = files.get_file(segment);
-    let tag = compute_tag(segment, salt);
-    let offsets =
-        memmem::rfind_iter(contents, &tag).filter_map(|index| index.checked_sub(TAG_OFFSET));
-    for offset in offsets {
+    for offset in find_tag_offsets(contents, compute_tag(segment, salt)) {
         let position = LogPosition {
             segment,
             offset: offset as u64,
         };
         if position < log_end {
-            break;
+            continue;
         }
         let frame = FrameHeader::decode(contents, offset, salt);
         if frame.is_some_and(|(header, _)| header.synced_position > log_end) {
             let LogPosition { segment, offset } = log_end;
             let reason = format!("synced data is damaged at offset {offset} of segment {segment}");
-            return Err(build_corruption_error(path, &reason));
+            return Err(build_corruption_error(&files.get_file(segment).1, &reason));
         }
-        file.write_all_at(&tag.map(|byte| !byte), (offset + TAG_OFFSET) as u64)
-            .with_path(path)?;
+        erase_tag(&mut contents[offset..]);
     }
     Ok(())
+}
+
+/// Makes `contents` the durable content of the file of `segment`.
+///
+/// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean. Reading
+/// them proves nothing and another sync skips them, so they have to be written again.
+fn rewrite_file(files: &LogFiles, segment: u64, contents: &[u8]) -> Result<()> {
+    let (file, path) = files.get_file(segment);
+    file.write_all_at(contents, 0).with_path(path)?;
+    files.sync_segment(segment)
 }

@@ -8,17 +8,22 @@ use std::sync::atomic::AtomicBool;
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
-    AnyTree, BlobTree, Cache, CompressionType, Config, KvSeparationOptions, SequenceNumberCounter,
+    AnyTree, BlobTree, Cache, CompressionType, Config, DescriptorTable, KvSeparationOptions,
+    SequenceNumberCounter,
 };
+use nearfield_config::StoreSettings;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::writeback::Writeback;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::pacer::Pacer;
 
+pub(super) const VALUE_DIRECTORY_NAME: &str = "blobs";
+/// The store's descriptors must not grow with its size. A file outside this cache costs an `open`.
+const MAX_CACHED_DESCRIPTORS: usize = 32;
 /// Values of this length or more go to value files, which compaction does not rewrite and the
 /// outcome index reads directly.
-const SEPARATED_VALUE_LENGTH: u32 = 64;
+pub(super) const SEPARATED_VALUE_LENGTH: u32 = 64;
 /// About what an outcome's key and address, or a change log entry, take in a table.
 const TABLE_ENTRY_BYTES: usize = 56;
 /// A compaction rewrites at most this share of the value files that are partly garbage.
@@ -28,16 +33,15 @@ pub(super) const REWRITTEN_FILE_SHARE: f32 = 0.25;
 /// until it receives a version of the first.
 pub(super) fn open_handles(
     path: &Path,
-    cache_bytes: u64,
+    settings: &StoreSettings,
     sequence: &SequenceNumberCounter,
     is_urgent: Arc<AtomicBool>,
 ) -> Result<(BlobTree, BlobTree)> {
-    let cache = Arc::new(Cache::with_capacity_bytes(cache_bytes));
     let throttle = ThrottleFactory {
         table_directory: path.join(lsm_tree::file::TABLES_FOLDER),
         is_urgent,
     };
-    let writer = open_engine(path, &cache, sequence, Some(Arc::new(throttle)))?;
+    let writer = open_engine(path, settings, sequence, Some(Arc::new(throttle)))?;
 
     // Opening an empty tree is the only way to get a second lock. It holds no data.
     let empty_path = path.with_file_name("empty-tree");
@@ -45,16 +49,29 @@ pub(super) fn open_handles(
         fs::remove_dir_all(&empty_path).with_path(&empty_path)?;
     }
     let mut reader = writer.clone();
-    reader.index = open_engine(&empty_path, &cache, sequence, None)?.index;
+    reader.index = open_engine(&empty_path, settings, sequence, None)?.index;
     Ok((writer, reader))
 }
 
 fn open_engine(
     path: &Path,
-    cache: &Arc<Cache>,
+    settings: &StoreSettings,
     sequence: &SequenceNumberCounter,
     filter_factory: Option<Arc<dyn Factory>>,
 ) -> Result<BlobTree> {
+    let config = build_config(path, settings, sequence.clone());
+    let tree = config.with_compaction_filter_factory(filter_factory).open();
+    match tree.with_path(path)? {
+        AnyTree::Blob(tree) => Ok(tree),
+        AnyTree::Standard(_) => unreachable!("key-value separation is enabled"),
+    }
+}
+
+pub(super) fn build_config(
+    path: &Path,
+    settings: &StoreSettings,
+    sequence: SequenceNumberCounter,
+) -> Config {
     // Below level 0, filters and indexes are paged through the cache, so memory stays bounded.
     let only_level_0 = || PinningPolicy::new([true, false]);
     let below_level_0 = || PinningPolicy::new([false, true]);
@@ -63,19 +80,14 @@ fn open_engine(
         .compression(CompressionType::None)
         .age_cutoff(REWRITTEN_FILE_SHARE)
         .separation_threshold(SEPARATED_VALUE_LENGTH);
-    let tree = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
-        .use_cache(cache.clone())
+    Config::new(path, sequence, SequenceNumberCounter::default())
+        .use_cache(Arc::new(Cache::with_capacity_bytes(settings.cache_bytes)))
+        .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_CACHED_DESCRIPTORS))))
         .filter_block_pinning_policy(only_level_0())
         .index_block_pinning_policy(only_level_0())
         .filter_block_partitioning_policy(below_level_0())
         .index_block_partitioning_policy(below_level_0())
         .with_kv_separation(Some(separation))
-        .with_compaction_filter_factory(filter_factory)
-        .open();
-    match tree.with_path(path)? {
-        AnyTree::Blob(tree) => Ok(tree),
-        AnyTree::Standard(_) => unreachable!("key-value separation is enabled"),
-    }
 }
 
 /// The engine records its manifest's checksum but does not check it. With a damaged manifest it

@@ -5,6 +5,7 @@ mod filter;
 mod outcome_index;
 mod reader;
 mod rollback;
+mod salvage;
 mod table_index;
 mod value_file;
 mod writeback;
@@ -23,8 +24,8 @@ use lsm_tree::{AbstractTree, BlobTree, InternalValue, SeqNo, SequenceNumberCount
 use nearfield_claims::Table;
 use nearfield_config::StoreSettings;
 
+use crate::directory::resync_directory;
 use crate::error::{JobError, JobResult, PathContext, Result, build_corruption_error};
-use crate::format::sync_path;
 use crate::key::get_prefix;
 use crate::log::{Checkpoint, Record};
 use crate::pacer::Pacer;
@@ -32,6 +33,7 @@ use engine::{REWRITTEN_FILE_SHARE, open_handles, verify_manifest};
 use outcome_index::IndexBuilder;
 pub(crate) use reader::TreeReader;
 use rollback::RollbackPoint;
+pub(crate) use salvage::{DamagedTree, iter_intact_records};
 use writeback::Writeback;
 
 const DIRECTORY_NAME: &str = "tree";
@@ -79,8 +81,8 @@ impl Tree {
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
         let path = directory.join(DIRECTORY_NAME);
         verify_manifest(&path)?;
-        // The previous process may have died between switching to this manifest and syncing that.
-        sync_path(&path)?;
+        // The previous process may have switched to this manifest and failed to sync that.
+        resync_directory(&path)?;
         Self::open_or_create(directory, settings)
     }
 
@@ -88,8 +90,7 @@ impl Tree {
         let path = directory.join(DIRECTORY_NAME);
         let sequence = SequenceNumberCounter::default();
         let is_urgent = Arc::new(AtomicBool::new(false));
-        let (writer, reader) =
-            open_handles(&path, settings.cache_bytes, &sequence, is_urgent.clone())?;
+        let (writer, reader) = open_handles(&path, settings, &sequence, is_urgent.clone())?;
         sequence.set(writer.get_highest_persisted_seqno().unwrap_or(0) + 1);
         let index_builder = IndexBuilder::new(&path, settings.index_bytes);
         let empty_index = index_builder.build_index(std::iter::empty());
@@ -117,13 +118,8 @@ impl Tree {
 
     pub fn read_checkpoint(&self) -> Result<Checkpoint> {
         let value = self.reader.get(CHECKPOINT_KEY)?;
-        match value.as_deref().map(<[u8]>::as_chunks) {
-            Some(([next_segment, salt], [])) => Ok(Checkpoint {
-                next_segment: u64::from_le_bytes(*next_segment),
-                salt: u64::from_le_bytes(*salt),
-            }),
-            _ => Err(build_corruption_error(&self.path, "no checkpoint")),
-        }
+        (value.as_deref().and_then(decode_checkpoint))
+            .ok_or_else(|| build_corruption_error(&self.path, "no checkpoint"))
     }
 
     /// Adds `records`, which ascend, and `checkpoint` to the tree, durably and atomically.
@@ -286,4 +282,14 @@ impl Tree {
         let index = self.index_builder.build_index(runs.map(|run| &run[..]));
         self.reader.publish_version(&self.writer, index);
     }
+}
+
+fn decode_checkpoint(value: &[u8]) -> Option<Checkpoint> {
+    let ([next_segment, salt], []) = value.as_chunks() else {
+        return None;
+    };
+    Some(Checkpoint {
+        next_segment: u64::from_le_bytes(*next_segment),
+        salt: u64::from_le_bytes(*salt),
+    })
 }

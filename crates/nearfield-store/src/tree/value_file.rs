@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::error::{PathContext, Result};
 
 /// The newest files stay open, since most repeated requests are recent.
-const MAX_OPEN_FILES: usize = 64;
+const MAX_OPEN_FILES: usize = 8;
 /// A record is a header, the key and the value. The header's checksum covers the other two.
 const HEADER_LENGTH: usize = 38;
 const CHECKSUM_OFFSET: usize = 4;

@@ -33,7 +33,7 @@ fn damage_logged_entry(directory: &Path, index: u32) {
     fs::write(path, contents).unwrap();
 }
 
-fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let paths = WalkDir::new(directory)
         .into_iter()
         .map(|entry| entry.unwrap().into_path());
@@ -43,7 +43,7 @@ fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
         .collect()
 }
 
-fn restore_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
+pub fn restore_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
     fs::remove_dir_all(directory).unwrap();
     for (path, contents) in files {
         fs::create_dir_all(path.parent().unwrap()).unwrap();

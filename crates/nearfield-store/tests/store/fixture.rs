@@ -54,13 +54,21 @@ impl TestStore {
     }
 
     pub fn sync_writes(&mut self) {
-        self.request_sync();
-        while self.poll_completed_sync() < self.last_sync {
-            self.completed_sync = self.completions.recv_timeout(TIMEOUT).unwrap().unwrap();
+        self.try_sync_writes().unwrap();
+    }
+
+    pub fn try_sync_writes(&mut self) -> Result<(), StorageError> {
+        self.last_sync.0 += 1;
+        self.storage.write_log()?;
+        self.storage.request_sync(self.last_sync);
+        while self.completed_sync < self.last_sync {
+            self.completed_sync = self.completions.recv_timeout(TIMEOUT).unwrap()?;
         }
+        Ok(())
     }
 
     /// Returns the newest completed sync, without waiting.
+    #[allow(dead_code)] // Two test executables share this file.
     pub fn poll_completed_sync(&mut self) -> SyncId {
         let ids = self.completions.try_iter().map(Result::unwrap);
         self.completed_sync = ids.fold(self.completed_sync, SyncId::max);

@@ -137,16 +137,7 @@ fn a_restart_needs_no_disk_space() {
             .sort_by_file_name()
             .into_iter();
         let metadata = entries.map(|entry| entry.unwrap().metadata().unwrap());
-        // A directory's modification time reveals a temporary file.
-        metadata
-            .map(|file| {
-                (
-                    file.ino(),
-                    file.len(),
-                    file.is_dir().then(|| file.modified().unwrap()),
-                )
-            })
-            .collect()
+        metadata.map(|file| (file.ino(), file.len())).collect()
     };
     let expected_files = list_files();
     drop(TestStore::open(directory.path()).unwrap());

@@ -6,3 +6,4 @@ mod index;
 mod limits;
 mod model;
 mod release;
+mod salvage;

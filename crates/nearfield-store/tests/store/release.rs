@@ -1,74 +1,113 @@
-//! Opens a store that release 0.1.0 wrote.
+//! Opens a store that the binary of release 0.3.0 wrote.
+//!
+//! `release-0.3.0/store` is one of three replicas, with `log_segment_bytes = 65536`, copied while
+//! three executions held claims. `results.txt` has the length and SHA-256 of each result that
+//! the client had received: 200 OCR results, one of three segments, and 20 with a retention.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use nearfield_claims::{MemoryStorage, Storage, Table};
+use nearfield_claims::{Storage, Table, read_disk_label};
+use sha2::{Digest, Sha256};
 use tempfile::TempDir;
-use walkdir::WalkDir;
 
-use crate::fixture::{TestStore, read_table, wait_until};
+use crate::damage::read_files;
+use crate::fixture::{Entries, TestStore, read_table};
 
-/// `release-0.1.0/` holds the result of this many calls of [`apply_step`], each one synced.
-const RELEASE_STEP_COUNT: u32 = 1300;
+/// Each table's entry count and the start of the SHA-256 of its entries, as 0.3.0 reads them.
+const TABLE_SUMMARIES: [&str; 6] = [
+    "221 ffe7fdef7aa9acd7",
+    "3 805a6e8743c2d11b",
+    "221 a1ffc0b078ff3c61",
+    "3 a076c0fdb96e0e0e",
+    "5 fee005ec20585c0e",
+    "20 99821368bb2bfa79",
+];
 
-fn build_key(step: u32) -> Vec<u8> {
-    step.reverse_bits().to_be_bytes().repeat(8)
+fn get_fixture_path(name: &str) -> PathBuf {
+    (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/release-0.3.0")).join(name)
 }
 
-fn apply_step(storage: &mut impl Storage, step: u32) {
-    let table = Table::ALL[[0, 0, 0, 1, 2, 3, 4, 5][step as usize % 8]];
-    let value = format!("<{step:06}>").repeat(step as usize % 50);
-    storage
-        .put(table, &build_key(step), value.as_bytes())
-        .unwrap();
-    if step >= 400 && step.is_multiple_of(3) {
-        storage.delete(table, &build_key(step - 400)).unwrap();
+/// Returns a temporary directory, and the path of the store's copy in it.
+pub fn copy_release_store() -> (TempDir, PathBuf) {
+    let source = get_fixture_path("store");
+    let root = TempDir::new_in("/dev/shm").unwrap();
+    let directory = root.path().join("store");
+    for (path, contents) in read_files(&source) {
+        let target = directory.join(path.strip_prefix(&source).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::write(target, contents).unwrap();
     }
+    (root, directory)
 }
 
-fn copy_release_store() -> TempDir {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/release-0.1.0");
-    let directory = TempDir::new().unwrap();
-    for entry in WalkDir::new(&source).min_depth(1) {
-        let path = entry.unwrap().into_path();
-        let target = directory.path().join(path.strip_prefix(&source).unwrap());
-        if path.is_dir() {
-            fs::create_dir(target).unwrap();
-        } else {
-            fs::copy(path, target).unwrap();
-        }
-    }
-    directory
+fn summarize_entries(entries: &Entries) -> String {
+    let digest = Sha256::digest(postcard::to_stdvec(entries).unwrap());
+    format!("{} {}", entries.len(), hex::encode(&digest[..8]))
 }
 
-fn assert_matches_model(store: &TestStore, model: &MemoryStorage) {
-    for table in Table::ALL {
-        assert_eq!(read_table(&store.storage, table), read_table(model, table));
-        for key in (0..2 * RELEASE_STEP_COUNT).map(build_key) {
-            assert_eq!(store.storage.get(table, &key), model.get(table, &key));
+fn assert_whole(store: &TestStore) {
+    let tables = Table::ALL.map(|table| read_table(&store.storage, table).unwrap());
+    assert_eq!(tables.each_ref().map(summarize_entries), TABLE_SUMMARIES);
+    for (table, entries) in Table::ALL.into_iter().zip(&tables) {
+        for (key, value) in entries {
+            assert_eq!(store.storage.get(table, key).unwrap().unwrap(), value);
         }
     }
 }
 
 #[test]
-fn a_released_store_opens_whole_and_accepts_writes() {
-    let directory = copy_release_store();
-    let mut model = MemoryStorage::new();
-    (0..RELEASE_STEP_COUNT).for_each(|step| apply_step(&mut model, step));
-    let mut store = TestStore::open(directory.path()).unwrap();
-    assert_matches_model(&store, &model);
-    wait_until("the index is built", || store.storage.is_fully_indexed());
-    assert_matches_model(&store, &model);
+fn a_released_store_has_every_delivered_result() {
+    let (_root, directory) = copy_release_store();
+    let store = TestStore::open(&directory).unwrap();
+    assert_whole(&store);
+    let label = read_disk_label(&store.storage).unwrap().unwrap();
+    assert_eq!(label.node_name, "compute-0");
 
-    for step in RELEASE_STEP_COUNT..8 * RELEASE_STEP_COUNT {
-        apply_step(&mut model, step);
-        apply_step(&mut store.storage, step);
-        if step.is_multiple_of(100) {
-            store.sync_writes();
-        }
+    // A record ends with its result, unless that is stored in segments.
+    let read_values = |table| {
+        read_table(&store.storage, table)
+            .unwrap()
+            .into_iter()
+            .map(|entry| entry.1)
+    };
+    let mut values: Vec<_> = read_values(Table::Outcomes).collect();
+    values.push(read_values(Table::Segments).flatten().collect());
+    for line in fs::read_to_string(get_fixture_path("results.txt"))
+        .unwrap()
+        .lines()
+    {
+        let (length, digest) = line.split_once(' ').unwrap();
+        let length: usize = length.parse().unwrap();
+        let mut suffixes =
+            (values.iter()).map(|value| &value[value.len().saturating_sub(length)..]);
+        assert!(
+            suffixes.any(|suffix| hex::encode(Sha256::digest(suffix)) == digest),
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn a_released_store_stays_whole_through_flushes_and_compactions() {
+    let (_root, directory) = copy_release_store();
+    let mut store = TestStore::open(&directory).unwrap();
+    let build_key = |index: u32| index.reverse_bits().to_be_bytes();
+    for index in 0..4000 {
+        store
+            .storage
+            .put(Table::Outcomes, &build_key(index), &[7; 600])
+            .unwrap();
+        store.sync_writes();
+    }
+    for index in 0..4000 {
+        store
+            .storage
+            .delete(Table::Outcomes, &build_key(index))
+            .unwrap();
     }
     store.sync_writes();
+    assert_whole(&store);
     drop(store);
-    assert_matches_model(&TestStore::open(directory.path()).unwrap(), &model);
+    assert_whole(&TestStore::open(&directory).unwrap());
 }

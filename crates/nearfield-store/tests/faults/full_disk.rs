@@ -1,9 +1,5 @@
 //! Fills the disk at each write of a store in turn.
 
-mod disk;
-#[path = "../store/fixture.rs"]
-mod fixture;
-
 use std::ops::Range;
 use std::{fs, thread};
 
@@ -11,8 +7,10 @@ use nearfield_claims::{Storage, StorageError, Table};
 use nearfield_config::StoreSettings;
 use nix::errno::Errno;
 
-use disk::Disk;
-use fixture::{TestStore, build_settings, read_table, wait_for_first_compaction, wait_until};
+use crate::disk::{Disk, Fault};
+use crate::fixture::{
+    TestStore, build_settings, read_table, wait_for_first_compaction, wait_until,
+};
 
 /// More than the calls of creating a store, or of a flush and the compaction after it.
 const MAX_CALL_COUNT: i64 = 100;
@@ -67,7 +65,7 @@ fn wait_for_space(store: &mut TestStore) {
 fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
     for restarts_while_full in [false, true] {
         run_for_each_call(|call_count, errno| {
-            let disk = Disk::new();
+            let disk = Disk::new(0);
             // Below its floor, a store flushes and compacts after every deletion.
             let settings = StoreSettings {
                 free_space_floor_bytes: u64::MAX,
@@ -88,7 +86,7 @@ fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
                 store.request_sync();
             };
             write_batch(&mut store);
-            disk.fill_after(call_count, errno);
+            disk.schedule_fault(call_count, Fault::Full(errno));
             wait_until("a write fails", || {
                 write_batch(&mut store);
                 disk.has_failed_call()
@@ -104,7 +102,7 @@ fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
                 u64::from_le_bytes(*pointer.first_chunk().unwrap())
             };
             let version_id = read_version_id();
-            disk.free_space();
+            disk.clear_fault();
             wait_until("flushes resume", || {
                 write_batch(&mut store);
                 read_version_id() > version_id + 4
@@ -124,9 +122,9 @@ fn flushes_and_compactions_survive_a_full_disk_at_every_write() {
 
 #[test]
 fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
-    let disk = Disk::new();
+    let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
-    disk.fill_after(0, Errno::ENOSPC);
+    disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
     // More than one log file holds.
     put_outcomes(&mut store, 0..120);
     store.sync_writes();
@@ -138,7 +136,7 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
     assert_eq!(store.poll_completed_sync(), last_sync);
     assert_outcomes(&store, 0..1000);
 
-    disk.free_space();
+    disk.clear_fault();
     wait_for_space(&mut store);
     wait_until("the sync completes", || {
         store.poll_completed_sync() > last_sync
@@ -149,10 +147,10 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
 
 #[test]
 fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
-    let disk = Disk::new();
+    let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
     put_outcomes(&mut store, 0..120);
-    disk.fill_after(2, Errno::EDQUOT);
+    disk.schedule_fault(2, Fault::Full(Errno::EDQUOT));
     store.sync_writes();
     wait_until("the store is full", || store.storage.get_free_bytes() == 0);
     let count_value_files = || {
@@ -161,16 +159,16 @@ fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
             .count()
     };
     wait_until("the partial file is deleted", || count_value_files() == 0);
-    disk.free_space();
+    disk.clear_fault();
     wait_for_space(&mut store);
     assert_eq!(count_value_files(), 1);
 }
 
 #[test]
 fn a_write_to_a_store_with_free_bytes_is_logged_and_restarts_can_sync() {
-    let disk = Disk::new();
+    let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
-    disk.fill_after(0, Errno::ENOSPC);
+    disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
     let mut admitted_count = 0;
     while admitted_count < 1000 && store.storage.get_free_bytes() > 0 {
         put_outcomes(&mut store, admitted_count..admitted_count + 1);
@@ -194,15 +192,15 @@ fn a_write_to_a_store_with_free_bytes_is_logged_and_restarts_can_sync() {
 #[test]
 fn a_full_disk_during_creation_leaves_no_corrupt_store() {
     run_for_each_call(|call_count, errno| {
-        let disk = Disk::new();
-        disk.fill_after(call_count, errno);
+        let disk = Disk::new(0);
+        disk.schedule_fault(call_count, Fault::Full(errno));
         let error = TestStore::open(disk.get_path()).err();
         assert!(
             matches!(error, None | Some(StorageError::Io(_))),
             "{error:?}"
         );
         assert!(call_count < MAX_CALL_COUNT - 1 || error.is_none());
-        disk.free_space();
+        disk.clear_fault();
         TestStore::open(disk.get_path()).unwrap();
     });
 }

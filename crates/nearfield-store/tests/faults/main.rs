@@ -1,0 +1,9 @@
+//! Runs the store on a simulated disk that fills up, fails and loses power.
+
+mod crashes;
+mod disk;
+#[path = "../store/fixture.rs"]
+mod fixture;
+mod full_disk;
+mod page_cache;
+mod system_calls;
