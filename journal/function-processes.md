@@ -31,6 +31,24 @@ saved their running requests as function errors.
 | Do not save a death by SIGTERM | Rejected: the work is still lost, and the node cannot tell who sent the signal. |
 | Give the command its own group | Chosen. A paused node's workers would keep running, so the reaper forks an idle sentinel into the node's group, and relays its stops and continuations. |
 
+## When the reaper dies too
+
+SIGKILL to every Nearfield process of a node (`killall -9`, or the OOM killer twice) left a worker under a shell wrapper
+running beside its rerun: the wrapper had a death signal, and its child had none. No user-space process can be trusted to
+clean up, so the kernel has to.
+
+| Option | Outcome |
+|---|---|
+| A PID namespace with the reaper as its init | Rejected. It needs a user namespace, which Ubuntu and Docker restrict, and a function's pids would no longer be those that `top`, `nvidia-smi` and its own logs show. |
+| `cgroup.kill` | Needs a live sender, and delegation under `up`. |
+| `ptrace` with `PTRACE_O_EXITKILL` on every descendant | Complete, but no debugger, `strace` or `py-spy` could attach to a worker, and each signal and new thread would wait for the reaper. |
+| `F_SETSIG(SIGKILL)` and `O_ASYNC` on a socket pair that only the reaper holds | Chosen. Closing it makes the kernel kill a process group. |
+| That, and a seccomp filter that refuses `setsid` and `setpgid` | Breaks `timeout` and Python's `start_new_session`. |
+| That, and a seccomp filter that suspends both calls until the reaper has a pair for the new group | Chosen. Other system calls are unaffected. |
+
+A call names its group by a number, which may be wrong or belong to a nested PID namespace. The reaper therefore arms only
+groups whose leader is its descendant; otherwise a failed `setpgid(0, 1234)` would later kill an unrelated group.
+
 ## The worker protocol
 
 A protocol on stdout breaks when a library prints during import, before any wrapper can redirect it. The socket is

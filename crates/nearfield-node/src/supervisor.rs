@@ -13,6 +13,7 @@ use nearfield_server::{NodeContext, init_logging, read_clock};
 use nearfield_wire::Role;
 use nix::sys::prctl;
 use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid, waitpid};
 use nix::unistd::{Pid, alarm};
 use serde::{Deserialize, Serialize};
 
@@ -91,7 +92,7 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
             .env(LAUNCH_VARIABLE, serde_json::to_string(&variable)?)
             .spawn()
             .context("cannot start the node")?;
-        let is_terminating = forward_signals_until_exit(&mut node, &signals)?;
+        let is_terminating = forward_signals_until_exit(&node, &signals)?;
         let status = node.wait()?;
         // The next launch tells the controllers that this one is dead, so its workers must be too.
         nearfield_function::kill_descendants();
@@ -118,14 +119,21 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     }
 }
 
-/// Returns whether `node` was asked to terminate.
-fn forward_signals_until_exit(node: &mut Child, signals: &SigSet) -> anyhow::Result<bool> {
+/// Returns whether `node` was asked to terminate. Meanwhile it reaps the orphans of killed reapers.
+fn forward_signals_until_exit(node: &Child, signals: &SigSet) -> anyhow::Result<bool> {
+    let node_pid = Pid::from_raw(node.id().cast_signed());
+    let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
     let mut is_terminating = false;
-    while node.try_wait()?.is_none() {
-        if let Signal::SIGTERM | Signal::SIGINT = signals.wait()? {
-            is_terminating = true;
-            kill(Pid::from_raw(node.id().cast_signed()), Signal::SIGTERM)?;
+    loop {
+        match waitid(Id::All, flags)?.pid() {
+            Some(pid) if pid == node_pid => return Ok(is_terminating),
+            Some(orphan_pid) => _ = waitpid(orphan_pid, None)?,
+            None => {
+                if let Signal::SIGTERM | Signal::SIGINT = signals.wait()? {
+                    is_terminating = true;
+                    kill(node_pid, Signal::SIGTERM)?;
+                }
+            }
         }
     }
-    Ok(is_terminating)
 }

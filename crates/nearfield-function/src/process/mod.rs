@@ -1,6 +1,7 @@
 //! Functions that run in child processes.
 
 mod diagnostics;
+mod groups;
 mod pool;
 mod program;
 mod protocol;
@@ -118,7 +119,9 @@ impl ProcessTree {
 
     fn request_kill(&self) {
         if let Some(pid) = self.reaper.id() {
-            let _ = kill(Pid::from_raw(pid as i32), reaper::KILL_REQUEST);
+            for signal in reaper::KILL_SIGNALS {
+                let _ = kill(Pid::from_raw(pid as i32), signal);
+            }
         }
     }
 }

@@ -2,27 +2,34 @@
 //! exits, when the node asks, or when the node dies.
 //!
 //! `PR_SET_PDEATHSIG` alone reaches only a direct child, and a descendant can leave a process group.
-//! A subreaper inherits every orphan below it, and needs no privilege.
+//! A subreaper inherits every orphan below it, and needs no privilege. If the reaper itself is
+//! killed, the kernel kills them: see [`super::groups`].
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{ExitCode, ExitStatus};
 use std::time::Duration;
 
+use anyhow::Context;
 use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
-use nix::sys::signal::{SigSet, Signal, kill, killpg};
+use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::signalfd::SignalFd;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
-use nix::unistd::{Pid, getppid};
+use nix::unistd::{ForkResult, Pid, fork, getppid};
 
+use super::groups::{GroupListener, ProcessGroups};
 use super::sentinel::Sentinel;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
-pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
+const KILL_REQUEST: Signal = Signal::SIGTERM;
 /// This signal wakes the reaper even if it has been stopped.
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
+/// The node sends both, so that a stopped reaper obeys too.
+pub(super) const KILL_SIGNALS: [Signal; 2] = [KILL_REQUEST, NODE_DEATH_SIGNAL];
 /// As in a shell, the exit code for a process killed by a signal is this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: u8 = 128;
 const START_FAILURE_EXIT_CODE: u8 = 127;
@@ -57,17 +64,11 @@ impl Command {
         set_pdeathsig(NODE_DEATH_SIGNAL)?;
         let node_pid = Pid::from_raw(node_pid);
         anyhow::ensure!(getppid() == node_pid, "node process {node_pid} has exited");
-        let children = Sentinel::spawn(Pid::from_raw(process_group))
-            .map_err(std::io::Error::from)
-            .and_then(|sentinel| Ok((sentinel, spawn_child(&command)?)));
-        let (sentinel, child_pid) = match children {
-            Ok(children) => children,
-            Err(error) => {
-                eprintln!("{START_FAILURE_PREFIX}{:?}: {error}", command[0]);
-                return Ok(ExitCode::from(START_FAILURE_EXIT_CODE));
-            }
+        let child = match Child::spawn(&command, Pid::from_raw(process_group)) {
+            Ok(child) => child,
+            Err(error) => exit_after_start_failure(&command, error),
         };
-        let status = wait_for_child(child_pid, node_pid, sentinel, &signals);
+        let status = child.wait(node_pid, &signals);
         kill_descendants();
         Ok(match status? {
             Some(WaitStatus::Exited(_, code)) => ExitCode::from(code as u8),
@@ -86,54 +87,87 @@ pub(super) fn is_start_failure(status: ExitStatus, stderr: &str) -> bool {
         && stderr.starts_with(START_FAILURE_PREFIX)
 }
 
-fn spawn_child(arguments: &[OsString]) -> std::io::Result<Pid> {
-    let mut command = std::process::Command::new(&arguments[0]);
-    command.args(&arguments[1..]).process_group(0);
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
-    unsafe {
-        command.pre_exec(|| {
-            SigSet::empty().thread_set_mask()?;
-            Ok(set_pdeathsig(Signal::SIGKILL)?)
-        });
-    }
-    Ok(Pid::from_raw(command.spawn()?.id() as i32))
+fn exit_after_start_failure(command: &[OsString], error: anyhow::Error) -> ! {
+    eprintln!("{START_FAILURE_PREFIX}{:?}: {error:#}", command[0]);
+    std::process::exit(START_FAILURE_EXIT_CODE.into())
 }
 
-/// Returns the child's final status, or `None` if the node died or requested a kill.
-fn wait_for_child(
-    child_pid: Pid,
-    node_pid: Pid,
+/// The function's process. Dropping it kills its process groups.
+struct Child {
+    pid: Pid,
+    groups: ProcessGroups,
+    listener: GroupListener,
     sentinel: Sentinel,
-    signals: &SigSet,
-) -> nix::Result<Option<WaitStatus>> {
-    let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
-    let signals = SignalFd::new(signals)?;
-    // The node is the sender of its death signal. The parent changes only once the node's last thread
-    // has exited, which a hung disk can delay beyond the lease.
-    while let Some(signal) = signals.read_signal()?
-        && signal.ssi_signo != KILL_REQUEST as u32
-        && signal.ssi_pid.cast_signed() != node_pid.as_raw()
-        && getppid() == node_pid
-    {
+}
+
+impl Child {
+    fn spawn(command: &[OsString], node_group: Pid) -> anyhow::Result<Self> {
+        let sentinel = Sentinel::spawn(node_group)?;
+        let listener = GroupListener::install().context("cannot install a seccomp filter")?;
+        // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
+        // SAFETY: the process has one thread.
+        let ForkResult::Parent { child } = (unsafe { fork()? }) else {
+            drop(listener);
+            SigSet::empty().thread_set_mask()?;
+            let error = std::process::Command::new(&command[0])
+                .args(&command[1..])
+                .process_group(0)
+                .exec();
+            exit_after_start_failure(command, error.into())
+        };
+        Ok(Self {
+            pid: child,
+            groups: ProcessGroups::default(),
+            listener,
+            sentinel,
+        })
+    }
+
+    /// Returns the final status, or `None` if the node died or requested a kill.
+    fn wait(mut self, node_pid: Pid, signals: &SigSet) -> nix::Result<Option<WaitStatus>> {
+        let signals = SignalFd::new(signals)?;
+        loop {
+            let mut sources = [signals.as_fd(), self.listener.as_fd()]
+                .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+            poll(&mut sources, PollTimeout::NONE)?;
+            if sources[0].any() != Some(true) {
+                self.listener.handle_call(&mut self.groups);
+                continue;
+            }
+            // The node is the sender of its death signal. The parent changes only once the node's last
+            // thread has exited, which a hung disk can delay beyond the lease.
+            let is_kill_request = signals.read_signal()?.is_none_or(|signal| {
+                signal.ssi_signo == KILL_REQUEST as u32
+                    || signal.ssi_pid.cast_signed() == node_pid.as_raw()
+            });
+            if is_kill_request || getppid() != node_pid {
+                return Ok(None);
+            }
+            if let Some(status) = self.reap_children()? {
+                return Ok(Some(status));
+            }
+        }
+    }
+
+    /// Relays the sentinel's stops, and returns the function's status if its process has ended.
+    fn reap_children(&self) -> nix::Result<Option<WaitStatus>> {
+        let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
         loop {
             match waitpid(None, Some(flags))? {
-                WaitStatus::StillAlive => break,
+                WaitStatus::StillAlive => return Ok(None),
                 status @ (WaitStatus::Exited(pid, _) | WaitStatus::Signaled(pid, ..))
-                    if pid == child_pid =>
+                    if pid == self.pid =>
                 {
                     return Ok(Some(status));
                 }
                 status => {
-                    if let Some(signal) = sentinel.find_relayed_signal(status) {
-                        let _ = killpg(child_pid, signal);
+                    if let Some(signal) = self.sentinel.find_relayed_signal(status) {
+                        self.groups.send_signal(signal);
                     }
                 }
             }
         }
     }
-    // This is faster than the search for descendants.
-    let _ = killpg(child_pid, Signal::SIGKILL);
-    Ok(None)
 }
 
 /// Kills and reaps every descendant of this process, which must be a child subreaper.

@@ -126,6 +126,34 @@ fn no_descendant_outlives_its_node() -> Result<()> {
 }
 
 #[test]
+fn no_descendant_outlives_a_killed_reaper() -> Result<()> {
+    // `timeout` calls `setpgid`, and the daemon calls `setsid`.
+    let startup = format!(
+        r#"{START_DAEMON}
+        sleep 120 & echo $! > child.pid
+        timeout 120 sh -c 'echo $$ > group.pid; exec sleep 120' &
+        echo $PPID > reaper.pid"#
+    );
+    let deployment = Deployment::start(&build_worker_script(&startup, ":"), "")?;
+    let names = ["daemon.pid", "child.pid", "group.pid"];
+    for name in names {
+        deployment.wait_for_pid(name)?;
+    }
+    let reaper_pid = deployment.wait_for_pid("reaper.pid")?;
+    // Neither the node nor its supervisor can clean up.
+    let cluster = &deployment.cluster;
+    cluster.apply_fault(FaultAction::Pause, "compute-0")?;
+    kill(reaper_pid, Signal::SIGKILL)?;
+    for name in names {
+        // The lease outlasts this timeout, so the node's death is not what ends the process.
+        wait_until(name, Duration::from_secs(5), || {
+            Ok(!is_process_alive(&deployment.get_path(name)))
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn descendants_die_while_a_thread_of_their_killed_node_cannot_exit() -> Result<()> {
     let deployment = Deployment::start_with_daemon()?;
     let node_pid = deployment.wait_for_pid("node.pid")?;

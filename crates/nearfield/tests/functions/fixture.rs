@@ -32,14 +32,15 @@ pub fn build_worker_script(startup: &str, handler: &str) -> String {
     )
 }
 
-/// Returns whether the process whose pid is in the file at `pid_path` exists.
+/// Returns whether the process whose pid is in the file at `pid_path` exists and is no zombie.
 pub fn is_process_alive(pid_path: &Path) -> bool {
     let pid: u32 = std::fs::read_to_string(pid_path)
         .unwrap()
         .trim()
         .parse()
         .unwrap();
-    Path::new(&format!("/proc/{pid}")).exists()
+    std::fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| !status.contains("(zombie)"))
 }
 
 /// A runner with one function, whose tasks run only while a method waits.

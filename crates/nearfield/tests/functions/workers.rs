@@ -122,6 +122,14 @@ fn a_worker_must_become_ready_in_time() {
 }
 
 #[test]
+fn ended_process_groups_leak_no_descriptor() {
+    let handler = "setsid -w true; timeout 9 true; send_result $(ls /proc/$PPID/fd | wc -l)";
+    let mut runner = TestRunner::new(Worker, &build_worker_script("", handler), |_| {});
+    let counts = [(); 20].map(|()| runner.run_execution("{}").unwrap());
+    assert_eq!(counts[1], counts[19]);
+}
+
+#[test]
 fn no_descendant_outlives_the_runner() {
     let script = build_worker_script(START_DAEMON, "send_result ready");
     let directory = tempfile::tempdir().unwrap();
