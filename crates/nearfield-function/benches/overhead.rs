@@ -5,11 +5,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{Command, Event, Execution, Runner, RunnerOptions};
+use nearfield_function::{Command, Ending, Event, Execution, Runner, RunnerOptions};
 use nearfield_server::{read_clock, sleep_until};
 use serde_json::json;
 
@@ -46,7 +46,7 @@ fn main() -> Result<std::process::ExitCode> {
     };
     nearfield_server::create_runtime()?.block_on(measure_timer_delay())?;
     run_case(FunctionKind::OcrStandIn { cpu_share: 0.0 }, &[], 0)?;
-    for blob_bytes in [0, 200_000, 16_000_000] {
+    for blob_bytes in [0, 65_536, 2_000_000, 16_000_000] {
         run_case(FunctionKind::Worker, &WORKER_COMMAND, blob_bytes)?;
         run_case(FunctionKind::Program, &PROGRAM_COMMAND, blob_bytes)?;
     }
@@ -60,20 +60,18 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     function.directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/nearfield").into();
     let options = RunnerOptions {
         node_name: "compute-0".into(),
-        functions: vec![function],
         execution_log_path: directory.path().join("executions.jsonl"),
         scratch_directory: directory.path().join("scratch"),
         reaper_executable: "/proc/self/exe".into(),
+        slot_count: 1,
     };
     let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
-    let runner = Runner::new(options, move |event| {
-        let result = match event {
-            Event::Finished { result, .. } => result,
-            Event::NotStarted { error, .. } => Err(error.to_string()),
-            _ => return,
-        };
-        let _ = sender.send((result, Instant::now()));
+    let mut runner = Runner::new(options, move |event| {
+        if let Event::Ended { ending, .. } = event {
+            let _ = sender.send((ending, Instant::now()));
+        }
     })?;
+    runner.add_function(0, function, None)?;
     let params = json!({"chunks": vec!["ab".repeat(32); 4], "model_version": "2027-01-08"});
     let params = Bytes::from(nearfield_canonical::canonicalize_json(
         params.to_string().as_bytes(),
@@ -85,14 +83,16 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     while case_start.elapsed() < CASE_DURATION || overheads.len() < 2 {
         tokio::time::sleep(IDLE_PERIOD).await;
         let start_time = Instant::now();
-        runner.start(Execution {
+        let execution = Execution {
             id: 0,
-            function_index: 0,
             params: params.clone(),
             blobs: blobs.clone(),
-        });
-        let (result, end_time) = results.recv().await.context("the runner stopped")?;
-        let result = result.map_err(|message| anyhow!(message))?;
+        };
+        runner.start(0, [execution]);
+        let (ending, end_time) = results.recv().await.context("the runner stopped")?;
+        let Ending::Result(result) = ending else {
+            bail!("expected a result, got {ending:?}")
+        };
         let mut overhead = end_time - start_time;
         if command.is_empty() {
             overhead -= STAND_IN_RUNTIME;

@@ -1,55 +1,43 @@
 //! The interface between a compute node and its functions.
 
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_server::spawn_task;
+use nearfield_server::{Task, spawn_scoped_task, spawn_task};
 
-use crate::process::{Launcher, Program, WorkerPool};
-use crate::progress::ProgressReporter;
+use crate::process::{Program, StartupLimiter, WorkerPool};
+use crate::run::Run;
 use crate::stand_in::{self, StandIn, StandInHost};
-use crate::{FunctionResult, StartError};
+use crate::{Event, FunctionCounters, WorkerStatus};
 
 pub struct RunnerOptions {
     pub node_name: String,
-    /// The functions that this node runs.
-    pub functions: Vec<FunctionConfig>,
     /// The file to which stand-ins append a line as they start. It is created only if there is one.
     pub execution_log_path: PathBuf,
     /// A directory for the blobs of running programs. The runner deletes its contents.
     pub scratch_directory: PathBuf,
     /// An executable that has this crate's [`Command`](crate::Command), normally `/proc/self/exe`.
     pub reaper_executable: PathBuf,
+    /// How many executions the node runs at once. They share its cores.
+    pub slot_count: u32,
 }
+
+/// Returns why a function must not run, such as a changed file. It may block. The runner calls it
+/// before a process starts, and again once a worker is ready or a program has exited.
+pub type StartCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
 
 pub struct Execution {
     /// Chosen by the caller, to match events with executions.
     pub id: u64,
-    /// An index into [`RunnerOptions::functions`].
-    pub function_index: usize,
     /// The complete canonical parameters.
     pub params: Bytes,
     /// The SHA-256 digest and verified content of each blob that the parameters name.
     pub blobs: Vec<([u8; 32], Bytes)>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// `fraction` is from 0 to 1, and is present once the function has reported one.
-    Progress { id: u64, fraction: Option<f32> },
-    /// The last event of an execution that the function never received, because of a fault on this
-    /// node. It says nothing about the request, so it must not be saved.
-    NotStarted { id: u64, error: StartError },
-    /// The last event of every other execution. The function has stopped working on it.
-    Finished { id: u64, result: FunctionResult },
-    /// The function's command cannot start, for the reason in `error`, or can start again if that
-    /// is `None`. Meanwhile the node should not claim its requests.
-    Availability {
-        function_index: usize,
-        error: Option<String>,
-    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,27 +47,86 @@ pub struct RunnerError {
     error: std::io::Error,
 }
 
-pub(crate) type EventCallback = Rc<dyn Fn(Event)>;
+/// What all functions of a runner share.
+pub(crate) struct RunnerContext {
+    pub options: RunnerOptions,
+    pub on_event: Box<dyn Fn(Event)>,
+    /// Has an entry for each execution that has not ended.
+    pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
+    pub startup_limiter: StartupLimiter,
+}
 
-enum Function {
-    StandIn(StandIn),
-    Workers(WorkerPool),
-    Program(Program),
+/// What all processes of one function version share.
+pub(crate) struct FunctionContext {
+    pub runner: Rc<RunnerContext>,
+    pub config: FunctionConfig,
+    pub start_check: Option<StartCheck>,
+    index: usize,
+    status: RefCell<WorkerStatus>,
+    counters: Cell<FunctionCounters>,
+}
+
+impl FunctionContext {
+    pub fn set_status(&self, status: WorkerStatus) {
+        let previous = self.status.replace(status.clone());
+        if previous == status {
+            return;
+        }
+        let FunctionConfig { name, version, .. } = &self.config;
+        let is_unavailable = |status: &WorkerStatus| status.ready == 0 && status.error.is_some();
+        if is_unavailable(&status) && (previous.ready > 0 || previous.error != status.error) {
+            tracing::error!(function = %name, version, error = status.error, "function is unavailable");
+        } else if is_unavailable(&previous) && status.ready > 0 {
+            tracing::info!(function = %name, version, "function is available again");
+        }
+        (self.runner.on_event)(Event::Workers {
+            function_index: self.index,
+            status,
+        });
+    }
+
+    /// Sets the status of a function that has no workers.
+    pub fn set_start_error(&self, error: Option<String>) {
+        let concurrency = self.config.concurrency.unwrap_or(u32::MAX);
+        self.set_status(WorkerStatus {
+            ready: if error.is_some() { 0 } else { concurrency },
+            error,
+            ..WorkerStatus::default()
+        });
+    }
+
+    pub fn update_counters(&self, update: impl FnOnce(&mut FunctionCounters)) {
+        let mut counters = self.counters.get();
+        update(&mut counters);
+        self.counters.set(counters);
+    }
+}
+
+enum Implementation {
+    StandIn(Rc<StandIn>),
+    Workers(Rc<WorkerPool>),
+    Program(Rc<Program>),
+}
+
+struct Function {
+    context: Rc<FunctionContext>,
+    implementation: Implementation,
+    /// Dropping them kills the function's workers.
+    _tasks: Vec<Task<()>>,
 }
 
 /// Runs executions as tasks of the current local runtime. Its processes end with that runtime.
 pub struct Runner {
-    functions: Vec<Rc<Function>>,
-    on_event: EventCallback,
+    context: Rc<RunnerContext>,
+    functions: HashMap<usize, Function>,
 }
 
 impl Runner {
-    /// Starts every function's workers. `on_event` is only ever called from the runner's own tasks.
+    /// `on_event` is only ever called from the runner's own tasks.
     pub fn new(
         options: RunnerOptions,
         on_event: impl Fn(Event) + 'static,
     ) -> Result<Self, RunnerError> {
-        let on_event: EventCallback = Rc::new(on_event);
         let scratch_directory = &options.scratch_directory;
         if scratch_directory.exists() {
             std::fs::remove_dir_all(scratch_directory).map_err(|error| RunnerError {
@@ -87,73 +134,107 @@ impl Runner {
                 error,
             })?;
         }
-        let mut functions = Vec::new();
-        for (function_index, config) in options.functions.iter().enumerate() {
-            let create_launcher = || {
-                Rc::new(Launcher {
-                    config: config.clone(),
-                    function_index,
-                    reaper_executable: options.reaper_executable.clone(),
-                    on_event: on_event.clone(),
-                })
-            };
-            let create_stand_in = |plan_execution, cpu_share| {
-                let path = options.execution_log_path.clone();
-                let host = StandInHost::open(&options.node_name, config, &path)
-                    .map_err(|error| RunnerError { path, error })?;
-                Ok(Function::StandIn(StandIn::new(
-                    host,
-                    plan_execution,
-                    cpu_share,
-                )))
-            };
-            functions.push(Rc::new(match config.kind {
-                FunctionKind::Worker => Function::Workers(WorkerPool::start(create_launcher())),
-                FunctionKind::Program => {
-                    Function::Program(Program::new(create_launcher(), scratch_directory.clone()))
-                }
-                FunctionKind::Fault => create_stand_in(stand_in::fault::plan_execution, 0.0)?,
-                FunctionKind::OcrStandIn { cpu_share } => {
-                    create_stand_in(stand_in::ocr::plan_execution, cpu_share)?
-                }
-                FunctionKind::StackPlanStandIn { cpu_share } => {
-                    create_stand_in(stand_in::stack_plan::plan_execution, cpu_share)?
-                }
-            }));
-        }
         Ok(Self {
-            functions,
-            on_event,
+            context: Rc::new(RunnerContext {
+                options,
+                on_event: Box::new(on_event),
+                is_cancelled_by_id: RefCell::default(),
+                startup_limiter: StartupLimiter::new(),
+            }),
+            functions: HashMap::new(),
         })
     }
 
-    /// Returns `None` for a function that has no persistent workers.
-    pub fn count_ready_workers(&self, function_index: usize) -> Option<u32> {
-        match &*self.functions[function_index] {
-            Function::Workers(pool) => Some(pool.count_ready_workers()),
-            _ => None,
+    /// Starts the function's workers. The caller chooses `function_index`, and never reuses it.
+    pub fn add_function(
+        &mut self,
+        function_index: usize,
+        config: FunctionConfig,
+        start_check: Option<StartCheck>,
+    ) -> Result<(), RunnerError> {
+        let context = Rc::new(FunctionContext {
+            runner: self.context.clone(),
+            config,
+            start_check,
+            index: function_index,
+            status: RefCell::default(),
+            counters: Cell::default(),
+        });
+        let create_stand_in = |plan_execution, cpu_share| {
+            let options = &self.context.options;
+            let path = options.execution_log_path.clone();
+            let host = StandInHost::open(&options.node_name, &context.config, &path)
+                .map_err(|error| RunnerError { path, error })?;
+            let stand_in = Rc::new(StandIn::new(host, plan_execution, cpu_share));
+            let context = context.clone();
+            let task = spawn_scoped_task(async move { context.set_start_error(None) });
+            Ok((Implementation::StandIn(stand_in), vec![task]))
+        };
+        let (implementation, tasks) = match context.config.kind {
+            FunctionKind::Worker => {
+                let (pool, tasks) = WorkerPool::start(context.clone());
+                (Implementation::Workers(pool), tasks)
+            }
+            FunctionKind::Program => {
+                let program = Rc::new(Program::new(context.clone()));
+                let task = spawn_scoped_task(program.clone().monitor_availability());
+                (Implementation::Program(program), vec![task])
+            }
+            FunctionKind::Fault => create_stand_in(stand_in::fault::plan_execution, 0.0)?,
+            FunctionKind::OcrStandIn { cpu_share } => {
+                create_stand_in(stand_in::ocr::plan_execution, cpu_share)?
+            }
+            FunctionKind::StackPlanStandIn { cpu_share } => {
+                create_stand_in(stand_in::stack_plan::plan_execution, cpu_share)?
+            }
+        };
+        let function = Function {
+            context,
+            implementation,
+            _tasks: tasks,
+        };
+        self.functions.insert(function_index, function);
+        Ok(())
+    }
+
+    /// Kills the workers of a function, all of whose executions must have ended.
+    pub fn remove_function(&mut self, function_index: usize) {
+        self.functions.remove(&function_index);
+    }
+
+    /// A function that is not in the runner has no workers.
+    pub fn get_status(&self, function_index: usize) -> WorkerStatus {
+        let function = self.functions.get(&function_index);
+        function.map_or_else(Default::default, |function| {
+            function.context.status.borrow().clone()
+        })
+    }
+
+    pub fn get_counters(&self, function_index: usize) -> FunctionCounters {
+        let function = self.functions.get(&function_index);
+        function.map_or_else(Default::default, |function| function.context.counters.get())
+    }
+
+    /// Gives `executions` to one worker as a batch. Other kinds of function run each by itself.
+    pub fn start(&self, function_index: usize, executions: impl IntoIterator<Item = Execution>) {
+        let runs =
+            (executions.into_iter()).map(|execution| Run::new(execution, self.context.clone()));
+        match &self.functions[&function_index].implementation {
+            Implementation::Workers(pool) => pool.submit_batch(runs.collect()),
+            Implementation::Program(program) => {
+                runs.for_each(|run| spawn_task(program.clone().run_execution(run)))
+            }
+            Implementation::StandIn(stand_in) => {
+                runs.for_each(|run| spawn_task(stand_in.clone().run_execution(run)))
+            }
         }
     }
 
-    pub fn count_functions(&self) -> usize {
-        self.functions.len()
-    }
-
-    pub fn start(&self, execution: Execution) {
-        let function = self.functions[execution.function_index].clone();
-        let progress = ProgressReporter::new(execution.id, self.on_event.clone());
-        spawn_task(async move {
-            // Boxing the large futures keeps the allocation for a stand-in's task small.
-            let result = match &*function {
-                Function::StandIn(stand_in) => {
-                    Ok(stand_in.run_execution(execution.params, &progress).await)
-                }
-                Function::Workers(pool) => Box::pin(pool.run_execution(execution, &progress)).await,
-                Function::Program(program) => {
-                    Box::pin(program.run_execution(execution, &progress)).await
-                }
-            };
-            progress.report_result(result);
-        });
+    /// Ends an execution as `Cancelled`. Its process is killed within 200 ms, unless it is also
+    /// running an execution that is not cancelled. The ending then follows the function's reply.
+    pub fn cancel(&self, id: u64) {
+        if let Some(is_cancelled) = self.context.is_cancelled_by_id.borrow_mut().get_mut(&id) {
+            *is_cancelled = true;
+        }
     }
 }

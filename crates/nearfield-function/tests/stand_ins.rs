@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use nearfield_config::{FunctionConfig, FunctionKind, StandInSettings};
-use nearfield_function::{Event, Execution, Runner, RunnerOptions, derive_container_number};
+use nearfield_function::{
+    Ending, Event, Execution, Runner, RunnerOptions, derive_container_number,
+};
 use nearfield_server::create_runtime;
 use nix::time::ClockId;
 use serde_json::{Value, json};
@@ -33,28 +35,35 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
     ));
     let options = RunnerOptions {
         node_name: "compute-7".into(),
-        functions,
         execution_log_path: log_path.clone(),
         scratch_directory: directory.path().join("scratch"),
         reaper_executable: "unused".into(),
+        slot_count: 1,
     };
     let params = nearfield_canonical::canonicalize_json(params.to_string().as_bytes()).unwrap();
     let params_sha256 = Sha256::digest(&params).into();
     let (sender, mut events) = unbounded_channel();
     let mut fractions = Vec::new();
     let (result, runtime) = create_runtime().unwrap().block_on(async {
-        let runner = Runner::new(options, move |event| sender.send(event).unwrap()).unwrap();
+        let mut runner = Runner::new(options, move |event| sender.send(event).unwrap()).unwrap();
+        let function = functions.swap_remove(function_index);
+        runner.add_function(0, function, None).unwrap();
         let start_time = Instant::now();
-        runner.start(Execution {
+        let execution = Execution {
             id: 9,
-            function_index,
             params: params.into(),
             blobs: Vec::new(),
-        });
+        };
+        runner.start(0, [execution]);
         loop {
             match events.recv().await.unwrap() {
                 Event::Progress { id: 9, fraction } => fractions.push(fraction),
-                Event::Finished { id: 9, result } => break (result, start_time.elapsed()),
+                Event::Ended { id: 9, ending } => match ending {
+                    Ending::Result(result) => break (Ok(result), start_time.elapsed()),
+                    Ending::Error(message) => break (Err(message), start_time.elapsed()),
+                    ending => panic!("unexpected {ending:?}"),
+                },
+                Event::Workers { status, .. } => assert!(status.ready > 0),
                 event => panic!("unexpected {event:?}"),
             }
         }

@@ -19,6 +19,8 @@ use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
     pub runner: Runner,
+    /// The counts that the executor has not been told, by function index.
+    pub usable_worker_counts: HashMap<usize, u32>,
     pub on_task_output: Rc<dyn Fn(TaskOutput)>,
     pub kill_timer: KillTimer,
     pub node_directory: PathBuf,
@@ -32,12 +34,8 @@ impl Driver {
                 if execution.attempt > 1 {
                     tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
                 }
-                self.runner.start(Execution {
-                    id: execution.id,
-                    function_index: execution.function_index,
-                    params: execution.params,
-                    blobs: execution.blobs,
-                });
+                let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
+                (self.runner).start(execution.function_index, [Execution { id, params, blobs }]);
             }
             Action::RunTask(task) => {
                 let output = offload_work(task.get_content_length(), || task.run());
@@ -95,10 +93,8 @@ impl Endpoint for Driver {
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         if let Some(executor) = self.node.get_executor_mut() {
-            for index in 0..self.runner.count_functions() {
-                if let Some(ready_count) = self.runner.count_ready_workers(index) {
-                    executor.set_ready_workers(index, ready_count);
-                }
+            for (index, usable_count) in self.usable_worker_counts.drain() {
+                executor.set_ready_workers(index, usable_count);
             }
         }
         self.node.handle_batch_end(now, out);

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
-use nearfield_function::{Event, Runner, RunnerOptions, StartError};
+use nearfield_function::{Ending, Event, Runner, RunnerOptions, StartError};
 use nearfield_server::{Links, NodeContext, Reactor, create_work_spawner, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
@@ -32,6 +32,7 @@ pub(crate) async fn run_process(
     let termination = context.watch_termination()?;
     let config = create_config(&context, launch, dead_host_locks);
     let functions = config.list_installed_functions();
+    let slot_count = config.settings.slots + config.settings.long_slots;
     let (storage, syncs) = open_store(&context.directory, context.config.store.clone())
         .unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
     let node = ComputeNode::new(nearfield_server::read_clock(), config, storage)
@@ -39,13 +40,13 @@ pub(crate) async fn run_process(
 
     let runner_options = RunnerOptions {
         node_name: context.node.name.clone(),
-        functions,
         execution_log_path: context
             .config
             .get_executions_directory()
             .join(format!("{}.jsonl", context.node.name)),
         scratch_directory: context.directory.join("scratch"),
         reaper_executable: "/proc/self/exe".into(),
+        slot_count,
     };
     let reactor_cell = Rc::new(OnceCell::<Reactor<Driver>>::new());
     let get_reactor = {
@@ -56,10 +57,13 @@ pub(crate) async fn run_process(
                 .clone()
         }
     };
-    let runner = Runner::new(runner_options, {
+    let mut runner = Runner::new(runner_options, {
         let get_reactor = get_reactor.clone();
         move |event| handle_runner_event(&get_reactor(), event)
     })?;
+    for (index, function) in functions.into_iter().enumerate() {
+        runner.add_function(index, function, None)?;
+    }
     let on_task_output = Rc::new(move |output| {
         update_executor(&get_reactor(), |executor, now, links| {
             executor.handle_task_output(now, output, links)
@@ -68,6 +72,7 @@ pub(crate) async fn run_process(
     let driver = Driver {
         node,
         runner,
+        usable_worker_counts: HashMap::new(),
         on_task_output,
         kill_timer: KillTimer::new()?,
         node_directory: context.directory.clone(),
@@ -152,25 +157,32 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
-        Event::NotStarted { id, error } => {
-            update_executor(reactor, |executor, now, links| match error {
-                StartError::DiskFull => executor.handle_execution_disk_full(now, id, links),
-                StartError::Other(message) => {
+        Event::Ended { id, ending } => {
+            update_executor(reactor, |executor, now, links| match ending {
+                Ending::Result(result) => {
+                    executor.handle_execution_finished(now, id, Ok(result), links)
+                }
+                Ending::Error(message) | Ending::Crashed(message) => {
+                    executor.handle_execution_finished(now, id, Err(message), links)
+                }
+                Ending::NotStarted(StartError::DiskFull) => {
+                    executor.handle_execution_disk_full(now, id, links)
+                }
+                Ending::NotStarted(StartError::Other(message)) | Ending::Transient(message) => {
                     executor.handle_execution_not_started(now, id, message, links)
                 }
+                Ending::Cancelled => unreachable!("the executor cancels nothing"),
             });
         }
-        Event::Finished { id, result } => {
-            update_executor(reactor, |executor, now, links| {
-                executor.handle_execution_finished(now, id, result, links)
-            });
-        }
-        Event::Availability {
+        Event::Workers {
             function_index,
-            error,
-        } => {
-            reactor.with(|driver, _, _| driver.node.set_start_error(function_index, error));
-        }
+            status,
+        } => reactor.with(|driver, _, _| {
+            let usable_count = status.count_usable();
+            let start_error = status.error.filter(|_| usable_count == 0);
+            driver.node.set_start_error(function_index, start_error);
+            (driver.usable_worker_counts).insert(function_index, usable_count);
+        }),
     }
 }
 

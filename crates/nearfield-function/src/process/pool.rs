@@ -1,174 +1,306 @@
-//! Keeps a function's workers running, and leases each to one execution at a time.
+//! Keeps a function's workers running, and gives each one batch at a time.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use nearfield_server::spawn_task;
-use tokio::sync::{Notify, oneshot};
+use nearfield_config::FunctionConfig;
+use nearfield_server::{Task, read_clock, spawn_scoped_task};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{sleep, timeout};
 
-use super::worker::Worker;
-use super::{Launcher, convert_params_to_json};
-use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult, StartError};
+use super::health::PoolHealth;
+use super::worker::{BatchEnd, Worker, describe_ending};
+use crate::run::{REPORT_INTERVAL, Run};
+use crate::runner::FunctionContext;
+use crate::{Ending, WorkerStatus};
 
-/// Starting workers can occupy every core. A restarted node registers first, because the reruns of
-/// its predecessor's work wait for that.
-const FIRST_START_DELAY: Duration = Duration::from_millis(150);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+/// A worker that ends sooner without having read a request has failed to start.
+const MIN_IDLE_LIFETIME: Duration = Duration::from_millis(250);
+/// Requests wait for the replacement of a worker that started within this time.
+const QUICK_STARTUP_DURATION: Duration = Duration::from_secs(2);
+/// How long they wait.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// A borrowed worker. Dropping `return_channel` without a send makes the pool start a replacement.
-struct Lease {
-    worker: Worker,
-    return_channel: oneshot::Sender<Worker>,
-}
-
-struct PoolState {
-    launcher: Rc<Launcher>,
-    /// The executions that wait for a worker, oldest first.
-    waiters: RefCell<std::collections::VecDeque<oneshot::Sender<Result<Lease, String>>>>,
-    waiter_added: Notify,
-    /// The number of workers that are idle or running a request.
-    ready_count: Cell<u32>,
-    is_available: Cell<bool>,
+/// The state of one of the pool's `concurrency` workers, as in [`WorkerStatus`].
+#[derive(Clone, PartialEq)]
+enum WorkerState {
+    Idle,
+    Busy,
+    Restarting,
+    Starting,
+    Dead(String),
 }
 
 pub(crate) struct WorkerPool {
-    state: Rc<PoolState>,
+    function: Rc<FunctionContext>,
+    states: RefCell<Vec<WorkerState>>,
+    health: RefCell<PoolHealth>,
+    accepts_batches: Cell<bool>,
+    /// The batches that no worker has taken, and how long each has waited.
+    queue: RefCell<VecDeque<(Vec<Run>, Duration)>>,
+    /// Wakes the worker that has been idle longest, so that their error rates are comparable.
+    batch_added: Notify,
+    /// A batch has found no idle worker.
+    batch_delayed: Notify,
+    /// One worker at a time waits for the node's startup limiter, so that functions take turns.
+    startup_turn: Mutex<()>,
 }
 
 impl WorkerPool {
-    pub fn start(launcher: Rc<Launcher>) -> Self {
-        let state = Rc::new(PoolState {
-            launcher,
-            waiters: RefCell::default(),
-            waiter_added: Notify::new(),
-            ready_count: Cell::new(0),
-            is_available: Cell::new(true),
+    /// Returns the pool, and the tasks that own its workers.
+    pub fn start(function: Rc<FunctionContext>) -> (Rc<Self>, Vec<Task<()>>) {
+        let worker_count = function.config.concurrency.unwrap_or(1) as usize;
+        let pool = Rc::new(Self {
+            function,
+            states: RefCell::new(vec![WorkerState::Starting; worker_count]),
+            health: RefCell::new(PoolHealth::new(worker_count)),
+            accepts_batches: Cell::new(false),
+            queue: RefCell::default(),
+            batch_added: Notify::new(),
+            batch_delayed: Notify::new(),
+            startup_turn: Mutex::new(()),
         });
-        for _ in 0..state.launcher.config.concurrency.unwrap_or(1) {
-            spawn_task(state.clone().maintain_worker());
+        let tasks = (0..worker_count)
+            .map(|index| spawn_scoped_task(pool.clone().maintain_worker(index)))
+            .chain([spawn_scoped_task(pool.clone().watch_queue())])
+            .collect();
+        (pool, tasks)
+    }
+
+    pub fn submit_batch(&self, runs: Vec<Run>) {
+        self.queue.borrow_mut().push_back((runs, Duration::ZERO));
+        self.batch_added.notify_one();
+        if self.queue.borrow().len() > self.count_workers(&WorkerState::Idle) {
+            self.batch_delayed.notify_one();
         }
-        Self { state }
     }
 
-    pub fn count_ready_workers(&self) -> u32 {
-        self.state.ready_count.get()
-    }
-
-    pub async fn run_execution(
-        &self,
-        execution: Execution,
-        progress: &ProgressReporter,
-    ) -> Result<FunctionResult, StartError> {
-        let preparation = async {
-            let params_json = convert_params_to_json(execution.params).await?;
-            Ok::<_, String>((params_json, self.acquire_lease().await?))
-        };
-        let (
-            params_json,
-            Lease {
-                mut worker,
-                return_channel,
-            },
-        ) = progress.report_during(preparation).await?;
-        let request = worker.run_request(&params_json, &execution.blobs, progress);
-        let config = &self.state.launcher.config;
-        Ok(match progress.supervise_execution(config, request).await {
-            Ok(Ok(result)) => {
-                let _ = return_channel.send(worker);
-                result
-            }
-            Ok(Err(error)) => Err(worker.stop_after_error(error).await),
-            Err(timeout_message) => {
-                worker.kill_and_wait().await;
-                Err(timeout_message)
-            }
-        })
-    }
-
-    async fn acquire_lease(&self) -> Result<Lease, String> {
-        let (sender, receiver) = oneshot::channel();
-        self.state.waiters.borrow_mut().push_back(sender);
-        self.state.waiter_added.notify_last();
-        receiver.await.expect("the pool answers every waiter")
-    }
-}
-
-impl PoolState {
     /// Keeps one worker running, for ever.
-    async fn maintain_worker(self: Rc<Self>) {
-        tokio::time::sleep(FIRST_START_DELAY).await;
+    async fn maintain_worker(self: Rc<Self>, index: usize) {
+        self.report_status();
         let mut restart_delay = MIN_RESTART_DELAY;
+        let mut is_first_worker = true;
         loop {
-            match Worker::start(&self.launcher).await {
-                Ok(worker) => {
-                    self.ready_count.update(|count| count + 1);
-                    if !self.is_available.replace(true) {
-                        self.launcher.report_availability(None);
+            let error = match self.start_worker(index).await {
+                Ok((mut worker, startup_duration)) => {
+                    let is_quick = startup_duration <= QUICK_STARTUP_DURATION;
+                    let mut request_limit = self.function.config.max_requests_per_worker;
+                    if std::mem::take(&mut is_first_worker) && !is_quick {
+                        // Workers with equal loads would otherwise all reload at the same time.
+                        request_limit = request_limit
+                            .map(|limit| rand::random_range(limit.div_ceil(2)..=limit));
                     }
-                    let request_count = self.lease_worker_until_failure(worker).await;
-                    self.ready_count.update(|count| count - 1);
-                    if request_count > 0 {
+                    let ready_time = Instant::now();
+                    let request_limit = request_limit.unwrap_or(u64::MAX);
+                    let reason = self
+                        .serve(index, &mut worker, request_limit, is_quick)
+                        .await;
+                    if worker.request_count > 0 || ready_time.elapsed() >= MIN_IDLE_LIFETIME {
+                        let FunctionConfig { name, version, .. } = &self.function.config;
+                        tracing::info!(function = %name, version, reason, "replacing a worker");
+                        (self.function).update_counters(|counters| counters.worker_restarts += 1);
                         restart_delay = MIN_RESTART_DELAY;
                         continue;
                     }
+                    reason
                 }
-                Err(error) => self.handle_startup_failure(&error),
-            }
-            tokio::time::sleep(restart_delay).await;
+                Err(error) => error,
+            };
+            self.handle_startup_failure(index, error);
+            sleep(restart_delay).await;
             restart_delay = MAX_RESTART_DELAY.min(2 * restart_delay);
         }
     }
 
-    /// Returns the number of requests that `worker` was given.
-    async fn lease_worker_until_failure(&self, mut worker: Worker) -> u64 {
-        let function = &self.launcher.config.name;
-        let mut request_count = 0;
-        loop {
-            let waiter = tokio::select! {
+    /// Returns a ready worker, and how long its process took to become ready.
+    async fn start_worker(&self, index: usize) -> Result<(Worker, Duration), String> {
+        let mut startup = pin!(async {
+            let turn = self.startup_turn.lock().await;
+            let permit = self.function.runner.startup_limiter.acquire_permit().await;
+            drop(turn);
+            let start_time = Instant::now();
+            let worker = Worker::start(&self.function, permit).await?;
+            Ok((worker, start_time.elapsed()))
+        });
+        if let Ok(outcome) = timeout(QUEUE_TIMEOUT, &mut startup).await {
+            return outcome;
+        }
+        if self.states.borrow()[index] == WorkerState::Restarting {
+            self.set_state(index, WorkerState::Starting);
+        }
+        startup.await
+    }
+
+    /// Runs batches on `worker` until it is dead, and returns the reason.
+    async fn serve(
+        &self,
+        index: usize,
+        worker: &mut Worker,
+        request_limit: u64,
+        is_quick_to_start: bool,
+    ) -> String {
+        let leave_service = || match is_quick_to_start {
+            true => self.set_state(index, WorkerState::Restarting),
+            false => self.set_state(index, WorkerState::Starting),
+        };
+        let record_ending = |ending: &Ending| self.health.borrow_mut().record_ending(index, ending);
+        self.accepts_batches.set(worker.accepts_batches);
+        self.set_state(index, WorkerState::Idle);
+        let reason = loop {
+            let accepts_batches = worker.accepts_batches;
+            let runs = tokio::select! {
                 biased;
                 error = worker.wait_for_idle_failure() => {
-                    let error = worker.stop_after_error(error).await;
-                    tracing::warn!(%function, error, "replacing an idle worker");
-                    return request_count;
+                    leave_service();
+                    break worker.stop_after_error(error).await;
                 }
-                waiter = self.take_waiter() => waiter,
+                runs = self.take_batch(accepts_batches) => runs,
             };
-            request_count += 1;
-            let (return_channel, returned_worker) = oneshot::channel();
-            let _ = waiter.send(Ok(Lease {
-                worker,
-                return_channel,
-            }));
-            let Ok(healthy_worker) = returned_worker.await else {
-                tracing::warn!(%function, "replacing a worker that crashed or timed out");
-                return request_count;
+            self.states.borrow_mut()[index] = WorkerState::Busy;
+            let on_reply = |run: Run, ending| {
+                record_ending(&ending);
+                run.end(ending)
             };
-            worker = healthy_worker;
-        }
-    }
-
-    async fn take_waiter(&self) -> oneshot::Sender<Result<Lease, String>> {
-        loop {
-            if let Some(waiter) = self.waiters.borrow_mut().pop_front() {
-                return waiter;
+            match worker.run_batch(runs, on_reply).await {
+                BatchEnd::Answered(run, ending) => {
+                    record_ending(&ending);
+                    let is_unhealthy =
+                        (self.health.borrow_mut()).decide_replacement(index, read_clock());
+                    if !is_unhealthy && worker.request_count < request_limit {
+                        self.states.borrow_mut()[index] = WorkerState::Idle;
+                        run.end(ending);
+                        continue;
+                    }
+                    leave_service();
+                    run.end(ending);
+                    worker.retire().await;
+                    if is_unhealthy {
+                        (self.function).update_counters(|counters| counters.unhealthy_workers += 1);
+                        return "it failed far more requests than its peers".into();
+                    }
+                    break "it reached max_requests_per_worker".into();
+                }
+                BatchEnd::Interrupted(runs, ending) => {
+                    leave_service();
+                    runs.into_iter().for_each(|run| run.end(ending.clone()));
+                    break describe_ending(ending);
+                }
+                BatchEnd::Unread(runs, reason) => {
+                    leave_service();
+                    self.resubmit_unread_batch(runs, &reason);
+                    break reason;
+                }
             }
-            self.waiter_added.notified().await;
+        };
+        self.health.borrow_mut().clear_history(index);
+        reason
+    }
+
+    /// Waits for a batch. It may be cancelled.
+    async fn take_batch(&self, accepts_batches: bool) -> Vec<Run> {
+        loop {
+            let Some((mut runs, wait_duration)) = self.queue.borrow_mut().pop_front() else {
+                self.batch_added.notified().await;
+                continue;
+            };
+            if !accepts_batches && runs.len() > 1 {
+                self.return_batch(runs.split_off(1), wait_duration);
+            }
+            return runs;
         }
     }
 
-    fn handle_startup_failure(&self, error: &str) {
-        if self.ready_count.get() > 0 {
-            let function = &self.launcher.config.name;
-            return tracing::warn!(%function, error, "a worker failed to start");
+    fn return_batch(&self, runs: Vec<Run>, wait_duration: Duration) {
+        self.queue.borrow_mut().push_front((runs, wait_duration));
+        self.batch_added.notify_one();
+        self.batch_delayed.notify_one();
+    }
+
+    /// Gives the batch to another worker if one is free or about to be, and otherwise to the node.
+    fn resubmit_unread_batch(&self, runs: Vec<Run>, reason: &str) {
+        let free_count =
+            self.count_workers(&WorkerState::Idle) + self.count_workers(&WorkerState::Restarting);
+        if self.queue.borrow().len() < free_count {
+            self.return_batch(runs, Duration::ZERO);
+        } else {
+            end_unstarted_runs(runs, &format!("no worker read the request: {reason}"));
         }
+    }
+
+    /// Reports progress for the batches that wait, until they are cancelled or time out.
+    async fn watch_queue(self: Rc<Self>) {
+        loop {
+            if self.queue.borrow().is_empty() {
+                self.batch_delayed.notified().await;
+            }
+            sleep(REPORT_INTERVAL).await;
+            // An event's callback may submit a batch, so the queue cannot stay borrowed.
+            for (runs, wait_duration) in self.queue.take().into_iter().rev() {
+                if wait_duration >= QUEUE_TIMEOUT || runs.iter().all(Run::is_cancelled) {
+                    end_unstarted_runs(runs, "no worker is ready");
+                } else {
+                    runs.iter().for_each(|run| run.report_progress(None));
+                    self.return_batch(runs, wait_duration + REPORT_INTERVAL);
+                }
+            }
+        }
+    }
+
+    fn handle_startup_failure(&self, index: usize, error: String) {
         let message = format!("no worker became ready: {error}");
-        for waiter in self.waiters.take() {
-            let _ = waiter.send(Err(message.clone()));
+        self.set_state(index, WorkerState::Dead(error.clone()));
+        if self.compute_status().count_usable() > 0 {
+            let FunctionConfig { name, version, .. } = &self.function.config;
+            return tracing::warn!(function = %name, version, error, "a worker failed to start");
         }
-        self.is_available.set(false);
-        self.launcher.report_availability(Some(message));
+        for (runs, _) in self.queue.take() {
+            end_unstarted_runs(runs, &message);
+        }
+    }
+
+    fn count_workers(&self, expected_state: &WorkerState) -> usize {
+        let states = self.states.borrow();
+        (states.iter().filter(|state| *state == expected_state)).count()
+    }
+
+    fn set_state(&self, index: usize, state: WorkerState) {
+        self.states.borrow_mut()[index] = state;
+        // The worker may have been the one that a queued batch was meant for.
+        self.batch_delayed.notify_one();
+        self.report_status();
+    }
+
+    fn report_status(&self) {
+        self.function.set_status(self.compute_status());
+    }
+
+    fn compute_status(&self) -> WorkerStatus {
+        let mut status = WorkerStatus {
+            accepts_batches: self.accepts_batches.get(),
+            ..WorkerStatus::default()
+        };
+        for state in self.states.borrow().iter() {
+            match state {
+                WorkerState::Idle | WorkerState::Busy => status.ready += 1,
+                WorkerState::Restarting => status.restarting += 1,
+                WorkerState::Starting => status.starting += 1,
+                WorkerState::Dead(error) => {
+                    status.dead += 1;
+                    status.error = Some(error.clone());
+                }
+            }
+        }
+        status
+    }
+}
+
+fn end_unstarted_runs(runs: Vec<Run>, message: &str) {
+    for run in runs {
+        run.end(Ending::NotStarted(message.to_owned().into()));
     }
 }

@@ -7,94 +7,141 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use bytes::Bytes;
-use nearfield_server::{YieldingStream, grow_buffer, offload_if_large, spawn_task};
+use nearfield_config::{FunctionConfig, ProgressMode};
+use nearfield_server::{YieldingStream, grow_buffer, offload_if_large};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::ChildStdout;
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
 use super::diagnostics::Diagnostics;
-use super::{Launcher, ProcessTree, convert_params_to_json, reaper};
-use crate::progress::ProgressReporter;
-use crate::{Execution, FunctionResult, StartError};
+use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
+use super::watchdog::{Assignment, watch_process};
+use super::{convert_params_to_json, reaper};
+use crate::run::Run;
+use crate::runner::FunctionContext;
+use crate::{Ending, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
 const MIN_READ_BYTES: usize = 1024;
-const EXECUTABLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// `EX_TEMPFAIL` of `sysexits.h`.
+const TRANSIENT_EXIT_CODE: i32 = 75;
+/// A shell exits with these after its command has died of SIGABRT, SIGKILL or SIGSEGV.
+const CRASH_EXIT_CODES: [i32; 3] = [134, 137, 139];
 
 pub(crate) struct Program {
-    launcher: Rc<Launcher>,
-    scratch_directory: PathBuf,
+    function: Rc<FunctionContext>,
+    start_failed: Notify,
+}
+
+struct ProgramRun<'a>(&'a Run, ProgressMode);
+
+impl Assignment for ProgramRun<'_> {
+    fn handle_live_process(&self, elapsed: Duration) {
+        self.0.handle_live_process(self.1, elapsed);
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled()
+    }
+
+    fn is_unread(&self) -> bool {
+        false
+    }
 }
 
 impl Program {
-    pub fn new(launcher: Rc<Launcher>, scratch_directory: PathBuf) -> Self {
-        spawn_task(report_missing_executable(launcher.clone()));
+    pub fn new(function: Rc<FunctionContext>) -> Self {
         Self {
-            launcher,
-            scratch_directory,
+            function,
+            start_failed: Notify::new(),
         }
     }
 
-    pub async fn run_execution(
-        &self,
-        execution: Execution,
-        progress: &ProgressReporter,
-    ) -> Result<FunctionResult, StartError> {
-        let blob_directory = (!execution.blobs.is_empty()).then(|| {
-            self.scratch_directory
-                .join(format!("{:016x}", rand::random::<u64>()))
-        });
-        let result = async {
-            let startup = self.start_process(execution, blob_directory.clone());
-            let (mut process, input) = progress.report_during(startup).await?;
-            let exchange = self.exchange_data(&mut process, input, progress);
-            let result = progress
-                .supervise_execution(&self.launcher.config, exchange)
-                .await;
-            process.kill_and_wait().await;
-            result.unwrap_or_else(|timeout_message| Ok(Err(timeout_message)))
+    /// Marks the function as unavailable while it is not installed or fails its start check.
+    pub async fn monitor_availability(self: Rc<Self>) {
+        loop {
+            let outcome = (run_start_check(&self.function).await)
+                .and_then(|()| check_executable(&self.function.config));
+            self.function.set_start_error(outcome.clone().err());
+            match outcome {
+                Ok(()) => self.start_failed.notified().await,
+                Err(_) => tokio::time::sleep(AVAILABILITY_CHECK_INTERVAL).await,
+            }
         }
-        .await;
+    }
+
+    pub async fn run_execution(self: Rc<Self>, run: Run) {
+        let scratch_directory = &self.function.runner.options.scratch_directory;
+        let blob_directory = (!run.blobs.is_empty())
+            .then(|| scratch_directory.join(format!("{:016x}", rand::random::<u64>())));
+        let outcome = self.run_process(&run, blob_directory.clone()).await;
         if let Some(blob_directory) = blob_directory {
             spawn_blocking(|| fs::remove_dir_all(blob_directory));
         }
-        result
+        run.end(outcome.unwrap_or_else(|error| {
+            self.start_failed.notify_one();
+            Ending::NotStarted(error)
+        }));
+    }
+
+    async fn run_process(
+        &self,
+        run: &Run,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<Ending, StartError> {
+        let startup = self.start_process(run, blob_directory);
+        let (mut process, input) = run.report_during(startup).await?;
+        let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
+        let assignment = ProgramRun(run, config.progress);
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.exchange_data(&mut process, input, run) => outcome,
+            ending = watch_process(config, reaper_pid, &assignment) => Ok(ending),
+        };
+        process.kill_and_wait().await;
+        // The program may have read a file that changed while it ran.
+        run.report_during(run_start_check(&self.function)).await?;
+        outcome
     }
 
     /// Returns the process and the text for its stdin.
     async fn start_process(
         &self,
-        execution: Execution,
+        run: &Run,
         blob_directory: Option<PathBuf>,
     ) -> Result<(ProcessTree, String), StartError> {
-        let input = convert_params_to_json(execution.params).await? + "\n";
-        let mut command = self.launcher.build_command();
+        let input = convert_params_to_json(run.params.clone()).await + "\n";
+        let mut command = build_command(&self.function);
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
         if let Some(directory) = blob_directory {
-            let directory = spawn_blocking(move || write_blobs(&directory, &execution.blobs))
+            let blobs = run.blobs.clone();
+            let directory = spawn_blocking(move || write_blobs(&directory, &blobs))
                 .await
                 .expect("`write_blobs` does not panic")
                 .map_err(convert_write_error)?;
             command.env(BLOB_DIRECTORY_VARIABLE, directory);
         }
-        Ok((self.launcher.spawn_process(command).await?, input))
+        Ok((ProcessTree::spawn(&self.function, command).await?, input))
     }
 
     async fn exchange_data(
         &self,
         process: &mut ProcessTree,
         input: String,
-        progress: &ProgressReporter,
-    ) -> Result<FunctionResult, StartError> {
+        run: &Run,
+    ) -> Result<Ending, StartError> {
         let stdin = process.reaper.stdin.take().expect("stdin is a pipe");
         let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
         let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
         let diagnostics = Diagnostics::default();
+        diagnostics.set_requests([run]);
         let transfer = tokio::try_join!(
             async move {
                 // A program may exit without reading its input.
@@ -103,27 +150,32 @@ impl Program {
             },
             read_result(stdout),
             async {
-                diagnostics
-                    .read_output(stderr, &self.launcher.config, Some(progress))
-                    .await;
+                (diagnostics.read_output(stderr, &self.function, Some(run))).await;
                 Ok(())
             },
         );
         let result = match transfer {
             Ok(((), result, ())) => result,
-            Err(message) => return Ok(Err(message)),
+            Err(message) => return Ok(Ending::Error(message)),
         };
-        match process.wait_for_exit().await {
-            Ok(status) if status.success() => Ok(Ok(result)),
-            Ok(status) if reaper::is_start_failure(status, &diagnostics.get_tail()) => {
-                Err(diagnostics.get_tail().into())
+        let status = process.wait_for_exit().await;
+        let exit_code = status.as_ref().ok().and_then(|status| status.code());
+        let create_ending = match exit_code {
+            Some(0) => return Ok(Ending::Result(result)),
+            Some(code) if reaper::is_start_failure(code, &diagnostics.get_tail()) => {
+                return Err(diagnostics.get_tail().into());
             }
-            status => Ok(Err(diagnostics.describe_exit("the program", status))),
-        }
+            Some(TRANSIENT_EXIT_CODE) => Ending::Transient,
+            Some(code) if !CRASH_EXIT_CODES.contains(&code) => Ending::Error,
+            _ => Ending::Crashed,
+        };
+        Ok(create_ending(
+            diagnostics.describe_exit("the program", status),
+        ))
     }
 }
 
-async fn read_result(stdout: ChildStdout) -> FunctionResult {
+async fn read_result(stdout: ChildStdout) -> Result<Bytes, String> {
     let (mut stdout, mut result) = (YieldingStream::new(stdout), Vec::new());
     while result.len() <= MAX_BLOB_BYTES {
         grow_buffer(&mut result, MIN_READ_BYTES, MAX_BLOB_BYTES + 1);
@@ -158,30 +210,13 @@ fn convert_write_error(error: io::Error) -> StartError {
     }
 }
 
-/// Marks the function as unavailable until its executable is installed.
-async fn report_missing_executable(launcher: Rc<Launcher>) {
-    let config = &launcher.config;
-    let search_path = config
-        .environment
-        .get("PATH")
-        .map(Into::into)
-        .or_else(|| env::var_os("PATH"));
-    let find_error = || {
-        if let Err(error) = fs::read_dir(&config.directory) {
-            return Some(launcher.describe_spawn_error(error));
-        }
-        let executable =
-            which::which_in(&config.command[0], search_path.as_ref(), &config.directory);
-        executable
-            .is_err()
-            .then(|| launcher.describe_spawn_error("no executable file has that name"))
-    };
-    let Some(error) = find_error() else { return };
-    launcher.report_availability(Some(error));
-    while find_error().is_some() {
-        tokio::time::sleep(EXECUTABLE_CHECK_INTERVAL).await;
-    }
-    launcher.report_availability(None);
+fn check_executable(config: &FunctionConfig) -> Result<(), String> {
+    fs::read_dir(&config.directory).map_err(|error| describe_spawn_error(config, error))?;
+    let search_path =
+        (config.environment.get("PATH").map(Into::into)).or_else(|| env::var_os("PATH"));
+    which::which_in(&config.command[0], search_path, &config.directory)
+        .map(drop)
+        .map_err(|_| describe_spawn_error(config, "no executable file has that name"))
 }
 
 #[cfg(test)]

@@ -1,37 +1,44 @@
 //! The worker protocol: lines of JSON, some followed by raw bytes. `docs/functions.md` specifies it.
 
-use std::io;
+use std::cell::Cell;
+use std::io::{self, IoSlice, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use bytes::Bytes;
 use nearfield_server::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use serde::Deserialize;
-use serde_json::json;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::UnixStream;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::net::unix::pipe;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
-/// Larger parameters are not copied to join them with the rest of their line.
-const MAX_JOINED_PARAMS_BYTES: usize = 256 << 10;
+/// The kernel doubles this. It bounds the time for which one write occupies the event loop.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
 pub(super) enum WorkerMessage {
     Ready {
         protocol: u32,
+        #[serde(default)]
+        batch: bool,
     },
+    /// Without `id`, it applies to every unanswered request.
     Progress {
+        id: Option<u64>,
         fraction: Option<f32>,
+        heartbeat_ms: Option<u64>,
     },
     /// `length` bytes follow the line.
-    Result {
-        id: u64,
-        length: usize,
-    },
+    Result { id: u64, length: usize },
     Error {
         id: u64,
         message: String,
+        #[serde(default)]
+        transient: bool,
     },
 }
 
@@ -39,6 +46,8 @@ pub(super) enum ProtocolError {
     /// The socket closed, normally because the worker exited.
     Disconnected,
     Violation(String),
+    /// The function's own fault, which a rerun would repeat.
+    OversizedResult(usize),
 }
 
 impl From<io::Error> for ProtocolError {
@@ -47,54 +56,122 @@ impl From<io::Error> for ProtocolError {
     }
 }
 
-pub(super) struct Connection {
-    socket: BufReader<YieldingStream<UnixStream>>,
+/// One request, ready to be written without a copy of its parameters or blobs.
+pub(super) struct EncodedRequest {
+    header: String,
+    params_json: String,
+    blobs: Vec<([u8; 32], Bytes)>,
 }
 
-impl Connection {
-    pub fn new(socket: UnixStream) -> Self {
-        Self {
-            socket: BufReader::new(YieldingStream::new(socket)),
-        }
-    }
-
-    pub async fn write_request(
-        &mut self,
+impl EncodedRequest {
+    pub fn new(
         id: u64,
-        params_json: &str,
-        blobs: &[([u8; 32], Bytes)],
-    ) -> Result<(), ProtocolError> {
-        let blob_list: serde_json::Value = (blobs.iter())
-            .map(
-                |(digest, content)| json!({"length": content.len(), "sha256": hex::encode(digest)}),
-            )
-            .collect();
-        let parts = [
-            &format!(r#"{{"id":{id},"blobs":{blob_list},"params":"#),
+        batch_size: usize,
+        params_json: String,
+        blobs: Vec<([u8; 32], Bytes)>,
+    ) -> Self {
+        let mut header = format!(r#"{{"id":{id},"#);
+        if batch_size > 1 {
+            header += &format!(r#""batch_size":{batch_size},"#);
+        }
+        header += r#""blobs":["#;
+        for (index, (digest, content)) in blobs.iter().enumerate() {
+            let separator = if index == 0 { "" } else { "," };
+            let (length, digest) = (content.len(), hex::encode(digest));
+            header += &format!(r#"{separator}{{"length":{length},"sha256":"{digest}"}}"#);
+        }
+        header += r#"],"params":"#;
+        Self {
+            header,
             params_json,
-            "}\n",
-        ];
-        if params_json.len() <= MAX_JOINED_PARAMS_BYTES {
-            // One write wakes the worker once.
-            self.socket.write_all(parts.concat().as_bytes()).await?;
-        } else {
-            for part in parts {
-                self.socket.write_all(part.as_bytes()).await?;
-            }
+            blobs,
         }
-        for (_, content) in blobs {
-            self.socket.write_all(content).await?;
-        }
-        Ok(())
     }
 
+    fn list_slices(&self) -> impl Iterator<Item = IoSlice<'_>> {
+        let line = [&self.header, &self.params_json, "}\n"].map(str::as_bytes);
+        let blobs = self.blobs.iter().map(|(_, content)| &content[..]);
+        line.into_iter().chain(blobs).map(IoSlice::new)
+    }
+}
+
+/// Returns both halves of the node's end of a new socket, and the worker's end.
+pub(super) fn create_connection() -> io::Result<(RequestWriter, MessageReader, OwnedFd)> {
+    let (socket, worker_socket) = UnixStream::pair()?;
+    socket.set_nonblocking(true)?;
+    rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
+    // A `UnixStream` would also wait to be writable, and wake the node whenever the worker reads.
+    let receiver = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
+    let reader = MessageReader {
+        reader: BufReader::new(YieldingStream::new(receiver)),
+        line: Vec::new(),
+    };
+    let writer = RequestWriter {
+        socket,
+        worker_socket: worker_socket.try_clone()?,
+        written_bytes: Cell::new(0),
+    };
+    Ok((writer, reader, worker_socket.into()))
+}
+
+pub(super) struct RequestWriter {
+    socket: UnixStream,
+    /// A duplicate of the worker's end. It keeps what the worker has not read, even after its death.
+    worker_socket: UnixStream,
+    /// How much of the latest batch has been written.
+    written_bytes: Cell<u64>,
+}
+
+impl RequestWriter {
+    /// Uses one system call if the batch fits in the socket's buffer.
+    pub async fn write_batch(&self, requests: &[EncodedRequest]) -> io::Result<()> {
+        let mut slices = Vec::from_iter(requests.iter().flat_map(EncodedRequest::list_slices));
+        let mut slices = &mut slices[..];
+        self.written_bytes.set(0);
+        loop {
+            match (&self.socket).write_vectored(slices) {
+                Ok(byte_count) => {
+                    self.written_bytes.update(|total| total + byte_count as u64);
+                    IoSlice::advance_slices(&mut slices, byte_count);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+            if slices.is_empty() {
+                return Ok(());
+            }
+            let sender = pipe::Sender::from_owned_fd_unchecked(self.socket.try_clone()?.into())?;
+            sender.writable().await?;
+        }
+    }
+
+    /// Returns whether the worker has read no byte of the latest batch.
+    pub fn is_unread(&self) -> bool {
+        rustix::io::ioctl_fionread(&self.worker_socket)
+            .is_ok_and(|unread_bytes| unread_bytes >= self.written_bytes.get())
+    }
+
+    /// Ends reads and writes as the worker's exit would, if the node had no duplicate of its end.
+    pub fn disconnect_worker(&self) {
+        let _ = self.worker_socket.shutdown(Shutdown::Both);
+        // A write that waits for space wakes only when its own end is shut down.
+        let _ = self.socket.shutdown(Shutdown::Write);
+    }
+}
+
+pub(super) struct MessageReader {
+    reader: BufReader<YieldingStream<pipe::Receiver>>,
+    line: Vec<u8>,
+}
+
+impl MessageReader {
     pub async fn read_message(&mut self) -> Result<WorkerMessage, ProtocolError> {
         nearfield_server::consume_budget().await;
-        let mut line = Vec::new();
-        let mut reader = (&mut self.socket).take(MAX_LINE_BYTES);
-        reader.read_until(b'\n', &mut line).await?;
-        match line.last() {
-            Some(b'\n') => serde_json::from_slice(&line)
+        self.line.clear();
+        let mut reader = (&mut self.reader).take(MAX_LINE_BYTES);
+        reader.read_until(b'\n', &mut self.line).await?;
+        match self.line.last() {
+            Some(b'\n') => serde_json::from_slice(&self.line)
                 .map_err(|error| ProtocolError::Violation(format!("invalid message: {error}"))),
             _ if reader.limit() == 0 => Err(ProtocolError::Violation(format!(
                 "a line exceeds {MAX_LINE_BYTES} bytes"
@@ -105,13 +182,11 @@ impl Connection {
 
     pub async fn read_result(&mut self, length: usize) -> Result<Bytes, ProtocolError> {
         if length > MAX_BLOB_BYTES {
-            return Err(ProtocolError::Violation(format!(
-                "the result of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes"
-            )));
+            return Err(ProtocolError::OversizedResult(length));
         }
         // Zeroing the buffer first would touch all of it at once.
         let mut result = Vec::with_capacity(length);
-        let mut reader = (&mut self.socket).take(length as u64);
+        let mut reader = (&mut self.reader).take(length as u64);
         while result.len() < length {
             if reader.read_buf(&mut result).await? == 0 {
                 return Err(ProtocolError::Disconnected);
@@ -122,7 +197,7 @@ impl Connection {
 
     /// Completes when an idle worker disconnects or sends anything. It may be cancelled.
     pub async fn wait_for_idle_failure(&mut self) -> ProtocolError {
-        match self.socket.fill_buf().await {
+        match self.reader.fill_buf().await {
             Ok([]) | Err(_) => ProtocolError::Disconnected,
             Ok(_) => ProtocolError::Violation("it sent data without a request".into()),
         }

@@ -9,14 +9,14 @@ use std::ffi::OsString;
 use std::fs;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
-use std::process::{ExitCode, ExitStatus};
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
-use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signal::{SigSet, Signal, kill, raise};
 use nix::sys::signalfd::SignalFd;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork, getppid};
@@ -30,8 +30,6 @@ const KILL_REQUEST: Signal = Signal::SIGTERM;
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// The node sends both, so that a stopped reaper obeys too.
 pub(super) const KILL_SIGNALS: [Signal; 2] = [KILL_REQUEST, NODE_DEATH_SIGNAL];
-/// As in a shell, the exit code for a process killed by a signal is this plus the signal's number.
-const SIGNAL_EXIT_CODE_BASE: u8 = 128;
 const START_FAILURE_EXIT_CODE: u8 = 127;
 const START_FAILURE_PREFIX: &str = "the node cannot start ";
 
@@ -74,17 +72,18 @@ impl Command {
             Some(WaitStatus::Exited(_, code)) => ExitCode::from(code as u8),
             Some(WaitStatus::Signaled(_, signal, _)) => {
                 eprintln!("killed by {signal}");
-                ExitCode::from(SIGNAL_EXIT_CODE_BASE + signal as u8)
+                // No exit code would tell the node that the command did not choose it.
+                raise(Signal::SIGKILL)?;
+                ExitCode::FAILURE
             }
             _ => ExitCode::FAILURE,
         })
     }
 }
 
-/// Returns whether a reaper that ended with `status` and printed `stderr` never ran its command.
-pub(super) fn is_start_failure(status: ExitStatus, stderr: &str) -> bool {
-    status.code() == Some(START_FAILURE_EXIT_CODE.into())
-        && stderr.starts_with(START_FAILURE_PREFIX)
+/// Returns whether a reaper that printed `stderr` and exited with `exit_code` never ran its command.
+pub(super) fn is_start_failure(exit_code: i32, stderr: &str) -> bool {
+    exit_code == i32::from(START_FAILURE_EXIT_CODE) && stderr.starts_with(START_FAILURE_PREFIX)
 }
 
 fn exit_after_start_failure(command: &[OsString], error: anyhow::Error) -> ! {

@@ -1,120 +1,280 @@
 //! One persistent worker process.
 
+use std::cell::RefCell;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use nearfield_config::ProgressMode;
 use nearfield_server::{Task, spawn_scoped_task};
-use tokio::net::UnixStream;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
+use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use super::convert_params_to_json;
 use super::diagnostics::{Diagnostics, MAX_MESSAGE_BYTES};
-use super::protocol::{Connection, PROTOCOL_VERSION, ProtocolError, WorkerMessage};
-use super::{Launcher, ProcessTree};
-use crate::FunctionResult;
-use crate::progress::ProgressReporter;
+use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
+use super::protocol::{
+    EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
+    create_connection,
+};
+use super::startup::hold_permit_while_busy;
+use super::watchdog::{Assignment, watch_process};
+use crate::Ending;
+use crate::run::Run;
+use crate::runner::FunctionContext;
 
 /// How long a worker that shut down its socket has to exit before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Worker {
+    function: Rc<FunctionContext>,
     process: ProcessTree,
-    connection: Connection,
-    /// Each reply must repeat this, so that a worker's extra reply never answers the next request.
-    request_id: u64,
+    writer: Rc<RequestWriter>,
+    reader: MessageReader,
     diagnostics: Rc<Diagnostics>,
-    output_task: Task<()>,
+    output_task: Option<Task<()>>,
+    /// The id of the latest request. Each reply must repeat its request's, so that a worker's extra
+    /// reply never answers the next request.
+    pub request_count: u64,
+    pub accepts_batches: bool,
 }
 
-impl Worker {
-    /// Starts a worker and waits until it is ready.
-    pub async fn start(launcher: &Rc<Launcher>) -> Result<Self, String> {
-        let mut command = launcher.build_command();
-        let (socket, output) =
-            redirect_streams(&mut command).map_err(|error| launcher.describe_spawn_error(error))?;
-        let diagnostics = Rc::<Diagnostics>::default();
-        let mut worker = Self {
-            process: launcher.spawn_process(command).await?,
-            connection: Connection::new(socket),
-            request_id: 0,
-            diagnostics: diagnostics.clone(),
-            output_task: spawn_scoped_task({
-                let launcher = launcher.clone();
-                async move {
-                    diagnostics
-                        .read_output(output, &launcher.config, None)
-                        .await
-                }
-            }),
-        };
-        let startup_timeout = launcher.config.startup_timeout;
-        let error = match timeout(startup_timeout, worker.connection.read_message()).await {
-            Ok(Ok(WorkerMessage::Ready {
-                protocol: PROTOCOL_VERSION,
-            })) => return Ok(worker),
-            Ok(Ok(_)) => ProtocolError::Violation(format!(
-                r#"the first message must be {{"type":"ready","protocol":{PROTOCOL_VERSION}}}"#
-            )),
-            Ok(Err(error)) => error,
-            Err(_) => ProtocolError::Violation(format!(
-                "it was not ready within its startup_timeout of {startup_timeout:?}"
-            )),
-        };
-        Err(worker.stop_after_error(error).await)
+/// How a batch ended. Its earlier replies have been reported.
+pub(super) enum BatchEnd {
+    /// The last reply. The worker is idle.
+    Answered(Run, Ending),
+    /// The worker is dead, and these requests have no reply.
+    Interrupted(Vec<Run>, Ending),
+    /// The worker is dead for this reason, and never read the batch.
+    Unread(Vec<Run>, String),
+}
+
+/// The unanswered requests of a batch, with their ids in the protocol.
+struct PendingBatch {
+    runs: RefCell<Vec<(u64, Run)>>,
+    writer: Rc<RequestWriter>,
+    progress_mode: ProgressMode,
+}
+
+impl PendingBatch {
+    fn take_run(&self, id: u64) -> Result<Run, ProtocolError> {
+        let index = self.find_run(id)?;
+        Ok(self.runs.borrow_mut().remove(index).1)
     }
 
-    /// Runs one request. After an `Err`, the worker must be stopped.
-    pub async fn run_request(
-        &mut self,
-        params_json: &str,
-        blobs: &[([u8; 32], Bytes)],
-        progress: &ProgressReporter,
-    ) -> Result<FunctionResult, ProtocolError> {
-        self.request_id += 1;
-        self.diagnostics.clear_tail();
-        self.connection
-            .write_request(self.request_id, params_json, blobs)
-            .await?;
+    fn find_run(&self, id: u64) -> Result<usize, ProtocolError> {
+        let runs = self.runs.borrow();
+        (runs.iter().position(|(request_id, _)| *request_id == id)).ok_or_else(|| {
+            let expected_id = runs[0].0;
+            ProtocolError::Violation(format!(
+                "expected a result or an error with id {expected_id}, got id {id}"
+            ))
+        })
+    }
+
+    /// Handles progress until a reply arrives.
+    async fn read_reply(&self, reader: &mut MessageReader) -> Result<(Run, Ending), ProtocolError> {
         loop {
-            match self.connection.read_message().await? {
-                WorkerMessage::Progress { fraction } => progress.report_progress(fraction),
-                WorkerMessage::Result { id, length } if id == self.request_id => {
-                    return Ok(Ok(self.connection.read_result(length).await?));
+            match reader.read_message().await? {
+                WorkerMessage::Progress {
+                    id,
+                    fraction,
+                    heartbeat_ms,
+                } => {
+                    for (request_id, run) in self.runs.borrow().iter() {
+                        if id.is_none_or(|id| id == *request_id) {
+                            run.set_heartbeat(Duration::from_millis(heartbeat_ms.unwrap_or(0)));
+                            run.report_progress(fraction);
+                        }
+                    }
                 }
-                WorkerMessage::Error { id, mut message } if id == self.request_id => {
+                WorkerMessage::Result { id, length } => {
+                    self.find_run(id)?;
+                    let result = reader.read_result(length).await?;
+                    return Ok((self.take_run(id)?, Ending::Result(result)));
+                }
+                WorkerMessage::Error {
+                    id,
+                    mut message,
+                    transient,
+                } => {
                     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
-                    return Ok(Err(message));
+                    let ending = match transient {
+                        true => Ending::Transient(message),
+                        false => Ending::Error(message),
+                    };
+                    return Ok((self.take_run(id)?, ending));
                 }
-                _ => {
-                    return Err(ProtocolError::Violation(format!(
-                        "expected a result or an error with id {}",
-                        self.request_id
-                    )));
+                WorkerMessage::Ready { .. } => {
+                    return Err(ProtocolError::Violation(
+                        "it sent a second ready message".into(),
+                    ));
                 }
             }
         }
     }
+}
 
-    pub async fn wait_for_idle_failure(&mut self) -> ProtocolError {
-        self.connection.wait_for_idle_failure().await
+impl Assignment for PendingBatch {
+    fn handle_live_process(&self, elapsed: Duration) {
+        for (_, run) in self.runs.borrow().iter() {
+            run.handle_live_process(self.progress_mode, elapsed);
+        }
     }
 
-    pub async fn kill_and_wait(mut self) {
+    fn is_cancelled(&self) -> bool {
+        self.runs.borrow().iter().all(|(_, run)| run.is_cancelled())
+    }
+
+    fn is_unread(&self) -> bool {
+        self.writer.is_unread()
+    }
+}
+
+impl Worker {
+    /// Starts a worker and waits until it is ready.
+    pub async fn start(
+        function: &Rc<FunctionContext>,
+        permit: SemaphorePermit<'_>,
+    ) -> Result<Self, String> {
+        let mut worker = Self::spawn(function).await?;
+        let startup_timeout = function.config.startup_timeout;
+        let first_message = timeout(startup_timeout, worker.reader.read_message());
+        let reaper_pid = worker.process.reaper_pid;
+        let reason = match hold_permit_while_busy(permit, reaper_pid, first_message).await {
+            Ok(Ok(WorkerMessage::Ready {
+                protocol: PROTOCOL_VERSION,
+                batch,
+            })) => {
+                worker.accepts_batches = batch;
+                return run_start_check(function).await.map(|()| worker);
+            }
+            Ok(Ok(_)) => format!(
+                r#"the first message must be {{"type":"ready","protocol":{PROTOCOL_VERSION}}}"#
+            ),
+            Ok(Err(error)) => return Err(worker.stop_after_error(error).await),
+            Err(_) => format!("it was not ready within its startup_timeout of {startup_timeout:?}"),
+        };
+        let message = (worker.stop_after_error(ProtocolError::Violation(reason))).await;
+        Err(worker.diagnostics.append_tail(message))
+    }
+
+    async fn spawn(function: &Rc<FunctionContext>) -> Result<Self, String> {
+        let mut command = build_command(function);
+        let (writer, reader, output) = redirect_streams(&mut command)
+            .map_err(|error| describe_spawn_error(&function.config, error))?;
+        let (writer, diagnostics) = (Rc::new(writer), Rc::<Diagnostics>::default());
+        Ok(Self {
+            function: function.clone(),
+            process: ProcessTree::spawn(function, command).await?,
+            writer: writer.clone(),
+            reader,
+            diagnostics: diagnostics.clone(),
+            output_task: Some(spawn_scoped_task({
+                let function = function.clone();
+                async move {
+                    // The reaper keeps the pipe open until the worker's last descendant is dead.
+                    diagnostics.read_output(output, &function, None).await;
+                    writer.disconnect_worker();
+                }
+            })),
+            request_count: 0,
+            accepts_batches: false,
+        })
+    }
+
+    /// Runs a batch, and passes each reply but the last to `on_reply` as it arrives.
+    pub async fn run_batch(&mut self, runs: Vec<Run>, on_reply: impl Fn(Run, Ending)) -> BatchEnd {
+        let (first_id, batch_size) = (self.request_count + 1, runs.len());
+        let mut requests = Vec::with_capacity(batch_size);
+        for (id, run) in (first_id..).zip(&runs) {
+            let params_json = convert_params_to_json(run.params.clone()).await;
+            let blobs = run.blobs.clone();
+            requests.push(EncodedRequest::new(id, batch_size, params_json, blobs));
+        }
+        self.request_count += batch_size as u64;
+        self.diagnostics.set_requests(&runs);
+        let config = &self.function.config;
+        let batch = PendingBatch {
+            runs: RefCell::new((first_id..).zip(runs).collect()),
+            writer: self.writer.clone(),
+            progress_mode: config.progress,
+        };
+        let exchange = async {
+            self.writer.write_batch(&requests).await?;
+            drop(requests);
+            loop {
+                let (run, ending) = batch.read_reply(&mut self.reader).await?;
+                if batch.runs.borrow().is_empty() {
+                    return Ok(BatchEnd::Answered(run, ending));
+                }
+                on_reply(run, ending);
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = exchange => Ok(outcome),
+            ending = watch_process(config, self.process.reaper_pid, &batch) => Err(ending),
+        };
+        let ending = match outcome {
+            Ok(Ok(end)) => return end,
+            Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
+                Ending::Error(self.stop_after_error(error).await)
+            }
+            Ok(Err(error)) => Ending::Crashed(self.stop_after_error(error).await),
+            Err(ending) => {
+                self.kill_and_wait().await;
+                ending
+            }
+        };
+        let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
+        match ending {
+            ending if runs.len() == batch_size && self.writer.is_unread() => {
+                self.request_count -= batch_size as u64;
+                BatchEnd::Unread(runs, describe_ending(ending))
+            }
+            // The fault may be a batch mate's. A second attempt runs alone.
+            Ending::Error(message) if batch_size > 1 => {
+                BatchEnd::Interrupted(runs, Ending::Crashed(message))
+            }
+            // The worker read the request between the watchdog's check and its death.
+            ending @ Ending::NotStarted(_) => {
+                BatchEnd::Interrupted(runs, Ending::Crashed(describe_ending(ending)))
+            }
+            ending => BatchEnd::Interrupted(runs, ending),
+        }
+    }
+
+    pub async fn wait_for_idle_failure(&mut self) -> ProtocolError {
+        self.reader.wait_for_idle_failure().await
+    }
+
+    pub async fn kill_and_wait(&mut self) {
         self.process.kill_and_wait().await;
     }
 
+    /// Sends an idle worker end of file, and gives it a moment to clean up and exit.
+    pub async fn retire(&mut self) {
+        self.writer.disconnect_worker();
+        self.stop_after_error(ProtocolError::Disconnected).await;
+    }
+
     /// Waits until the worker and its descendants are gone, and returns what went wrong.
-    pub async fn stop_after_error(mut self, error: ProtocolError) -> String {
+    pub async fn stop_after_error(&mut self, error: ProtocolError) -> String {
         let reason = match error {
             ProtocolError::Violation(reason) => reason,
+            ProtocolError::OversizedResult(length) => {
+                format!("the result of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes")
+            }
             ProtocolError::Disconnected => {
                 match timeout(EXIT_TIMEOUT, self.process.wait_for_exit()).await {
                     Ok(status) => {
-                        let _ = timeout(EXIT_TIMEOUT, self.output_task).await;
+                        if let Some(output_task) = self.output_task.take() {
+                            let _ = timeout(EXIT_TIMEOUT, output_task).await;
+                        }
                         return self.diagnostics.describe_exit("the worker", status);
                     }
                     Err(_) => "it shut down its socket".into(),
@@ -126,18 +286,25 @@ impl Worker {
     }
 }
 
+pub(super) fn describe_ending(ending: Ending) -> String {
+    match ending {
+        Ending::Error(message) | Ending::Transient(message) | Ending::Crashed(message) => message,
+        Ending::NotStarted(error) => error.to_string(),
+        Ending::Result(_) | Ending::Cancelled => "its request was cancelled".into(),
+    }
+}
+
 /// Makes stdin the protocol's socket, which leaves stdout and stderr free for any library to print
 /// to. Returns the node's end of the socket and of the pipe that those two share.
-fn redirect_streams(command: &mut Command) -> io::Result<(UnixStream, pipe::Receiver)> {
-    let (node_socket, worker_socket) = std::os::unix::net::UnixStream::pair()?;
+fn redirect_streams(
+    command: &mut Command,
+) -> io::Result<(RequestWriter, MessageReader, pipe::Receiver)> {
+    let (writer, reader, worker_socket) = create_connection()?;
     let (output_reader, output_writer) = io::pipe()?;
     command
-        .stdin(OwnedFd::from(worker_socket))
+        .stdin(worker_socket)
         .stdout(output_writer.try_clone()?)
         .stderr(output_writer);
-    node_socket.set_nonblocking(true)?;
-    Ok((
-        UnixStream::from_std(node_socket)?,
-        pipe::Receiver::from_owned_fd(output_reader.into())?,
-    ))
+    let output = pipe::Receiver::from_owned_fd(output_reader.into())?;
+    Ok((writer, reader, output))
 }

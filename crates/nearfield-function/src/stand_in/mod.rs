@@ -5,17 +5,19 @@ mod host;
 pub(crate) mod ocr;
 pub(crate) mod stack_plan;
 
+use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_server::{offload_if_large, read_clock, sleep_until};
+use nearfield_wire::Time;
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 use sha2::{Digest, Sha256};
 
-use crate::FunctionResult;
-use crate::progress::{ProgressReporter, REPORT_INTERVAL};
+use crate::Ending;
+use crate::run::{REPORT_INTERVAL, Run};
 pub(crate) use host::StandInHost;
 
 /// What one execution of a stand-in does, in the order of the fields.
@@ -59,12 +61,14 @@ impl StandIn {
         }
     }
 
-    pub async fn run_execution(
-        &self,
-        params: Bytes,
-        progress: &ProgressReporter,
-    ) -> FunctionResult {
-        let start_time = read_clock();
+    pub async fn run_execution(self: Rc<Self>, run: Run) {
+        let outcome = self.compute_answer(&run).await;
+        run.end(outcome.map_or_else(Ending::Error, Ending::Result));
+    }
+
+    /// Returns early if `run` is cancelled.
+    async fn compute_answer(&self, run: &Run) -> Result<Bytes, String> {
+        let (start_time, params) = (read_clock(), run.params.clone());
         let (host, plan_execution) = (self.host.clone(), self.plan_execution);
         let plan = offload_if_large(params.len(), move || {
             host.begin_execution(&params, plan_execution)
@@ -73,24 +77,25 @@ impl StandIn {
 
         let cpu_time = plan.runtime.mul_f64(self.cpu_share);
         let burner = (!cpu_time.is_zero()).then(|| {
-            let host = Arc::downgrade(&self.host);
-            tokio::task::spawn_blocking(move || burn_cpu(cpu_time, &host))
+            let owner = Arc::new(());
+            let weak_owner = Arc::downgrade(&owner);
+            let task = tokio::task::spawn_blocking(move || burn_cpu(cpu_time, &weak_owner));
+            (owner, task)
         });
         let end_time = start_time + plan.runtime;
-        while read_clock() + REPORT_INTERVAL < end_time {
-            sleep_until(read_clock() + REPORT_INTERVAL).await;
-            progress.report_progress(Some(
+        sleep_unless_cancelled(run, end_time, || {
+            run.report_progress(Some(
                 (read_clock() - start_time).div_duration_f32(plan.runtime),
-            ));
-        }
-        sleep_until(end_time).await;
-        if let Some(burner) = burner {
-            let _ = progress.report_during(burner).await;
+            ))
+        })
+        .await?;
+        if let Some((_owner, task)) = burner {
+            let _ = run.report_during(task).await;
         }
 
         if !plan.stall_duration.is_zero() {
-            progress.report_progress(None);
-            sleep_until(end_time + plan.stall_duration).await;
+            run.report_progress(None);
+            sleep_unless_cancelled(run, end_time + plan.stall_duration, || {}).await?;
         }
         if plan.should_crash_node {
             raise(Signal::SIGKILL).expect("a process may signal itself");
@@ -99,14 +104,30 @@ impl StandIn {
     }
 }
 
-/// Consumes `cpu_time` of this thread's CPU time, or stops early when the runner drops `host`.
-fn burn_cpu(cpu_time: Duration, host: &Weak<StandInHost>) {
+async fn sleep_unless_cancelled(
+    run: &Run,
+    end_time: Time,
+    on_tick: impl Fn(),
+) -> Result<(), String> {
+    while read_clock() + REPORT_INTERVAL < end_time {
+        sleep_until(read_clock() + REPORT_INTERVAL).await;
+        if run.is_cancelled() {
+            return Err("cancelled".into());
+        }
+        on_tick();
+    }
+    sleep_until(end_time).await;
+    Ok(())
+}
+
+/// Consumes `cpu_time` of this thread's CPU time, or stops early when `owner` is dropped.
+fn burn_cpu(cpu_time: Duration, owner: &Weak<()>) {
     let read_cpu_time = || {
         let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now();
         Duration::from(time.expect("Linux has a CPU clock per thread"))
     };
     let end_time = read_cpu_time() + cpu_time;
-    while read_cpu_time() < end_time && host.strong_count() > 0 {
+    while read_cpu_time() < end_time && owner.strong_count() > 0 {
         std::hint::black_box(Sha256::digest(std::hint::black_box([0; 16 << 10])));
     }
 }

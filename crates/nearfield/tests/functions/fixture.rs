@@ -1,11 +1,14 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{Event, Execution, Runner, RunnerOptions};
+use nearfield_function::{
+    Ending, Event, Execution, Runner, RunnerOptions, StartCheck, WorkerStatus,
+};
 use nearfield_server::Runtime;
+use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -46,10 +49,11 @@ pub fn is_process_alive(pid_path: &Path) -> bool {
 /// A runner with one function, whose tasks run only while a method waits.
 pub struct TestRunner {
     pub fractions: Vec<Option<f32>>,
-    pub availability_error: Option<String>,
-    results: BTreeMap<u64, Result<String, String>>,
+    pub status: WorkerStatus,
+    /// The result of each execution that has ended, or its error after the kind of its ending.
+    pub results: BTreeMap<u64, Result<String, String>>,
     execution_count: u64,
-    runner: Runner,
+    pub runner: Runner,
     runtime: Runtime,
     events: UnboundedReceiver<Event>,
     directory: TempDir,
@@ -61,6 +65,15 @@ impl TestRunner {
         script: &str,
         configure: impl FnOnce(&mut FunctionConfig),
     ) -> Self {
+        Self::with_start_check(kind, script, configure, None)
+    }
+
+    pub fn with_start_check(
+        kind: FunctionKind,
+        script: &str,
+        configure: impl FnOnce(&mut FunctionConfig),
+        start_check: Option<StartCheck>,
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut function = FunctionConfig::new("/test/script".parse().unwrap(), "1", kind);
         function.command = ["sh", "-c", script].map(String::from).into();
@@ -68,20 +81,21 @@ impl TestRunner {
         configure(&mut function);
         let options = RunnerOptions {
             node_name: "compute-0".into(),
-            functions: vec![function],
             execution_log_path: directory.path().join("executions.jsonl"),
             scratch_directory: directory.path().join("scratch"),
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
+            slot_count: 1024,
         };
         let (sender, events) = unbounded_channel();
         let runtime = nearfield_server::create_runtime().unwrap();
-        let runner = async { Runner::new(options, move |event| sender.send(event).unwrap()) };
+        let mut runner = Runner::new(options, move |event| _ = sender.send(event)).unwrap();
+        (runtime.block_on(async { runner.add_function(0, function, start_check) })).unwrap();
         Self {
             fractions: Vec::new(),
-            availability_error: None,
+            status: WorkerStatus::default(),
             results: BTreeMap::new(),
             execution_count: 0,
-            runner: runtime.block_on(runner).unwrap(),
+            runner,
             events,
             runtime,
             directory,
@@ -93,18 +107,41 @@ impl TestRunner {
     }
 
     pub fn start_execution(&mut self, params: &str, blobs: Vec<([u8; 32], Bytes)>) -> u64 {
-        self.execution_count += 1;
-        let params = nearfield_canonical::canonicalize_json(params.as_bytes())
-            .unwrap()
-            .into();
-        let _guard = self.runtime.enter();
-        self.runner.start(Execution {
-            id: self.execution_count,
-            function_index: 0,
-            params,
-            blobs,
-        });
+        let execution = self.create_execution(params, blobs);
+        self.runtime
+            .block_on(async { self.runner.start(0, [execution]) });
         self.execution_count
+    }
+
+    pub fn start_batch<const N: usize>(&mut self, params: [&str; N]) -> [u64; N] {
+        let executions = params.map(|params| self.create_execution(params, Vec::new()));
+        let ids = executions.each_ref().map(|execution| execution.id);
+        self.runtime
+            .block_on(async { self.runner.start(0, executions) });
+        ids
+    }
+
+    fn create_execution(&mut self, params: &str, blobs: Vec<([u8; 32], Bytes)>) -> Execution {
+        self.execution_count += 1;
+        let params = nearfield_canonical::canonicalize_json(params.as_bytes()).unwrap();
+        Execution {
+            id: self.execution_count,
+            params: params.into(),
+            blobs,
+        }
+    }
+
+    /// Returns the pid that the function writes to the file `name`.
+    pub fn wait_for_pid(&mut self, name: &str) -> Pid {
+        let path = self.get_path(name);
+        let read_pid = || std::fs::read_to_string(&path).ok()?.trim().parse().ok();
+        self.wait_until(|_| read_pid().is_some());
+        Pid::from_raw(read_pid().unwrap())
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = Instant::now() + duration;
+        self.wait_until(|_| Instant::now() >= end_time);
     }
 
     pub fn wait_for_result(&mut self, id: u64) -> Result<String, String> {
@@ -118,25 +155,31 @@ impl TestRunner {
     }
 
     pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
-        let deadline = tokio::time::Instant::now() + TIMEOUT;
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        let deadline = Instant::now() + TIMEOUT;
         while !condition(self) {
-            let event = async { tokio::time::timeout_at(deadline, self.events.recv()).await };
-            match self.runtime.block_on(event).unwrap().unwrap() {
-                Event::Progress { fraction, .. } => self.fractions.push(fraction),
-                Event::Availability { error, .. } => self.availability_error = error,
-                Event::NotStarted { id, error } => {
-                    assert!(
-                        self.results
-                            .insert(id, Err(format!("not started: {error}")))
-                            .is_none()
-                    );
+            assert!(Instant::now() < deadline, "{:?}", self.status);
+            let event = async { tokio::time::timeout(POLL_INTERVAL, self.events.recv()).await };
+            match self.runtime.block_on(event).ok().flatten() {
+                Some(Event::Progress { fraction, .. }) => self.fractions.push(fraction),
+                Some(Event::Workers { status, .. }) => self.status = status,
+                Some(Event::Ended { id, ending }) => {
+                    assert!(self.results.insert(id, format_ending(ending)).is_none())
                 }
-                Event::Finished { id, result } => {
-                    let result = result.map(|bytes| String::from_utf8(bytes.into()).unwrap());
-                    assert!(self.results.insert(id, result).is_none());
-                }
+                None => {}
             }
         }
+    }
+}
+
+fn format_ending(ending: Ending) -> Result<String, String> {
+    match ending {
+        Ending::Result(bytes) => Ok(String::from_utf8(bytes.into()).unwrap()),
+        Ending::Error(message) => Err(format!("error: {message}")),
+        Ending::Transient(message) => Err(format!("transient: {message}")),
+        Ending::Crashed(message) => Err(format!("crashed: {message}")),
+        Ending::NotStarted(error) => Err(format!("not started: {error}")),
+        Ending::Cancelled => Err("cancelled".into()),
     }
 }
 

@@ -1,7 +1,9 @@
 //! Workers and programs as real processes, written as shell scripts.
 
+mod batches;
 mod cluster;
 mod fixture;
 mod programs;
+mod recovery;
 mod retention;
 mod workers;

@@ -26,11 +26,11 @@ fn a_failure_quotes_stderr_and_discards_partial_output() {
     let result = run_script("echo partial; echo 'no such bay' >&2; exit 127", "{}");
     assert_eq!(
         result.unwrap_err(),
-        "the program exited with code 127: no such bay"
+        "error: the program exited with code 127: no such bay"
     );
     assert_error_contains(
         run_script("echo partial; kill -TERM $$", "{}"),
-        "killed by SIGTERM",
+        "crashed: the program died: killed by SIGTERM",
     );
 }
 
@@ -90,12 +90,52 @@ fn a_program_is_unavailable_until_it_is_installed() {
     let mut runner = TestRunner::new(Program, "echo installed", |function| {
         function.command[0] = "./sh".into()
     });
-    runner.wait_until(|runner| runner.availability_error.is_some());
+    runner.wait_until(|runner| runner.status.error.is_some());
     assert_error_contains(
         runner.run_execution("{}"),
         r#"not started: the node cannot start "./sh""#,
     );
     std::os::unix::fs::symlink("/bin/sh", runner.get_path("sh")).unwrap();
-    runner.wait_until(|runner| runner.availability_error.is_none());
+    runner.wait_until(|runner| runner.status.ready > 0);
     assert_eq!(runner.run_execution("{}").unwrap(), "installed\n");
+}
+
+#[test]
+fn exit_codes_mark_transient_errors_and_crashes() {
+    for (script, expected_text) in [
+        (
+            "echo 'no database' >&2; exit 75",
+            "transient: the program exited with code 75: no database",
+        ),
+        (
+            "sh -c 'kill -KILL $$'; exit $?",
+            "crashed: the program exited with code 137",
+        ),
+        ("exit 143", "error: the program exited with code 143"),
+    ] {
+        assert_error_contains(run_script(script, "{}"), expected_text);
+    }
+}
+
+#[test]
+fn thread_counts_fit_the_node_unless_the_function_sets_one() {
+    let script = "echo $OMP_NUM_THREADS $RAYON_NUM_THREADS";
+    let expected = std::env::var("OMP_NUM_THREADS").unwrap_or("1".into());
+    assert_eq!(
+        run_script(script, "{}").unwrap(),
+        format!("{expected} {expected}\n")
+    );
+    let mut runner = TestRunner::new(Program, script, |function| {
+        function.environment = [("OMP_NUM_THREADS".into(), "5".into())].into()
+    });
+    assert_eq!(runner.run_execution("{}").unwrap(), "5 5\n");
+}
+
+#[test]
+fn dropped_log_lines_are_counted() {
+    let mut runner = TestRunner::new(Program, "seq 5000 >&2", |_| {});
+    runner.run_execution("{}").unwrap();
+    // Each second that the execution lasts admits 200 lines.
+    let dropped_count = runner.runner.get_counters(0).dropped_log_lines;
+    assert!((3000..=4800).contains(&dropped_count), "{dropped_count}");
 }

@@ -34,7 +34,7 @@ fn one_process_serves_results_and_errors() {
     let pid = runner.run_execution("{}").unwrap();
     assert_eq!(
         runner.run_execution(r#"{"raise":1}"#).unwrap_err(),
-        "unreadable"
+        "error: unreadable"
     );
     let queued_ids = [(); 5].map(|()| runner.start_execution("{}", Vec::new()));
     for id in queued_ids {
@@ -61,9 +61,15 @@ fn a_faulty_worker_is_replaced_and_its_neighbour_continues() {
     let blocked_id = runner.start_execution(r#"{"block":1}"#, Vec::new());
     runner.wait_until(|runner| runner.fractions.contains(&Some(0.25)));
     for (fault, expected_text) in [
-        ("crash", "out of memory\nkilled by SIGKILL"),
-        ("truncate", "exited with code 0"),
-        ("oversize", "exceeds the limit"),
+        (
+            "crash",
+            "crashed: the worker died: text on stdout is harmless\nout of memory\nkilled by SIGKILL",
+        ),
+        ("truncate", "crashed: the worker exited with code 0"),
+        (
+            "oversize",
+            "error: the worker was killed: the result of 99999999999 bytes exceeds the limit",
+        ),
         ("malformed", "invalid message"),
         ("stale", "expected a result or an error with id 3"),
     ] {
@@ -97,15 +103,12 @@ fn a_worker_that_exits_while_idle_fails_no_request() {
     "#;
     let script = build_worker_script(first_start, "send_result third");
     let mut runner = TestRunner::new(Worker, &script, |_| {});
-    runner.wait_until(|runner| runner.availability_error.is_some());
-    assert!(
-        runner
-            .availability_error
-            .as_ref()
-            .unwrap()
-            .contains("No module named cv2")
-    );
-    runner.wait_until(|runner| runner.availability_error.is_none());
+    runner.wait_until(|runner| {
+        (runner.status.error.as_ref()).is_some_and(|error| error.contains("No module named cv2"))
+    });
+    assert_eq!((runner.status.dead, runner.status.count_usable()), (1, 0));
+    runner.wait_until(|runner| runner.status.ready == 1);
+    assert_eq!(runner.status.error, None);
     assert_eq!(runner.run_execution("{}").unwrap(), "third");
 }
 

@@ -1,0 +1,62 @@
+//! Watches a process while it runs requests, and says when it must be killed.
+
+use std::time::Duration;
+
+use nearfield_config::FunctionConfig;
+use nix::unistd::Pid;
+
+use super::activity;
+use crate::run::REPORT_INTERVAL;
+use crate::{Ending, StartError};
+
+const MIN_TICK_COUNT: u32 = 4;
+/// How long a stopped worker may leave a request unread.
+const MAX_UNREAD_STOP_DURATION: Duration = Duration::from_secs(1);
+
+/// The executions that one process is running.
+pub(super) trait Assignment {
+    /// The process has been alive and not stopped for `elapsed`.
+    fn handle_live_process(&self, elapsed: Duration);
+    fn is_cancelled(&self) -> bool;
+    /// Returns whether the process has provably read none of its input.
+    fn is_unread(&self) -> bool;
+}
+
+/// Returns the ending that applies once the caller has killed the process.
+///
+/// It counts ticks instead of reading the clock. A pause of the whole node then costs one tick, and
+/// does not turn a healthy execution into a saved timeout.
+pub(super) async fn watch_process(
+    config: &FunctionConfig,
+    reaper_pid: Pid,
+    assignment: &impl Assignment,
+) -> Ending {
+    let max_runtime = config.max_runtime;
+    let tick = (max_runtime / MIN_TICK_COUNT).clamp(Duration::from_millis(1), REPORT_INTERVAL);
+    // The time for which the process has run, and for which it has been stopped since it last ran.
+    let (mut runtime, mut stop_duration) = (Duration::ZERO, Duration::ZERO);
+    loop {
+        tokio::time::sleep(tick.min(max_runtime - runtime)).await;
+        if assignment.is_cancelled() {
+            return Ending::Cancelled;
+        }
+        if activity::is_stopped(reaper_pid).await {
+            stop_duration += tick;
+        } else {
+            (runtime, stop_duration) = (runtime + tick, Duration::ZERO);
+            assignment.handle_live_process(tick);
+        }
+        if runtime >= max_runtime {
+            let message = format!("the function exceeded its max_runtime of {max_runtime:?}");
+            return Ending::Error(message);
+        }
+        if stop_duration >= MAX_UNREAD_STOP_DURATION && assignment.is_unread() {
+            return Ending::NotStarted(StartError::Other("the worker is stopped".into()));
+        }
+        if stop_duration >= max_runtime {
+            return Ending::Crashed(format!(
+                "the function's process was stopped for its max_runtime of {max_runtime:?}"
+            ));
+        }
+    }
+}

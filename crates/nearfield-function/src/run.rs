@@ -1,0 +1,93 @@
+//! An execution inside the runner: its progress, its cancellation and its one ending.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_config::ProgressMode;
+
+use crate::runner::RunnerContext;
+use crate::{Ending, Event, Execution};
+
+/// Shorter than the interval at which nodes relay progress, so that each relay has a new report.
+pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const _: () =
+    assert!(REPORT_INTERVAL.as_nanos() < nearfield_wire::limits::PROGRESS_INTERVAL.as_nanos());
+
+/// An execution that has not ended. [`Self::end`] consumes it.
+pub(crate) struct Run {
+    id: u64,
+    pub params: Bytes,
+    pub blobs: Vec<([u8; 32], Bytes)>,
+    context: Rc<RunnerContext>,
+    fraction: Cell<Option<f32>>,
+    /// How much longer the function's last report counts as progress.
+    remaining_heartbeat: Cell<Duration>,
+}
+
+impl Run {
+    pub fn new(execution: Execution, context: Rc<RunnerContext>) -> Self {
+        let Execution { id, params, blobs } = execution;
+        context.is_cancelled_by_id.borrow_mut().insert(id, false);
+        Self {
+            id,
+            params,
+            blobs,
+            context,
+            fraction: Cell::new(None),
+            remaining_heartbeat: Cell::default(),
+        }
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.context.is_cancelled_by_id.borrow()[&self.id]
+    }
+
+    /// Reports progress. Without a finite `fraction`, it repeats the previous one.
+    pub fn report_progress(&self, fraction: Option<f32>) {
+        if let Some(fraction) = fraction.filter(|fraction| fraction.is_finite()) {
+            self.fraction.set(Some(fraction.clamp(0.0, 1.0)));
+        }
+        (self.context.on_event)(Event::Progress {
+            id: self.id,
+            fraction: self.fraction.get(),
+        });
+    }
+
+    pub fn set_heartbeat(&self, duration: Duration) {
+        self.remaining_heartbeat.set(duration);
+    }
+
+    /// The function's process has been alive and not stopped for `elapsed`.
+    pub fn handle_live_process(&self, mode: ProgressMode, elapsed: Duration) {
+        let heartbeat = self.remaining_heartbeat.get();
+        self.set_heartbeat(heartbeat.saturating_sub(elapsed));
+        if mode == ProgressMode::Automatic || !heartbeat.is_zero() {
+            self.report_progress(None);
+        }
+    }
+
+    /// Reports progress until `future` completes.
+    pub async fn report_during<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match tokio::time::timeout(REPORT_INTERVAL, &mut future).await {
+                Ok(output) => return output,
+                Err(_) => self.report_progress(None),
+            }
+        }
+    }
+
+    /// Reports `ending`, or `Cancelled` if the node has asked for that.
+    pub fn end(self, ending: Ending) {
+        let Self { id, context, .. } = self;
+        let is_cancelled = context.is_cancelled_by_id.borrow_mut().remove(&id) == Some(true);
+        let ending = if is_cancelled {
+            Ending::Cancelled
+        } else {
+            ending
+        };
+        (context.on_event)(Event::Ended { id, ending });
+    }
+}

@@ -1,0 +1,72 @@
+//! Several requests on one worker at once.
+
+use std::time::Duration;
+
+use nearfield_config::FunctionKind::Worker;
+
+use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
+
+/// Starts a worker that reads batches of two into `$request` and `$second`, whose id is `$id`.
+fn start_batch_worker(handler: &str) -> TestRunner {
+    let script = build_worker_script("", &format!("read -r second; id=$((id + 1)); {handler}"))
+        .replace(r#""protocol":1"#, r#""protocol":1,"batch":true"#);
+    let mut runner = TestRunner::new(Worker, &script, |function| {
+        function.max_runtime = Duration::from_secs(2)
+    });
+    runner.wait_until(|runner| runner.status.accepts_batches);
+    runner
+}
+
+#[test]
+fn replies_may_come_in_any_order() {
+    let mut runner = start_batch_worker(r#"send_result "$second"; id=1; send_result "$request""#);
+    let ids = runner.start_batch([r#"{"a":1}"#, r#"{"b":2}"#]);
+    assert_eq!(
+        ids.map(|id| runner.wait_for_result(id).unwrap()),
+        [
+            r#"{"id":1,"batch_size":2,"blobs":[],"params":{"a":1}}"#,
+            r#"{"id":2,"batch_size":2,"blobs":[],"params":{"b":2}}"#
+        ]
+    );
+}
+
+#[test]
+fn a_fault_is_a_crash_of_the_unanswered_members_and_quotes_no_output() {
+    for (fault, expected) in [
+        ("echo \"$second\"; exit 3", "the worker exited with code 3"),
+        ("sleep 120", "the function exceeded its max_runtime of 2s"),
+        (
+            "send_result again",
+            "the worker was killed: expected a result or an error with id 1, got id 2",
+        ),
+    ] {
+        let mut runner = start_batch_worker(&format!("send_result done; {fault}"));
+        let results = runner
+            .start_batch(["{}", "{}"])
+            .map(|id| runner.wait_for_result(id));
+        assert_eq!(
+            results,
+            [Err(format!("crashed: {expected}")), Ok("done".into())]
+        );
+    }
+}
+
+#[test]
+fn cancelling_one_member_spares_the_other() {
+    let mut runner = start_batch_worker("sleep 0.6; send_result second; id=1; send_result first");
+    let [first_id, second_id] = runner.start_batch(["{}", "{}"]);
+    runner.runner.cancel(second_id);
+    assert_error_contains(runner.wait_for_result(second_id), "cancelled");
+    assert_eq!(runner.wait_for_result(first_id).unwrap(), "first");
+}
+
+#[test]
+fn a_worker_without_batch_support_gets_one_request_at_a_time() {
+    let script = build_worker_script("", r#"send_result "$request""#);
+    let mut runner = TestRunner::new(Worker, &script, |_| {});
+    let ids = runner.start_batch(["{}", "{}"]);
+    assert_eq!(
+        ids.map(|id| runner.wait_for_result(id).unwrap()),
+        [1, 2].map(|id| format!(r#"{{"id":{id},"blobs":[],"params":{{}}}}"#))
+    );
+}
