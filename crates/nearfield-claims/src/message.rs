@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_control::{Configuration, Incarnation, NodeId, Step};
+use nearfield_control::{ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step};
 use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,19 @@ pub(crate) struct Gap {
     pub end_shard: Shard,
 }
 
+impl Gap {
+    pub fn overlaps(self, shards: &Range<Shard>) -> bool {
+        self.first_shard < shards.end && shards.start < self.end_shard
+    }
+
+    /// Iterates over the gap's copysets in which its replica is a member. It matters in no other.
+    pub fn iter_copysets(self, map: &ClusterMap) -> impl Iterator<Item = &Arc<Copyset>> {
+        map.get_copysets().iter().filter(move |copyset| {
+            self.overlaps(&copyset.shards) && copyset.has_member(self.replica)
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum GapMessage {
     /// From the reporter to the observers.
@@ -83,6 +96,10 @@ pub(crate) enum GapMessage {
     Recorded,
     /// From the reporter to the replica, which it no longer bypasses.
     Ended,
+    /// From an observer to the replica: the report no longer allows a bypass.
+    Expired,
+    /// The reply, once the replica has synced what it missed. The observer deletes the report.
+    Closed,
 }
 
 /// What an observer knows about the gaps of one replica.
@@ -256,8 +273,8 @@ pub(crate) enum StepMessage {
     },
     Reassert(Vec<(Key, Reassertion)>),
     Reasserted,
-    /// Asks an observer about the sender's gaps in these shards.
-    QueryGaps(Range<Shard>),
+    /// Asks an observer about the gaps of an incarnation of the sender in these shards.
+    QueryGaps(Incarnation, Range<Shard>),
     GapHistory(GapHistory),
 }
 
@@ -298,7 +315,7 @@ impl Message {
             Self::Claim(_, ClaimMessage::Request(_) | ClaimMessage::QueryHolder(_))
                 | Self::Segment(_, _, SegmentMessage::Fetch(_))
                 | Self::CatchUp(_, CatchUpMessage::List(_) | CatchUpMessage::Fetch(_))
-                | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryGaps(_))
+                | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryGaps(..))
         )
     }
 }

@@ -51,6 +51,12 @@ pub enum Rule {
     StoreKeepsDoubt,
     /// An executor's own prepare passes the doubt, since no other outcome can be saved.
     HolderPassesDoubt,
+    /// A returned disk may be stale, so it does not excuse a survivor from excluding a gap.
+    DistrustReturnedDisk,
+    /// Bypassing an evicted replica needs a gap report too, until the map lists it as incomplete.
+    ReportEvictedReplica,
+    /// Observers keep gap reports on their disks.
+    SyncGapReports,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -148,6 +148,16 @@ impl Topology {
             || (self.map.get_record(member).is_some() && !self.map.is_live(member))
     }
 
+    /// Returns whether no recovery can rely on `member` any more, so that it is bypassed without a
+    /// gap report. Eviction is not enough, since the member's disk may return.
+    pub fn is_excluded_from_recovery(&self, shard: Shard, member: Incarnation) -> bool {
+        let incomplete_members = &self.map.get_shard_copyset(shard).incomplete_members;
+        member.is_placeholder()
+            || (self.is_evicted(member)
+                && (incomplete_members.contains(&member)
+                    || !Rule::ReportEvictedReplica.is_enforced()))
+    }
+
     /// Returns whether the map describes the shard's newest known configuration.
     pub fn is_configuration_mapped(&self, shard: Shard) -> bool {
         self.newer_configurations.get(&shard).is_none_or(|newer| {

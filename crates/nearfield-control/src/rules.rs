@@ -25,6 +25,8 @@ pub enum Rule {
     CountFromSendTime,
     /// Controllers and nodes use only a map that descends from the nodes' stored maps.
     CheckMapLineage,
+    /// A shard with a missing disk recovers from restarted nodes only if they can exclude a gap.
+    ProveTwoDisks,
 }
 
 #[cfg(any(test, feature = "simulation"))]

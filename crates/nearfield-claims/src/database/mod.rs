@@ -37,6 +37,10 @@ pub(crate) enum MetadataTag {
     UnreferencedBody = 4,
     /// Followed by a map version and a chunk index: a record of the cluster map.
     ClusterMap = 16,
+    /// Followed by a gap: its latest report, until the replica has closed it.
+    GapReport = 5,
+    /// Followed by a generation: the shards in which that incarnation has polled since it joined.
+    PolledShards = 6,
 }
 
 #[derive(Clone, Debug)]

@@ -41,13 +41,10 @@ impl<S: Storage> Engine<S> {
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.links.update_dials(&self.topology.map);
         self.resolve_faces()?;
-        let topology = &self.topology;
-        if previous.is_some_and(|previous| {
-            self.gaps
-                .handle_map_change(self.now, topology.local, previous, &topology.map)
-        }) {
-            self.catch_up.request_polls(|_| true);
+        if let Some(previous) = previous {
+            self.update_gaps(previous)?;
         }
+        let topology = &self.topology;
         let outages = topology
             .map
             .get_copysets()

@@ -94,7 +94,7 @@ impl<S: Storage> Engine<S> {
         let maintenance_time = now + MAINTENANCE_INTERVAL.mul_f64(random.random());
         let mut engine = Self {
             settings,
-            gaps: gaps::Gaps::new(now, &map, incarnation.node),
+            gaps: gaps::Gaps::load(now, incarnation, &map, &database)?,
             topology: Topology::new(incarnation, map),
             replica: Replica::load(database)?,
             links: links::Links::new(incarnation.node),

@@ -102,10 +102,16 @@ impl Operation {
     fn check_third_replica(&self, context: &mut Context, round: &Round, ballot: Ballot) -> bool {
         let mut uninformed_members = round.iter_uninformed_members(ballot);
         match uninformed_members.find(|(member, _)| {
-            !self.grantors.contains(member) && !context.topology.is_evicted(*member)
+            !self.grantors.contains(member)
+                && !context
+                    .topology
+                    .is_excluded_from_recovery(self.key.get_shard(), *member)
         }) {
             Some((member, is_expected)) => {
-                if !is_expected || (context.is_suspected)(member.node) {
+                if !is_expected
+                    || context.topology.is_evicted(member)
+                    || (context.is_suspected)(member.node)
+                {
                     context.actions.push(Action::ReportGap(member));
                 }
                 (context.may_bypass)(member)

@@ -10,4 +10,5 @@ mod node;
 mod random_faults;
 mod replica_loss;
 mod scenario;
+mod stale_disks;
 mod unknown_attempts;

@@ -210,7 +210,10 @@ fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
     scenario
         .cluster
         .expect_failure(survivor, 0, FailureReason::Unavailable);
-    scenario.cluster.start_node(executor);
+    scenario
+        .lost_nodes
+        .iter()
+        .for_each(|node| scenario.cluster.start_node(*node));
     scenario.wait_for_recovery(60);
     scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
 }
@@ -310,21 +313,6 @@ fn power_loss_on_every_node_loses_no_reported_outcome() {
         assert_eq!(cluster.wait_until_replicated().as_secs(), 0);
         cluster.expect_outcomes(Call::Claim, 0, 0..500);
     }
-}
-
-#[test]
-fn two_of_three_disks_recover_after_the_repair_delay() {
-    let mut cluster = Cluster::start(3);
-    cluster.set_isolated(0, true);
-    cluster.expect_outcomes(Call::Claim, 2, 0..100);
-    (0..3).for_each(|node| cluster.cut_power(node, 0));
-    cluster.set_isolated(0, false);
-    (0..2).for_each(|node| cluster.start_node(node));
-    cluster.run_for_millis(30_000);
-    cluster.expect_failure(0, 0, FailureReason::Unavailable);
-
-    cluster.wait_until(60, |cluster| cluster.get_engine(0).is_ready());
-    cluster.expect_outcomes(Call::Lookup, 0, 0..100);
 }
 
 /// Returns a scenario in which a reader has reported request 0 from the lost nodes, whose live

@@ -10,7 +10,7 @@ use nearfield_wire::Time;
 use super::balancer::Balancer;
 use super::drain::finish_drains;
 use super::members::choose_members;
-use super::recovery::{Context, RecoveryPlan, plan_recovery};
+use super::recovery::{Context, IncompleteMembers, RecoveryPlan, plan_recovery};
 use crate::map::*;
 use crate::placement::compute_copyset_count;
 
@@ -31,6 +31,7 @@ struct Progress {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reconfigurator {
     progress: BTreeMap<CopysetId, Progress>,
+    incomplete_members: IncompleteMembers,
 }
 
 impl Reconfigurator {
@@ -81,6 +82,7 @@ impl Reconfigurator {
             start_improvements(&healthy, &mut balancer, draft);
         }
         finish_drains(context, &balancer, draft);
+        self.incomplete_members.update_copysets(context, draft);
     }
 
     fn get_progress(&mut self, id: CopysetId, number: ConfigurationNumber) -> &mut Progress {
@@ -114,10 +116,10 @@ impl Reconfigurator {
                 .get_base()
                 .iter_records()
                 .all(|record| has_reported(StepKind::Reasserted, &record.incarnation));
-        let incomplete_survivor = next.sources.first().filter(|survivor| {
-            next.recovery == Recovery::Survivor
-                && has_reported(StepKind::SurvivorIncomplete, survivor)
-        });
+        let checked_sources = copyset.list_checked_sources();
+        let incomplete_survivor = checked_sources
+            .iter()
+            .find(|source| has_reported(StepKind::SurvivorIncomplete, source));
         let mut participants = next
             .sources
             .iter()
@@ -136,7 +138,11 @@ impl Reconfigurator {
                 .extend(incomplete_survivor.copied());
             copyset.next = None;
         } else if next.phase == Phase::Copying {
-            if have_receivers_reported(StepKind::Copied) {
+            if have_receivers_reported(StepKind::Copied)
+                && checked_sources
+                    .iter()
+                    .all(|source| has_reported(StepKind::Copied, source))
+            {
                 draft.edit_copyset(copyset.id).next = Some(Reconfiguration {
                     phase: Phase::Sealing,
                     ..next.clone()

@@ -1,5 +1,6 @@
 //! Decides where a copyset's state can come from, given the members that it has lost.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_wire::Time;
@@ -7,9 +8,14 @@ use nearfield_wire::Time;
 use super::observations::Observations;
 use crate::ControlSettings;
 use crate::map::*;
+use crate::rules::Rule;
 
 /// How long a new cluster's copyset waits for its third node before it opens with two.
 const FIRST_START_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long two members must outlast the third before it counts as incomplete. Until then they
+/// report its gaps, so that the disks of a power loss still qualify for a recovery.
+const EXCLUSION_DELAY: Duration = Duration::from_secs(3);
 
 /// The inputs of a planning pass besides the map.
 pub(super) struct Context<'a> {
@@ -116,7 +122,7 @@ pub(super) fn plan_recovery(
     plan.recovery = Recovery::Disks;
 
     // A placeholder never voted, so it holds nothing that the other members lack.
-    let voters = members.filter(|member| !member.is_placeholder());
+    let voters = copyset.iter_voters();
     let missing_nodes: Vec<NodeId> = voters
         .clone()
         .map(|voter| voter.node)
@@ -135,27 +141,95 @@ pub(super) fn plan_recovery(
         return may_open.then_some(plan);
     };
 
+    let is_complete = |incarnation: &Incarnation| !copyset.incomplete_members.contains(incarnation);
+    let has_complete_survivor = survivors.iter().any(is_complete);
+    if copyset.has_deferred_copy() && !has_complete_survivor {
+        // The only complete member may have lost its disk, which leaves the missing disks' copies.
+        return (missing_nodes.is_empty() && plan.missing_disks.is_empty()).then_some(plan);
+    } else if missing_nodes.is_empty() || survivors.len() >= required_copy_count {
+        return Some(plan);
+    }
+
+    // Any disk that has been through a restart may be stale, so its copies count for nothing. The
+    // shards continue only from sources that can show that they knew of every reported outcome.
     let has_copy = |voter: &Incarnation| {
         map.is_live(*voter)
             || get_working_incarnation(voter.node).is_some()
                 && map[voter.node].disk_generations.contains(&voter.generation)
     };
-    let has_complete_survivor = survivors
-        .iter()
-        .any(|survivor| !copyset.incomplete_members.contains(survivor));
-    if copyset.has_deferred_copy() && !has_complete_survivor {
-        // The only complete member may have lost its disk, which leaves the missing disks' copies.
-        (missing_nodes.is_empty() && plan.missing_disks.is_empty()).then_some(plan)
-    } else if missing_nodes.is_empty() || survivors.len() >= required_copy_count {
-        Some(plan)
-    } else if has_complete_survivor {
+    let is_overdue = missing_nodes.iter().all(|id| context.is_overdue(&map[*id]));
+    let copies = voters.filter(has_copy);
+    if !has_complete_survivor && !Rule::ProveTwoDisks.is_enforced() {
+        return (is_overdue && copies.count() >= required_copy_count).then_some(plan);
+    }
+    // Identities that were running are then in doubt, so the third disk gets time to return.
+    let has_two_disks = is_overdue
+        && copies.filter(is_complete).count() >= QUORUM
+        && plan.sources.iter().all(is_complete);
+    (has_complete_survivor || has_two_disks).then(|| {
         plan.recovery = Recovery::Survivor;
         plan.missing_disks.extend(missing_nodes);
         plan.missing_disks.sort_unstable();
         plan.missing_disks.dedup();
-        Some(plan)
-    } else {
-        let is_overdue = missing_nodes.iter().all(|id| context.is_overdue(&map[*id]));
-        (is_overdue && voters.filter(has_copy).count() >= required_copy_count).then_some(plan)
+        plan
+    })
+}
+
+/// Maintains `Copyset::incomplete_members` among three voters. It affects only availability: no
+/// coordinator bypasses a member unless that is listed there or has a gap on record.
+#[derive(Clone, Debug, Default)]
+pub(super) struct IncompleteMembers {
+    /// When this leader first saw each lost member that is not listed yet.
+    loss_times: BTreeMap<Incarnation, Time>,
+    /// The sum of all nodes' generations when each copyset's failed check was last retried.
+    retry_generations: BTreeMap<CopysetId, u64>,
+}
+
+impl IncompleteMembers {
+    pub fn update_copysets(&mut self, context: &Context, draft: &mut Draft) {
+        let map = draft.get_base();
+        let generation_sum = map
+            .get_nodes()
+            .iter()
+            .map(|node| u64::from(node.generation))
+            .sum();
+        let loss_times = std::mem::take(&mut self.loss_times);
+        for copyset in map.get_copysets() {
+            let voters = copyset.iter_voters();
+            // A reconfiguration may have opened or been abandoned in this version.
+            if voters.clone().count() < REPLICA_COUNT
+                || draft.get_copyset(copyset.id) != Some(copyset)
+            {
+                continue;
+            }
+            let (live, lost): (Members, Members) = voters.partition(|voter| draft.is_live(*voter));
+            let incomplete_members = &copyset.incomplete_members;
+            if let [member] = lost[..]
+                && !incomplete_members.contains(&member)
+            {
+                let loss_time = *loss_times.get(&member).unwrap_or(&context.now);
+                self.loss_times.insert(member, loss_time);
+                let downtime = context.observations.get_downtime(context.now, member.node);
+                if downtime.max(context.now - loss_time) >= EXCLUSION_DELAY
+                    && live
+                        .iter()
+                        .all(|other| context.observations.is_responsive(context.now, *other))
+                {
+                    draft
+                        .edit_copyset(copyset.id)
+                        .incomplete_members
+                        .push(member);
+                }
+            } else if copyset.next.is_none()
+                && incomplete_members.iter().any(|source| map.is_live(*source))
+                && self.retry_generations.insert(copyset.id, generation_sum) != Some(generation_sum)
+            {
+                // A check fails for lack of observers too, and the node that has started may be one.
+                draft
+                    .edit_copyset(copyset.id)
+                    .incomplete_members
+                    .retain(|source| !map.is_live(*source));
+            }
+        }
     }
 }

@@ -30,8 +30,9 @@ pub struct Configuration {
 pub enum Recovery {
     /// The sources are live members of the current configuration. Merge any two of them.
     Quorum,
-    /// Two members are dead. Merge every source: the first is the surviving member, and any others
-    /// are later incarnations of the dead members. Live executors reassert their claims.
+    /// A member's disk is missing, and at most one member is alive. Merge every source: that member
+    /// if there is one, then later incarnations of the dead members. Those in
+    /// [`Copyset::list_checked_sources`] first exclude a gap. Live executors reassert their claims.
     Survivor,
     /// Too few members are alive, but their disks hold every saved outcome, or an operator has given
     /// up the rest. Merge every source. Live executors reassert their claims.
@@ -79,8 +80,9 @@ pub struct Copyset {
     /// Lost nodes that may hold the only copies of saved outcomes. While there are any, identities
     /// that had a dead holder's grant and no outcome in a `Survivor` recovery stay unavailable.
     pub missing_disks: Vec<NodeId>,
-    /// Incarnations that the shards cannot continue from alone: members that reported
-    /// `StepKind::SurvivorIncomplete`, and a receiver or member whose copy is deferred.
+    /// Incarnations that no recovery with a missing disk can rely on: sources that reported
+    /// `StepKind::SurvivorIncomplete`, evicted members that the other two have served without, and a
+    /// receiver or member whose copy is deferred.
     pub incomplete_members: Members,
 }
 
@@ -109,15 +111,33 @@ impl Copyset {
         })
     }
 
-    /// Returns whether a member of the current configuration has yet to copy the outcomes.
-    pub fn has_deferred_copy(&self) -> bool {
-        // Only one of three voters can be an incomplete survivor.
-        let voters = self
-            .current
+    /// Returns the sources of a pending `Survivor` recovery that must show that they have missed no
+    /// outcome: the member that is alive, or else both disks, since either may be stale.
+    pub fn list_checked_sources(&self) -> Members {
+        let next = self
+            .next
+            .iter()
+            .filter(|next| next.recovery == Recovery::Survivor);
+        let sources = next.flat_map(|next| &next.sources).copied();
+        let survivor = sources.clone().find(|source| self.has_member(*source));
+        sources
+            .filter(|source| survivor.is_none_or(|survivor| survivor == *source))
+            .collect()
+    }
+
+    /// Iterates over the current members that are not placeholders.
+    pub fn iter_voters(&self) -> impl Iterator<Item = Incarnation> + Clone {
+        self.current
             .members
             .iter()
-            .filter(|member| !member.is_placeholder());
-        !self.incomplete_members.is_empty() && voters.count() == QUORUM
+            .copied()
+            .filter(|member| !member.is_placeholder())
+    }
+
+    /// Returns whether a member of the current configuration has yet to copy the outcomes.
+    pub fn has_deferred_copy(&self) -> bool {
+        // The other reasons for being incomplete arise only among three voters.
+        !self.incomplete_members.is_empty() && self.iter_voters().count() == QUORUM
     }
 
     /// Returns whether node `id` is a current or next member, or has a disk that is missing.
@@ -143,7 +163,7 @@ pub enum StepKind {
     /// An executor has seen `Sealing` with a recovery other than `Quorum`, and the receivers have
     /// recorded every claim that it holds in these shards. Every incarnation reports this.
     Reasserted,
-    /// The survivor may have missed claims, so the shards must wait for another disk.
+    /// A checked source may have missed claims, so the shards must wait for another disk.
     SurvivorIncomplete,
 }
 

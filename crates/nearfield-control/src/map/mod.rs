@@ -6,6 +6,7 @@ mod lineage;
 mod node;
 mod rebuild;
 mod record;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -167,13 +167,16 @@ fn a_survivor_waits_for_every_executor_to_reassert_its_claims_or_die() {
 }
 
 #[test]
-fn an_incomplete_survivor_waits_for_another_disk() {
+fn an_incomplete_survivor_waits_for_both_disks() {
     let (mut cluster, [first, second, survivor]) = start_cluster();
     cluster.hosts[survivor].is_incomplete_survivor = true;
     cluster.stop_hosts(&[first, second]);
     cluster.run_for(seconds(120));
     assert!(!is_first_copyset_open(&cluster));
     cluster.restart_host(first);
+    cluster.run_for(seconds(120));
+    assert!(!is_first_copyset_open(&cluster));
+    cluster.restart_host(second);
     cluster.run_until(seconds(1), is_first_copyset_open);
 }
 

@@ -113,7 +113,7 @@ impl<S: Storage> Engine<S> {
                 _,
             ) => {
                 self.replica.merge_records(&records)?;
-                pull.is_peer_map_current = map_version >= self.gaps.last_join.1;
+                pull.is_peer_map_current = map_version >= self.gaps.polls.last_join.1;
                 for (key, ballot) in &listing.entries {
                     if !self.replica.database.recent_writes.contains(*key, *ballot)
                         && self
@@ -205,13 +205,16 @@ impl<S: Storage> Engine<S> {
                 )?;
             }
             match (&pull.request, listing.is_complete) {
-                (ListRequest::Changes { shards, .. }, true) if pull.is_peer_map_current => {
+                (ListRequest::Changes { shards, .. }, true)
+                    if pull.is_peer_map_current
+                        && pull.start_time >= self.gaps.polls.last_join.0 =>
+                {
                     let source = peer.source.incarnation;
-                    self.record_poll(source, shards, pull.start_time);
+                    self.record_poll(source, shards, pull.start_time)?;
                 }
                 // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
                 (ListRequest::Changes { .. }, true)
-                    if self.now < self.gaps.last_join.0 + MAINTENANCE_INTERVAL =>
+                    if self.now < self.gaps.polls.last_join.0 + MAINTENANCE_INTERVAL =>
                 {
                     let request = peer.source.create_changes_request();
                     peer.pulls[CHANGES] = request

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_control::{ClusterMap, NodeId, QUORUM};
 
+use serde::{Deserialize, Serialize};
+
 use crate::limits::OBSERVER_COUNT;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Observers {
     pub nodes: BTreeSet<NodeId>,
 }

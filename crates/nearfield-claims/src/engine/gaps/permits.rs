@@ -128,11 +128,16 @@ impl Permits {
     /// Gives up the permits for replicas that answer again, so that they can close their gaps.
     pub fn end_unneeded_permits(&mut self, topology: &Topology, links: &mut Links) {
         self.permits.retain(|(replica, _), permit| {
-            let is_needed = permit.report.is_some() || links.is_suspected(replica.node);
+            let is_needed = permit.report.is_some()
+                || links.is_suspected(replica.node)
+                || topology.is_evicted(*replica);
             if !is_needed {
                 links.send(replica.node, permit.create_message(GapMessage::Ended));
             }
-            is_needed && !topology.is_evicted(*replica)
+            let shard = permit.gap.first_shard;
+            is_needed
+                && topology.get_configuration(shard).members.contains(replica)
+                && !topology.is_excluded_from_recovery(shard, *replica)
         });
     }
 

@@ -1,90 +1,88 @@
-//! Whether the last replica of a shard knows of every outcome that was reported as saved.
+//! Whether a member of a shard, or its disk, knows of every outcome that was reported as saved.
+//!
+//! Any one disk that has been through a restart may be stale. A member that is alive makes the check
+//! alone. Of two disks that have returned each makes it, in case the other one is stale.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use nearfield_control::{ClusterMap, Copyset, Incarnation, NodeId};
+use nearfield_control::{ClusterMap, Copyset, Incarnation, NodeId, Reconfiguration};
 use nearfield_wire::{Shard, Time};
 
-use super::Gaps;
 use super::observers::Observers;
+use super::polls::Polls;
+use crate::engine::catch_up::covers_range;
 use crate::limits::GAP_REPORT_VALIDITY;
 use crate::message::GapHistory;
+use crate::rule::Rule;
 
 #[derive(Debug)]
 pub(in crate::engine) struct SurvivorCheck {
     pub shards: Range<Shard>,
-    local_start_time: Time,
-    /// This node has every outcome that was saved before this time.
-    complete_until: Option<Time>,
+    /// This incarnation, or the predecessor whose disk it has.
+    pub member: Incarnation,
+    is_member_alive: bool,
+    /// Nobody reports a gap of a member that has not joined yet, so only a poll excludes that one.
+    has_polled: bool,
+    /// A member that is alive has every outcome that was saved before this time.
+    poll_time: Option<Time>,
     /// Every set of observers that may have recorded a later gap. A quorum of each must deny one.
     observer_sets: Vec<Observers>,
-    denying_nodes: BTreeSet<NodeId>,
+    /// The observers that have answered, and have run since before any relevant report.
+    steady_observers: BTreeSet<NodeId>,
+    /// Those that have answered from their disks.
+    restarted_observers: BTreeSet<NodeId>,
+    /// The other source, which has the disk of a lost member.
+    returned_disk: Option<NodeId>,
     has_found_gap: bool,
-    /// Whether a source has the disk of a lost member, and so everything saved on both of them.
-    has_returned_disk: bool,
 }
 
 impl SurvivorCheck {
     /// Starts the check of `local` in `copyset`, and returns it with the observers to ask.
     pub fn start(
-        gaps: &Gaps,
+        polls: &Polls,
         map: &ClusterMap,
         copyset: &Copyset,
+        next: &Reconfiguration,
         local: Incarnation,
     ) -> (Self, BTreeSet<Incarnation>) {
         let shards = &copyset.shards;
-        let mut lost_members = copyset
-            .current
-            .members
-            .iter()
-            .filter(|member| **member != local);
-        // A poll of either member finds everything that was saved on both.
-        let polls = lost_members
-            .clone()
-            .filter_map(|member| gaps.polls.get(member))
-            .filter(|polls| polls.gaps(shards).next().is_none());
-        let last_poll = polls
-            .filter_map(|polls| polls.overlapping(shards).map(|(_, time)| *time).min())
-            .max();
-        let is_source = |member: &Incarnation| {
-            copyset
-                .next
-                .iter()
-                .flat_map(|next| &next.sources)
-                .any(|source| source.node == member.node)
+        let mut members = copyset.current.members.iter().copied();
+        let member = members
+            .find(|member| member.node == local.node)
+            .unwrap_or(local);
+        let poll_time = polls.get_poll_time(shards);
+        let (has_polled, observer_sets) = if member == local {
+            (poll_time.is_some(), polls.list_observer_sets(poll_time))
+        } else {
+            let mut polled = polls
+                .stored
+                .get(&member.generation)
+                .cloned()
+                .unwrap_or_default();
+            polled.observer_sets.extend(polls.list_observer_sets(None));
+            (covers_range(&polled.shards, shards), polled.observer_sets)
         };
-        let join_time = gaps
-            .join_times
-            .overlapping(shards)
-            .map(|(_, time)| *time)
-            .max();
-        let complete_until = last_poll.filter(|time| Some(*time) >= join_time);
-        let observer_sets: Vec<Observers> = gaps
-            .former_observers
-            .iter()
-            .filter(|(end_time, _)| Some(*end_time + GAP_REPORT_VALIDITY) > complete_until)
-            .map(|(_, observers)| observers.clone())
-            .chain([gaps.observers.clone()])
-            .collect();
         let live_observers = observer_sets
             .iter()
             .flat_map(|observers| &observers.nodes)
-            .filter_map(|node| map[*node].get_live_incarnation())
+            .filter_map(|node| map.get_node(*node)?.get_live_incarnation())
             .collect();
         let check = Self {
             shards: shards.clone(),
-            local_start_time: gaps.start_time,
-            complete_until,
+            member,
+            is_member_alive: member == local,
+            has_polled,
+            poll_time,
             observer_sets,
-            denying_nodes: BTreeSet::new(),
+            steady_observers: BTreeSet::new(),
+            restarted_observers: BTreeSet::new(),
+            returned_disk: next
+                .sources
+                .iter()
+                .map(|source| source.node)
+                .find(|node| *node != local.node),
             has_found_gap: false,
-            has_returned_disk: lost_members.any(|member| {
-                is_source(member)
-                    && map[member.node]
-                        .disk_generations
-                        .contains(&member.generation)
-            }),
         };
         (check, live_observers)
     }
@@ -93,34 +91,43 @@ impl SurvivorCheck {
     pub fn record_history(
         &mut self,
         now: Time,
-        gaps: &Gaps,
+        polls: &Polls,
         observer: Incarnation,
         history: GapHistory,
     ) {
-        self.has_found_gap |= history.reports.iter().any(|(gap, number, age)| {
-            gaps.closed_gaps.get(gap) < Some(number)
-                && Some(now - *age + GAP_REPORT_VALIDITY) > self.complete_until
-        });
-        // The observer's predecessor must not have taken a relevant report with it.
+        let is_after_poll = |time: Time| Some(time + GAP_REPORT_VALIDITY) > self.poll_time;
+        self.has_found_gap |= history
+            .reports
+            .iter()
+            .any(|(gap, number, age)| !polls.is_closed(*gap, *number) && is_after_poll(now - *age));
         let restart_time = now - history.uptime;
-        if observer.generation == 1
-            || restart_time <= self.local_start_time
-            || Some(restart_time + GAP_REPORT_VALIDITY) <= self.complete_until
-        {
-            self.denying_nodes.insert(observer.node);
+        let is_steady = observer.generation == 1
+            || (self.is_member_alive
+                && (restart_time <= polls.start_time || !is_after_poll(restart_time)));
+        if is_steady {
+            self.steady_observers.insert(observer.node);
+        } else if Some(observer.node) != self.returned_disk {
+            self.restarted_observers.insert(observer.node);
         }
     }
 
     /// Returns whether the shards may continue from this node, once that is known.
     pub fn get_decision(&self, awaits_observers: bool) -> Option<bool> {
+        // If an observer's disk is the stale one, the returned disk is intact and has what this
+        // node has missed. Without a returned disk, one restarted observer cannot count.
+        let stale_count = usize::from(self.returned_disk.is_none());
         let is_gap_denied = self.observer_sets.iter().all(|observers| {
-            observers.nodes.intersection(&self.denying_nodes).count() >= observers.get_read_quorum()
+            let count_among = |nodes| observers.nodes.intersection(nodes).count();
+            count_among(&self.steady_observers)
+                + count_among(&self.restarted_observers).saturating_sub(stale_count)
+                >= observers.get_read_quorum()
         });
-        // Nobody reports a gap of a member that has not joined yet, so only a poll excludes that one.
-        if self.has_found_gap || (is_gap_denied && self.complete_until.is_some()) {
+        if self.has_found_gap || (is_gap_denied && self.has_polled) {
             Some(!self.has_found_gap)
         } else {
-            (!awaits_observers).then_some(self.has_returned_disk)
+            (!awaits_observers).then_some(
+                self.returned_disk.is_some() && !Rule::DistrustReturnedDisk.is_enforced(),
+            )
         }
     }
 }

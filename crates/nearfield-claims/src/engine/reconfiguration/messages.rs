@@ -28,8 +28,8 @@ impl<S: Storage> Engine<S> {
                     Message::Step(step, StepMessage::Reasserted),
                 );
             }
-            StepMessage::QueryGaps(shards) => {
-                let history = self.gaps.get_history(self.now, sender, &shards);
+            StepMessage::QueryGaps(member, shards) => {
+                let history = self.gaps.reports.get_history(self.now, member, &shards);
                 self.links.send(
                     sender.node,
                     Message::Step(step, StepMessage::GapHistory(history)),
@@ -56,7 +56,7 @@ impl<S: Storage> Engine<S> {
         };
         match (&mut task.work, reply) {
             (Work::Copy(Some(check)), StepMessage::GapHistory(history)) => {
-                check.record_history(self.now, &self.gaps, sender, history)
+                check.record_history(self.now, &self.gaps.polls, sender, history)
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Copyset, Incarnation, NodeId, Phase, QUORUM, Reconfiguration, Recovery, Step,
-    StepKind,
+    ClusterMap, Copyset, Incarnation, NodeId, Phase, Reconfiguration, Recovery, Step, StepKind,
 };
 use nearfield_wire::{Key, Time};
 
@@ -42,9 +41,8 @@ struct Task {
 impl Task {
     fn create_request(&self, step: Step) -> Message {
         let request = match &self.work {
-            Work::Copy(check) => {
-                StepMessage::QueryGaps(check.as_ref().map_or(0..0, |check| check.shards.clone()))
-            }
+            Work::Copy(Some(check)) => StepMessage::QueryGaps(check.member, check.shards.clone()),
+            Work::Copy(None) => unreachable!("a copy without a check awaits no peer"),
             Work::Merge { .. } => StepMessage::FetchSnapshot,
             Work::Reassert(claims) => StepMessage::Reassert(claims.clone()),
         };
@@ -159,14 +157,14 @@ impl<S: Storage> Engine<S> {
         let local = self.topology.local;
         let is_receiver = next.receivers.contains(&local);
         match kind {
-            // With two members every quorum includes the survivor, so it cannot have missed a claim.
-            StepKind::Copied
-                if next.recovery == Recovery::Survivor
-                    && next.sources.first() == Some(&local)
-                    && copyset.current.members.len() > QUORUM =>
-            {
-                let (check, observers) =
-                    SurvivorCheck::start(&self.gaps, &self.topology.map, copyset, local);
+            StepKind::Copied if copyset.list_checked_sources().contains(&local) => {
+                let (check, observers) = SurvivorCheck::start(
+                    &self.gaps.polls,
+                    &self.topology.map,
+                    copyset,
+                    next,
+                    local,
+                );
                 Some((Work::Copy(Some(check)), observers))
             }
             StepKind::Copied if is_receiver => Some((Work::Copy(None), BTreeSet::new())),
@@ -221,7 +219,7 @@ impl<S: Storage> Engine<S> {
                 Some(false) => {
                     tracing::warn!(
                         ?check,
-                        "this last replica may have missed outcomes, so its shards wait for a lost disk"
+                        "this replica may have missed outcomes, so its shards wait for a lost disk"
                     );
                     return Ok(Some(StepKind::SurvivorIncomplete));
                 }

@@ -1,0 +1,167 @@
+//! Recovery while one disk is missing, and another one may be stale. `History` rejects a second run.
+
+use nearfield_claims::{Event, FailureReason};
+use nearfield_control::Operation;
+
+use crate::harness::{Call, Cluster};
+use crate::scenario::Scenario;
+
+/// How the third replica misses an outcome, and what happens to it afterwards.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Absence {
+    Isolation,
+    IsolationAndCrash,
+    IsolationAndCrashOfEveryNode,
+    Crash,
+    /// It is dead in the map, and its successor has not joined.
+    Restart,
+    Eviction,
+}
+
+#[test]
+fn stale_disk_and_replica_with_a_gap_wait_for_the_intact_disk() {
+    use Absence::*;
+    for node_count in [3, 4, 9] {
+        for absence in [
+            Isolation,
+            IsolationAndCrash,
+            IsolationAndCrashOfEveryNode,
+            Crash,
+            Restart,
+            Eviction,
+        ] {
+            println!("{node_count} nodes, {absence:?}");
+            let mut cluster = Cluster::start(node_count);
+            cluster.run_for_millis(2000);
+            let [absent, restored, intact] = cluster.get_replicas(0)[..] else {
+                panic!("a shard has three replicas")
+            };
+            let snapshot = cluster.get_engine(restored).get_storage().clone();
+            cluster.set_isolated(absent, absence != Restart);
+            match absence {
+                Crash | Eviction => cluster.kill_node(absent),
+                Restart => {
+                    cluster.restart_node(absent);
+                    cluster
+                        .network
+                        .blocked_links
+                        .extend((0..node_count).map(|node| (node, absent)));
+                }
+                _ => {}
+            }
+            cluster.run_for_millis(if absence == Eviction { 15_000 } else { 200 });
+            let outcome = cluster.expect_outcome(Call::Claim, intact, 0);
+
+            cluster.kill_node(intact);
+            cluster.replace_disk(restored, snapshot);
+            cluster.network.close_connections(absent);
+            cluster.set_isolated(absent, false);
+            for node in (0..node_count).filter(|node| ![restored, intact].contains(node)) {
+                if absence == IsolationAndCrashOfEveryNode
+                    || (node == absent && absence != Isolation)
+                {
+                    cluster.restart_node(node);
+                }
+            }
+            cluster.run_for_millis(75_000);
+            cluster.expect_failure(absent, 0, FailureReason::Unavailable);
+            let waits = cluster.get_map().describe_shard_waits();
+            assert!(
+                waits[0].contains(&format!("`nearfield node remove --force {intact}`")),
+                "{waits:?}"
+            );
+
+            cluster.start_node(intact);
+            cluster.wait_until_replicated();
+            assert_eq!(cluster.expect_outcome(Call::Claim, absent, 0), outcome);
+        }
+    }
+}
+
+/// Cuts the power of every node, and starts all but `destroyed`.
+fn destroy_node_in_power_loss(cluster: &mut Cluster, destroyed: usize) {
+    let node_count = cluster.nodes.len();
+    (0..node_count).for_each(|node| cluster.cut_power(node, 0));
+    (0..node_count)
+        .filter(|node| *node != destroyed)
+        .for_each(|node| cluster.start_node(node));
+}
+
+fn force_removal(cluster: &mut Cluster, node: usize) {
+    let operation = Operation::Remove {
+        node: node.to_string(),
+        force: true,
+    };
+    cluster.submit_operation(operation).unwrap();
+    cluster.run_for_millis(2000);
+}
+
+#[test]
+fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
+    for node_count in [4, 6, 9] {
+        let mut scenario = Scenario::assign_roles(Cluster::start(node_count));
+        let (cluster, survivor, [destroyed, _]) = (
+            &mut scenario.cluster,
+            scenario.survivor,
+            scenario.lost_nodes,
+        );
+        // A gap that has been closed does not count.
+        cluster.set_isolated(survivor, true);
+        cluster.expect_outcome(Call::Claim, destroyed, scenario.requests[1]);
+        cluster.set_isolated(survivor, false);
+        cluster.run_for_millis(4000);
+        cluster.start_execution(survivor, 0, 90);
+        cluster.expect_outcomes(Call::Claim, survivor, 1..200);
+        destroy_node_in_power_loss(cluster, destroyed);
+        cluster.run_for_millis(30_000);
+        cluster.expect_failure(survivor, 0, FailureReason::Unavailable);
+
+        cluster.wait_until_replicated();
+        cluster.expect_outcomes(Call::Lookup, survivor, 1..200);
+        cluster.expect_outcomes(Call::Claim, survivor, 200..300);
+        cluster.expect_failure(survivor, 0, FailureReason::InDoubt);
+        force_removal(cluster, destroyed);
+        assert!(matches!(
+            cluster.run_call(Call::Claim, survivor, 0),
+            Event::Saved { .. }
+        ));
+    }
+}
+
+#[test]
+fn recovery_from_two_disks_is_retried_when_its_observers_start() {
+    let mut cluster = Cluster::start(6);
+    cluster.run_for_millis(100);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    let replicas = cluster.get_replicas(0);
+    (0..6).for_each(|node| cluster.cut_power(node, 0));
+    replicas[1..]
+        .iter()
+        .for_each(|node| cluster.start_node(*node));
+    let operation = Operation::ConfirmDead {
+        node: replicas[0].to_string(),
+    };
+    cluster.run_for_millis(20_000);
+    _ = cluster.submit_operation(operation);
+    cluster.run_for_millis(50_000);
+    cluster.expect_failure(replicas[1], 0, FailureReason::Unavailable);
+    (0..6)
+        .filter(|node| *node != replicas[0])
+        .for_each(|node| cluster.start_node(node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Lookup, replicas[1], 0);
+}
+
+/// The only observers of each remaining node are the missing one and the one that may be stale.
+#[test]
+fn two_disks_of_three_nodes_recover_after_a_forced_removal() {
+    let mut cluster = Cluster::start(3);
+    cluster.set_isolated(0, true);
+    cluster.expect_outcomes(Call::Claim, 2, 0..100);
+    destroy_node_in_power_loss(&mut cluster, 2);
+    cluster.set_isolated(0, false);
+    cluster.run_for_millis(90_000);
+    cluster.expect_failure(0, 0, FailureReason::Unavailable);
+    force_removal(&mut cluster, 2);
+    cluster.expect_outcomes(Call::Lookup, 0, 0..100);
+}

@@ -1,0 +1,73 @@
+//! Tells an operator which nodes the shards wait for, and how to stop waiting.
+
+use std::collections::BTreeMap;
+
+use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// The shards have no quorum, and the nodes may still be running.
+    UnprovenDeath,
+    /// The shards have no quorum, and need the nodes' disks.
+    LostQuorum,
+    /// The shards serve, except for identities that are in doubt.
+    MissingDisks,
+}
+
+impl ClusterMap {
+    /// Returns one sentence for each cause for which shards wait, with the command that ends it.
+    pub fn describe_shard_waits(&self) -> Vec<String> {
+        let mut waits = BTreeMap::<Cause, (usize, Vec<&str>)>::new();
+        for copyset in self.get_copysets() {
+            if let Some((cause, nodes)) = self.find_wait(copyset) {
+                let (shard_count, names) = waits.entry(cause).or_default();
+                *shard_count += copyset.shards.len();
+                names.extend(nodes.into_iter().map(|id| self[id].name.as_str()));
+            }
+        }
+        let describe_wait = |(cause, (shard_count, mut names)): (Cause, (usize, Vec<&str>))| {
+            names.sort_unstable();
+            names.dedup();
+            let (list, node) = (
+                names.join(", "),
+                if let [name] = names[..] { name } else { "NODE" },
+            );
+            let give_up = format!(
+                "Start {list}, or give up a disk with `nearfield node remove --force {node}`; results saved only there are then computed again."
+            );
+            match cause {
+                Cause::UnprovenDeath => format!(
+                    "{shard_count} shards wait for proof that {list} stopped. If this lasts and the machine is off, run `nearfield node confirm-dead {node}`."
+                ),
+                Cause::LostQuorum => format!(
+                    "{shard_count} shards wait for a missing disk, because no running node has shown that it has every delivered result. {give_up}"
+                ),
+                Cause::MissingDisks => format!(
+                    "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
+                ),
+            }
+        };
+        waits.into_iter().map(describe_wait).collect()
+    }
+
+    fn find_wait(&self, copyset: &Copyset) -> Option<(Cause, Vec<NodeId>)> {
+        let is_down = |id: &NodeId| {
+            self[*id].get_live_incarnation().is_none() && self[*id].state != NodeState::ForceRemoved
+        };
+        let missing_disks = copyset.missing_disks.iter().copied();
+        let lost_voters = copyset.iter_voters().filter(|voter| !self.is_live(*voter));
+        let evicting_voters = lost_voters.clone().filter(|voter| !self.is_dead(*voter));
+        let (cause, nodes): (_, Vec<_>) = if self.count_live_members(copyset) >= QUORUM {
+            (Cause::MissingDisks, missing_disks.filter(is_down).collect())
+        } else if evicting_voters.clone().next().is_some() {
+            (
+                Cause::UnprovenDeath,
+                evicting_voters.map(|voter| voter.node).collect(),
+            )
+        } else {
+            let nodes = lost_voters.map(|voter| voter.node).chain(missing_disks);
+            (Cause::LostQuorum, nodes.filter(is_down).collect())
+        };
+        (!nodes.is_empty()).then_some((cause, nodes))
+    }
+}
