@@ -1,11 +1,14 @@
 //! What the engine reports to the node that embeds it.
 
+use std::time::Duration;
+
 use nearfield_control::Step;
 use nearfield_wire::{Key, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::{MAX_ATTEMPTS, Outcome};
 
-/// `Saved`, `NotFound`, `Failed` and `Reset` end the operation on their key.
+/// `Saved`, `NotFound`, `Failed`, `Released` and `Reset` end the operation on their key.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The node may run the function. It must then save the outcome, or cancel without running.
@@ -36,6 +39,11 @@ pub enum Event {
         key: Key,
         reason: FailureReason,
     },
+    /// An execution has ended without an outcome.
+    Released {
+        key: Key,
+        notice: Notice,
+    },
     Reset {
         key: Key,
         result: ResetResult,
@@ -44,6 +52,17 @@ pub enum Event {
     Step(Step),
     /// It belongs to no operation, and may arrive after the node has left the election.
     Upload(Key, UploadEvent),
+}
+
+/// Why an execution has ended without an outcome, and without using an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// Every claim and lookup ends with this notice until `retry_after` has passed.
+    TransientError {
+        message: String,
+        retry_after: Duration,
+    },
+    Cancelled,
 }
 
 /// What the other nodes in an upload election have done.
@@ -67,6 +86,7 @@ impl Event {
             | Self::Saved { key, .. }
             | Self::NotFound { key }
             | Self::Failed { key, .. }
+            | Self::Released { key, .. }
             | Self::Reset { key, .. } => Some(*key),
             Self::Step(_) | Self::Upload(..) => None,
         }
@@ -75,7 +95,9 @@ impl Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum FailureReason {
-    #[error("{MAX_ATTEMPTS} attempts ended in a node crash; `nearfield reset` allows another")]
+    #[error(
+        "{MAX_ATTEMPTS} attempts ended in the crash of a node or a worker; `nearfield reset` allows another"
+    )]
     Exhausted,
     #[error("fewer than two replicas of the request's shard are reachable")]
     Unavailable,

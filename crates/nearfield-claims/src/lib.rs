@@ -29,7 +29,7 @@ mod topology;
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
 pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
-pub use event::{Event, FailureReason, ResetResult, UploadEvent};
+pub use event::{Event, FailureReason, Notice, ResetResult, UploadEvent};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 #[cfg(feature = "simulation")]

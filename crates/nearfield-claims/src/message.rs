@@ -10,11 +10,11 @@ use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::Ballot;
 use crate::database::LogPosition;
 use crate::outcome::{OutcomeRecord, SegmentedBody};
 use crate::replica::ClaimRecord;
 use crate::topology::VoterSet;
+use crate::{Ballot, Notice};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -36,6 +36,8 @@ pub(crate) enum Message {
     Gap(Gap, u64, GapMessage),
     /// The election of the node that pulls an identity's inputs.
     Upload(Key, UploadMessage),
+    /// From a holder to its followers and replicas, and from those in place of a vote.
+    Notice(Key, Notice),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,6 +195,8 @@ pub(crate) enum Vote {
     Outcome {
         record: Arc<OutcomeRecord>,
         has_higher_promise: bool,
+        /// The attempts of dead holders under higher ballots.
+        dead_attempt: u8,
     },
     /// Another incarnation, which is not dead, has a grant.
     Held(Ballot),

@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
 use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::rule::Rule;
 
 /// What an execution produced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
     Result(Bytes),
-    /// The message of a function's error, timeout or worker crash.
+    /// The message of a function's error or timeout.
     Error(String),
 }
 
@@ -37,7 +38,8 @@ impl Outcome {
 pub enum OutcomeKind {
     Result,
     Error,
-    /// Written by a reset. It hides older errors and attempts, and readers treat it as absent.
+    /// Written by a reset or after a worker's crash. It replaces older errors and attempts, and
+    /// readers treat it as absent.
     Tombstone,
 }
 
@@ -46,10 +48,21 @@ pub enum OutcomeKind {
 pub(crate) struct OutcomeHeader {
     pub ballot: Ballot,
     pub kind: OutcomeKind,
-    /// The attempt that produced the outcome, or 0 for a tombstone.
+    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
     pub attempt: u8,
     /// Unix seconds.
     pub expires_at: Option<u64>,
+}
+
+impl OutcomeHeader {
+    /// Returns the attempts that a later claim must exceed.
+    pub fn count_crashed_attempts(self) -> u8 {
+        if self.kind == OutcomeKind::Tombstone && Rule::CountWorkerCrashes.is_enforced() {
+            self.attempt
+        } else {
+            0
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

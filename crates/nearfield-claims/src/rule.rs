@@ -57,6 +57,8 @@ pub enum Rule {
     ReportEvictedReplica,
     /// Observers keep gap reports on their disks.
     SyncGapReports,
+    /// The tombstone of a worker's crash counts as a used attempt.
+    CountWorkerCrashes,
 }
 
 #[cfg(any(test, feature = "simulation"))]

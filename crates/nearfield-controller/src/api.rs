@@ -73,6 +73,7 @@ fn get_status(process: &Process) -> NodeStatus {
         status.map_version = map.get_version();
         status.under_replicated_shards = map.count_under_replicated_shards() as u64;
         status.unavailable_shards = map.count_unavailable_shards() as u64;
+        status.shard_waits = map.describe_shard_waits();
         let inactive_nodes = map.get_nodes().iter().filter(|node| !node.is_active());
         status.inactive_nodes = inactive_nodes
             .map(|node| (node.name.clone(), node.describe_state().to_owned()))

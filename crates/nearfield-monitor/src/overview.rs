@@ -24,6 +24,8 @@ pub(crate) struct Overview {
     /// The shard counts are `None` when no controller answered.
     pub under_replicated_shards: Option<u64>,
     pub unavailable_shards: Option<u64>,
+    /// Each cause for which shards wait, with the command that ends the wait.
+    pub shard_waits: Vec<String>,
     pub leader: Option<String>,
     /// Why the controllers do not act on their map. The shard counts are then `None`.
     pub map_problem: Option<String>,
@@ -212,6 +214,7 @@ impl Overview {
         }
         self.under_replicated_shards = Some(controller.under_replicated_shards);
         self.unavailable_shards = Some(controller.unavailable_shards);
+        self.shard_waits.clone_from(&controller.shard_waits);
         self.function_versions
             .extend(controller.function_versions.clone());
         for node in &mut self.nodes {

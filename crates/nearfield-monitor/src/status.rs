@@ -109,6 +109,8 @@ pub struct ControllerStatus {
     pub under_replicated_shards: u64,
     /// Shards that lack a quorum of live, caught-up replicas.
     pub unavailable_shards: u64,
+    /// Each cause for which shards wait, with the command that ends the wait.
+    pub shard_waits: Vec<String>,
     /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.
     pub inactive_nodes: BTreeMap<String, String>,
     /// Active version, by function name.

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_control::NodeId;
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
 use super::hedging::Hedge;
+use crate::database::StorageResult;
 use crate::limits::MAX_INLINE_BYTES;
 use crate::message::Message;
 use crate::operation::Goal;
-use crate::{Event, Outcome, Storage};
+use crate::{Event, Outcome, OutcomeKind, Storage};
 
 impl<S: Storage> Engine<S> {
     /// Looks for a saved outcome or a running holder. It never claims.
@@ -49,6 +51,24 @@ impl<S: Storage> Engine<S> {
         retention: Option<Duration>,
     ) {
         let (kind, content) = outcome.into_parts();
+        self.store_record(now, key, kind, content, retention);
+    }
+
+    /// Records that the granted execution has used its attempt, and that its process is dead. The
+    /// operation ends with [`Event::NotFound`] once two replicas have synced that. The count of
+    /// attempts expires after `retention`, if there is one.
+    pub fn report_crash(&mut self, now: Time, key: Key, retention: Option<Duration>) {
+        self.store_record(now, key, OutcomeKind::Tombstone, Bytes::new(), retention);
+    }
+
+    fn store_record(
+        &mut self,
+        now: Time,
+        key: Key,
+        kind: OutcomeKind,
+        content: Bytes,
+        retention: Option<Duration>,
+    ) {
         let expires_at =
             retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
         let mut spare = None;
@@ -68,20 +88,22 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
-    /// may be cancelled only if its execution has not started; it then uses no attempt.
+    /// may be cancelled only if no process is running it; it then uses no attempt.
     pub fn cancel_operation(&mut self, now: Time, key: Key) {
-        self.process_input(now, |engine| {
-            let mut is_cancelled = true;
-            engine.drive_operation(key, |operation, context| {
-                is_cancelled = operation.cancel(context)
-            })?;
-            if is_cancelled {
-                engine.operations.swap_remove(&key);
-                engine.cancel_delivery(key);
-                engine.events.retain(|event| event.get_key() != Some(key));
-            }
-            Ok(())
-        });
+        self.process_input(now, |engine| engine.remove_operation(key));
+    }
+
+    pub(super) fn remove_operation(&mut self, key: Key) -> StorageResult {
+        let mut is_cancelled = true;
+        self.drive_operation(key, |operation, context| {
+            is_cancelled = operation.cancel(context)
+        })?;
+        if is_cancelled {
+            self.operations.swap_remove(&key);
+            self.cancel_delivery(key);
+            self.events.retain(|event| event.get_key() != Some(key));
+        }
+        Ok(())
     }
 
     /// Relays the progress of this node's execution to the nodes that are attached to it.

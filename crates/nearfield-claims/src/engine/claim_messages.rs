@@ -65,6 +65,9 @@ impl<S: Storage> Engine<S> {
         request: Request,
     ) -> StorageResult {
         self.clock.observe_ballot(request.get_ballot());
+        if self.send_notice(sender, key, &request) {
+            return Ok(());
+        }
         match (
             self.replica
                 .handle_request(&mut self.topology, key, &request)?,

@@ -80,6 +80,7 @@ impl<S: Storage> Engine<S> {
             self.links.close_silent_faces();
             self.maintain_upload_announcements();
             self.send_expired_gaps();
+            self.transient_errors.remove_expired(self.now);
             self.drive_all_operations(|operation, context| operation.repeat_held_claim(context))?;
             self.replica.database.rotate_recent_writes();
             // A grant whose release was lost would count as an attempt once its holder restarts.

@@ -9,6 +9,7 @@ mod hedging;
 mod links;
 mod maintenance;
 mod membership;
+mod notices;
 mod operations;
 mod reconfiguration;
 mod report;
@@ -63,6 +64,7 @@ pub struct Engine<S> {
     sync_deadline: Time,
     downloads: downloads::Downloads,
     uploads: uploads::Uploads,
+    transient_errors: notices::TransientErrors,
     catch_up: catch_up::CatchUp,
     gaps: gaps::Gaps,
     /// Since when each copyset has had no quorum of voters in the map.
@@ -108,6 +110,7 @@ impl<S: Storage> Engine<S> {
             sync_deadline: Time::MAX,
             downloads: downloads::Downloads::new(),
             uploads: uploads::Uploads::default(),
+            transient_errors: notices::TransientErrors::default(),
             catch_up: catch_up::CatchUp::new(incarnation),
             outage_starts: BTreeMap::new(),
             steps: reconfiguration::Steps::default(),
@@ -267,6 +270,7 @@ impl<S: Storage> Engine<S> {
             Message::Gap(gap, number, message) => {
                 self.handle_gap_message(sender.node, gap, number, message)
             }
+            Message::Notice(key, notice) => self.handle_notice(key, notice),
             Message::Upload(key, message) => {
                 self.handle_upload_message(sender.node, key, message);
                 Ok(())

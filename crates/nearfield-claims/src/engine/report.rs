@@ -54,7 +54,7 @@ pub struct GrantReport {
 pub struct OutcomeReport {
     pub kind: OutcomeKind,
     pub ballot: Ballot,
-    /// The attempt that produced the outcome, or 0 for a tombstone.
+    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
     pub attempt: u8,
     pub size_bytes: u64,
     /// The message of an error.

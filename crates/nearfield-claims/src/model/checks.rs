@@ -31,7 +31,8 @@ impl System {
             let process = self.get_process(state, node);
             run_count += u8::from(process.has_run);
             attempt_count += u8::from(process.has_run || process.has_awaited_third_replica);
-            live_run_count += u8::from(process.has_run && self.is_alive(state, node));
+            live_run_count +=
+                u8::from(process.has_run && !process.is_worker_dead && self.is_alive(state, node));
             match process.status {
                 Status::Reported(executor)
                     if *reported_executor.get_or_insert(executor) != executor =>

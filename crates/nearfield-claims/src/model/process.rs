@@ -41,6 +41,7 @@ pub struct Process {
     pub topology: Topology,
     pub status: Status,
     pub has_run: bool,
+    pub is_worker_dead: bool,
     /// Whether a round has had a quorum and waited for the third replica. A crash then uses an attempt.
     pub has_awaited_third_replica: bool,
     /// The lookups, claims and prepares that the operation has started.
@@ -68,6 +69,7 @@ impl Process {
             topology: Topology::new(incarnation, Arc::clone(map)),
             status: Status::Idle,
             has_run: false,
+            is_worker_dead: false,
             has_awaited_third_replica: false,
             round_count: 0,
             outcome: None,
@@ -99,6 +101,13 @@ impl Process {
         let content = Bytes::from(vec![self.topology.local.node.0 as u8]);
         self.drive_operation(|operation, context| {
             operation.save_outcome(context, OutcomeKind::Result, &content, None)
+        })
+    }
+
+    pub fn crash_worker(&mut self) -> Vec<Envelope> {
+        self.is_worker_dead = true;
+        self.drive_operation(|operation, context| {
+            operation.save_outcome(context, OutcomeKind::Tombstone, &Bytes::new(), None)
         })
     }
 
@@ -278,6 +287,7 @@ impl Process {
             &self.topology,
             self.status,
             self.has_run,
+            self.is_worker_dead,
             self.has_awaited_third_replica,
             self.round_count,
             &self.outcome,

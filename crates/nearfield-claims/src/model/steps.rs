@@ -28,6 +28,10 @@ impl System {
                 _ => None,
             });
             steps.extend(
+                (process.status == Status::Running && state.budget.worker_crashes > 0)
+                    .then_some(Step::CrashWorker(node)),
+            );
+            steps.extend(
                 (process.is_active() && state.budget.crashes > 0).then_some(Step::Crash(node)),
             );
         }

@@ -27,6 +27,7 @@ pub struct Budget {
     pub crashes: u8,
     /// Copies of an outcome by background repair.
     pub copies: u8,
+    pub worker_crashes: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,7 @@ pub enum Step {
     Deliver(Id),
     DeliverAndLoseReply(Id),
     FinishExecution(usize),
+    CrashWorker(usize),
     /// A granted claim is given up before its execution starts. Only prefixes use it.
     Cancel(usize),
     EndBackoff(usize),
@@ -92,6 +94,7 @@ enum Input {
     Start,
     Envelope(Id),
     FinishExecution,
+    CrashWorker,
     Cancel,
     Timeout,
     Crash,
@@ -168,6 +171,10 @@ impl System {
                 self.deliver_envelope(state, id, false);
             }
             Step::FinishExecution(node) => self.apply_input(state, node, Input::FinishExecution),
+            Step::CrashWorker(node) => {
+                consume(&mut state.budget.worker_crashes);
+                self.apply_input(state, node, Input::CrashWorker);
+            }
             Step::Cancel(node) => self.apply_input(state, node, Input::Cancel),
             Step::EndBackoff(node) => self.apply_input(state, node, Input::Timeout),
             Step::Timeout(node) => {
@@ -316,6 +323,7 @@ impl System {
             }
             Input::Envelope(id) => process.handle_envelope(self.get_envelope(id).clone()),
             Input::FinishExecution => process.finish_execution(),
+            Input::CrashWorker => process.crash_worker(),
             Input::Cancel => process.cancel_claim(),
             Input::Timeout => process.drive_operation(Operation::handle_timeout),
             Input::Crash => {

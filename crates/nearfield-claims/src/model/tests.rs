@@ -3,7 +3,7 @@
 use nearfield_control::Recovery;
 
 use super::maps::{Decision, FIRST_COORDINATOR};
-use super::scenarios::Scenario;
+use super::scenarios::{Prefix, Scenario};
 use super::system::{Budget, Step};
 use crate::operation::Goal;
 use crate::rule::Rule;
@@ -92,6 +92,17 @@ fn third_attempt() {
 }
 
 #[test]
+fn third_attempt_after_worker_crashes() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (SECOND_CLAIM, 1), (CLAIM, 1)])
+        .start_round(FIRST, &[0, 1])
+        .take_steps(&[Step::CrashWorker(FIRST)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1, 2]));
+    scenario.budget.worker_crashes = 1;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::CountWorkerCrashes]);
+}
+
+#[test]
 fn second_attempt_and_reader() {
     let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (Goal::Lookup, 2));
     scenario.budget.timeouts = 1;
@@ -111,7 +122,7 @@ fn two_unsaved_outcomes() {
         timeouts: 2,
         lost_replies: 1,
         copies: 2,
-        crashes: 0,
+        ..Budget::default()
     };
     scenario.check(&[Rule::ReadChecksPromise, Rule::KeepHighestOutcome]);
 }

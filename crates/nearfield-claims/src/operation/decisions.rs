@@ -43,7 +43,8 @@ impl Operation {
         match (decision, &mut self.goal) {
             // An executor keeps its outcome until it can be saved.
             (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
-            (Some(Decision::Granted), &mut Goal::Claim { attempt, .. }) => {
+            (Some(Decision::Granted), &mut Goal::Claim { attempt, is_long }) => {
+                self.may_follow_unknown_attempt = !is_long && round.request.is_tracked_claim();
                 let grantors = round
                     .iter_members()
                     .filter(|(_, vote)| *vote == Some(&Vote::Accepted));
@@ -83,10 +84,10 @@ impl Operation {
             (
                 Some(Decision::Prepared {
                     highest,
-                    has_dead_attempt,
+                    dead_attempt,
                 }),
                 _,
-            ) => self.propose_outcome(context, ballot, highest, has_dead_attempt),
+            ) => self.propose_outcome(context, ballot, highest, dead_attempt),
             (Some(Decision::Saved(outcome)), _) => self.handle_saved_outcome(context, outcome),
             (Some(Decision::Held(holders)), _) => self.query_holders(context, holders),
             (Some(Decision::NotFound), _) => self.emit_conclusion(context, Conclusion::NotFound),
@@ -144,7 +145,7 @@ impl Operation {
         context: &mut Context,
         ballot: Ballot,
         highest: Option<LocatedOutcome>,
-        has_dead_attempt: bool,
+        dead_attempt: u8,
     ) {
         let local = context.topology.local.node;
         let highest_header = highest.as_ref().map(|outcome| outcome.record.header);
@@ -160,8 +161,8 @@ impl Operation {
             Goal::Reset { has_cleared }
                 if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
             {
-                *has_cleared |= has_dead_attempt
-                    || highest_header.is_some_and(|header| header.kind == OutcomeKind::Error);
+                *has_cleared |=
+                    dead_attempt > 0 || highest_header.is_some_and(|header| header.attempt > 0);
                 let header = OutcomeHeader {
                     ballot,
                     kind: OutcomeKind::Tombstone,
@@ -178,7 +179,13 @@ impl Operation {
                     source: local,
                 })
             }
-            _ => highest,
+            // Storing a tombstone again discards the grants below it, so it takes over their count.
+            _ => highest.map(|mut outcome| {
+                if outcome.record.is_tombstone() && outcome.record.header.attempt < dead_attempt {
+                    Arc::make_mut(&mut outcome.record).header.attempt = dead_attempt;
+                }
+                outcome
+            }),
         };
         let Some(LocatedOutcome { mut record, source }) = proposal else {
             return self.retry_round(context);

@@ -52,6 +52,8 @@ pub(crate) struct Operation {
     /// The nodes that are attached to `held_claim`.
     followers: SmallVec<[NodeId; 4]>,
     retry_count: u8,
+    /// Whether `held_claim` is a short function's, and may not be its first attempt.
+    may_follow_unknown_attempt: bool,
 }
 
 impl Operation {
@@ -66,6 +68,7 @@ impl Operation {
             grantors: Members::new(),
             followers: SmallVec::new(),
             retry_count: 0,
+            may_follow_unknown_attempt: false,
         }
     }
 
@@ -87,6 +90,11 @@ impl Operation {
     /// Returns whether the operation holds a claim or may still send one.
     pub fn is_claiming(&self) -> bool {
         matches!(self.goal, Goal::Claim { .. } | Goal::Save(_))
+    }
+
+    /// Returns whether the operation wants an outcome that another node would produce.
+    pub fn awaits_other_node(&self) -> bool {
+        self.held_claim.is_none() && !matches!(self.goal, Goal::Reset { .. })
     }
 
     /// Returns whether the operation waits for a quorum, and has no execution to lose by failing.
@@ -141,7 +149,8 @@ impl Operation {
         self.broadcast_request(context, request);
     }
 
-    /// Stores the outcome of the execution that [`Action::Run`] allowed.
+    /// Stores the outcome of the execution that [`Action::Run`] allowed, or a tombstone if its
+    /// worker has crashed.
     pub fn save_outcome(
         &mut self,
         context: &mut Context,
@@ -153,10 +162,14 @@ impl Operation {
         else {
             return;
         };
+        // The tombstone will also replace the grant of an attempt on the missing disks.
+        let is_last_crash = kind == OutcomeKind::Tombstone
+            && self.may_follow_unknown_attempt
+            && Rule::DoubtShortReruns.is_enforced();
         let header = OutcomeHeader {
             ballot,
             kind,
-            attempt,
+            attempt: if is_last_crash { MAX_ATTEMPTS } else { attempt },
             expires_at,
         };
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));

@@ -9,7 +9,7 @@ use crate::message::{Reply, Request, Vote};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
 use crate::topology::VoterSet;
-use crate::{Ballot, FailureReason};
+use crate::{Ballot, FailureReason, MAX_ATTEMPTS};
 
 pub(crate) type Holders = SmallVec<[Ballot; REPLICA_COUNT]>;
 type Votes<'a> = SmallVec<[(NodeId, &'a Vote); REPLICA_COUNT]>;
@@ -30,7 +30,8 @@ pub(super) enum Decision {
     /// A quorum has promised. `highest` is the outcome with the highest ballot among them.
     Prepared {
         highest: Option<LocatedOutcome>,
-        has_dead_attempt: bool,
+        /// The highest attempt of a dead holder among them.
+        dead_attempt: u8,
     },
     /// An outcome exists that is not known to be saved.
     Unconfirmed,
@@ -126,7 +127,18 @@ impl Round {
         }
         votes.sort_by_key(|(node, _)| *node != local);
         let accepted_count = count_votes(&votes, |vote| *vote == Vote::Accepted);
+        let is_exhausted = |vote: &Vote| {
+            matches!(
+                vote,
+                Vote::Empty {
+                    dead_attempt: MAX_ATTEMPTS..
+                }
+            )
+        };
         let success = match &self.request {
+            Request::Lookup(_) if count_votes(&votes, is_exhausted) >= QUORUM => {
+                Some(Decision::Failed(FailureReason::Exhausted))
+            }
             Request::Claim { .. } if accepted_count >= QUORUM => Some(Decision::Granted),
             Request::Lookup(_)
                 if count_votes(&votes, |vote| matches!(vote, Vote::Empty { .. })) >= QUORUM =>
@@ -209,6 +221,7 @@ fn iter_outcomes(votes: &Votes) -> impl Iterator<Item = (LocatedOutcome, bool)> 
         Vote::Outcome {
             record,
             has_higher_promise,
+            ..
         } => Some((
             LocatedOutcome {
                 record: Arc::clone(record),
@@ -247,8 +260,13 @@ fn decide_prepare(votes: &Votes, is_complete: bool) -> Option<Decision> {
     // The outcome that has caused the prepare may be on the slowest replica only.
     (promise_count >= QUORUM && (highest.is_some() || is_complete)).then(|| Decision::Prepared {
         highest,
-        has_dead_attempt: count_votes(votes, |vote| {
-            matches!(vote, Vote::Empty { dead_attempt: 1.. })
-        }) > 0,
+        dead_attempt: votes
+            .iter()
+            .map(|(_, vote)| match vote {
+                Vote::Empty { dead_attempt } | Vote::Outcome { dead_attempt, .. } => *dead_attempt,
+                _ => 0,
+            })
+            .max()
+            .unwrap_or(0),
     })
 }

@@ -112,7 +112,13 @@ impl Entry {
         let dead_attempt = if request.is_store() && !is_below_promise {
             0
         } else {
-            self.record.get_dead_attempt(conditions.map)
+            let crashed_attempts = self
+                .outcome
+                .as_ref()
+                .map_or(0, |outcome| outcome.header.count_crashed_attempts());
+            self.record
+                .get_dead_attempt(conditions.map)
+                .max(crashed_attempts)
         };
         let refusal = Vote::Refused {
             promise,
@@ -147,7 +153,7 @@ impl Entry {
             Request::Prepare { .. } if is_below_promise => refusal,
             Request::Prepare { .. } => {
                 self.record.raise_promise(ballot);
-                self.report_outcome()
+                self.report_outcome(conditions.map)
                     .unwrap_or(Vote::Empty { dead_attempt })
             }
             // The reserve below the free-space floor is for rounds that this replica has joined.
@@ -202,13 +208,14 @@ impl Entry {
         if is_prepare || self.outcome.as_ref()?.is_tombstone() {
             return None;
         }
-        self.report_outcome()
+        self.report_outcome(conditions.map)
     }
 
-    fn report_outcome(&self) -> Option<Vote> {
+    fn report_outcome(&self, map: &ClusterMap) -> Option<Vote> {
         let record = self.outcome.clone()?;
         Some(Vote::Outcome {
             has_higher_promise: self.record.get_promise() > record.header.ballot,
+            dead_attempt: self.record.get_dead_attempt(map),
             record,
         })
     }

@@ -47,6 +47,18 @@ impl History {
         self.executors.get(&request).map_or(0, Vec::len)
     }
 
+    /// Notes that the process of the latest execution is dead, although its node is alive.
+    pub fn record_worker_crash(&mut self, request: u32) {
+        let executor = self
+            .executors
+            .get_mut(&request)
+            .unwrap()
+            .last_mut()
+            .unwrap();
+        *executor = Incarnation::new_placeholder(executor.node);
+        self.dead_incarnations.insert(*executor);
+    }
+
     /// Allows `request` to run again, after a reset or an expiry.
     pub fn forget_request(&mut self, request: u32) {
         self.executors.remove(&request);

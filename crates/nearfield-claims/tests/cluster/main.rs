@@ -12,3 +12,4 @@ mod replica_loss;
 mod scenario;
 mod stale_disks;
 mod unknown_attempts;
+mod worker_failures;

@@ -123,6 +123,7 @@ impl<S: Storage> Executor<S> {
                 }
             }
             Event::Failed { key, reason } => self.handle_operation_failure(now, key, reason, out),
+            Event::Released { .. } => unreachable!("no executor releases a claim with a notice"),
             Event::Reset { key, result } => {
                 self.actions.push_back(Action::FinishReset {
                     key,

@@ -153,7 +153,14 @@ fn format_totals(overview: &Overview) -> String {
         .zip(overview.unavailable_shards)
     {
         Some((under_replicated, unavailable)) => {
-            format!("{under_replicated} ({unavailable} unavailable)")
+            let waits = overview
+                .shard_waits
+                .iter()
+                .map(|wait| format!("\n  {wait}"));
+            format!(
+                "{under_replicated} ({unavailable} unavailable){}",
+                String::from_iter(waits)
+            )
         }
         None => format!(
             "unknown, because {}",

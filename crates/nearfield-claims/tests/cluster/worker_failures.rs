@@ -1,0 +1,155 @@
+//! Executions that end without an outcome while their node stays alive.
+
+use std::time::Duration;
+
+use nearfield_claims::{Event, FailureReason, Notice, ResetResult};
+
+use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
+use crate::scenario::Scenario;
+
+fn crash_worker(cluster: &mut Cluster, node: usize) {
+    let (now, key) = (cluster.now, compute_key(0));
+    cluster.nodes[node]
+        .process
+        .as_mut()
+        .unwrap()
+        .executions
+        .clear();
+    cluster.history.record_worker_crash(0);
+    cluster.get_engine(node).report_crash(now, key, None);
+    assert_eq!(cluster.finish_call(node, 0), Event::NotFound { key });
+}
+
+fn release_claim(cluster: &mut Cluster, node: usize, notice: Notice) {
+    let now = cluster.now;
+    let process = cluster.nodes[node].process.as_mut().unwrap();
+    process.executions.clear();
+    process.requests.clear();
+    cluster.history.forget_request(0);
+    cluster
+        .get_engine(node)
+        .release_claim(now, compute_key(0), notice);
+}
+
+#[test]
+fn two_worker_crashes_exhaust_an_identity_until_it_is_reset() {
+    let key = compute_key(0);
+    for executors in [[0, 0], [0, 1]] {
+        let mut cluster = Cluster::start(3);
+        for (attempt, executor) in (1..).zip(executors) {
+            cluster.start_execution(executor, 0, 60);
+            assert_eq!(
+                cluster.events[&(executor, 0)],
+                [Event::Granted { key, attempt }]
+            );
+            crash_worker(&mut cluster, executor);
+            (0..3).for_each(|node| cluster.cut_power(node, 0));
+            (0..3).for_each(|node| cluster.start_node(node));
+            cluster.wait_until_replicated();
+        }
+        let reason = FailureReason::Exhausted;
+        cluster.expect_failure(2, 0, reason);
+        assert_eq!(
+            cluster.run_call(Call::Lookup, 1, 0),
+            Event::Failed { key, reason }
+        );
+
+        let result = ResetResult::Cleared;
+        assert_eq!(
+            cluster.run_call(Call::Reset, 1, 0),
+            Event::Reset { key, result }
+        );
+        cluster.history.forget_request(0);
+        cluster.expect_outcome(Call::Claim, 2, 0);
+    }
+}
+
+#[test]
+fn crashes_of_a_worker_and_of_a_node_count_together() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 0, 60);
+    crash_worker(&mut cluster, 0);
+    cluster.start_execution(0, 0, 60);
+    cluster.restart_node(0);
+    cluster.wait_until_replicated();
+    cluster.expect_failure(1, 0, FailureReason::Exhausted);
+}
+
+#[test]
+fn worker_crash_that_may_follow_an_unknown_attempt_is_the_last() {
+    let mut scenario = Scenario::start();
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(40);
+    let (cluster, executor) = (&mut scenario.cluster, scenario.survivor);
+
+    cluster.function.runtime = Duration::from_millis(999);
+    cluster.start_call(Call::Claim, executor, scenario.requests[1]);
+    let request = scenario.requests[1];
+    cluster.wait_until(1, |cluster| cluster.history.count_executions(request) == 1);
+    let now = cluster.now;
+    cluster
+        .get_engine(executor)
+        .report_crash(now, compute_key(request), None);
+    cluster.finish_call(executor, request);
+    cluster.expect_failure(executor, request, FailureReason::Exhausted);
+}
+
+#[test]
+fn transient_error_answers_every_node_for_its_duration_and_uses_no_attempt() {
+    let mut cluster = Cluster::start(6);
+    for _ in 0..3 {
+        cluster.start_execution(0, 0, 60);
+        assert!(matches!(
+            cluster.events[&(0, 0)][..],
+            [Event::Granted { attempt: 1, .. }]
+        ));
+        cluster.start_call(Call::Claim, 1, 0);
+        cluster.run_for_millis(20);
+        let notice = Notice::TransientError {
+            message: "no database".into(),
+            retry_after: Duration::from_secs(2),
+        };
+        release_claim(&mut cluster, 0, notice.clone());
+        assert_eq!(
+            cluster.finish_call(1, 0),
+            Event::Released {
+                key: compute_key(0),
+                notice
+            }
+        );
+        cluster.run_for_millis(1500);
+        for node in 0..6 {
+            let event = cluster.run_call(Call::Claim, node, 0);
+            let Event::Released {
+                notice: Notice::TransientError { retry_after, .. },
+                ..
+            } = event
+            else {
+                panic!("the claim on node {node} ended with {event:?}");
+            };
+            assert!(
+                (400..=500).contains(&retry_after.as_millis()),
+                "{retry_after:?}"
+            );
+        }
+        cluster.run_for_millis(500);
+    }
+}
+
+#[test]
+fn cancellation_ends_the_attached_operations_and_no_later_one() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 0, 60);
+    cluster.start_call(Call::Claim, 1, 0);
+    cluster.run_for_millis(20);
+    release_claim(&mut cluster, 0, Notice::Cancelled);
+    assert_eq!(
+        cluster.finish_call(1, 0),
+        Event::Released {
+            key: compute_key(0),
+            notice: Notice::Cancelled
+        }
+    );
+    cluster.expect_outcome(Call::Claim, 2, 0);
+}
