@@ -172,6 +172,9 @@ impl Simulation {
             for node in &delta.nodes {
                 self.check_fencing(self.network.resolve_address(&node.address));
             }
+            if !delta.copysets.is_empty() {
+                self.check_all_copies();
+            }
             for copyset in delta.copysets.iter().filter(|copyset| copyset.is_sealed()) {
                 self.fire_trigger(Trigger::Seal, Some(copyset.shards.start), None);
                 self.schedule_calls_during_seal();

@@ -93,6 +93,7 @@ impl Simulation {
             self.schedule_call(
                 Call {
                     subject_index,
+                    device: None,
                     deadline: LONG_DEADLINE,
                     remaining_retries,
                     is_final: true,

@@ -21,6 +21,7 @@ mod host;
 mod lifecycle;
 mod mutation;
 mod network;
+mod outcomes;
 mod planned;
 mod promises;
 mod recorder;

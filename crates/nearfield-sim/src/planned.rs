@@ -171,6 +171,7 @@ impl Simulation {
         );
         let call = Call {
             subject_index: self.add_subject(request, is_long.into()),
+            device: None,
             deadline: LONG_DEADLINE,
             remaining_retries: 0,
             is_final: false,

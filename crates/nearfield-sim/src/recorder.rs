@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use nearfield_checker::{History, IdentityId, Outcome, RequestRecord};
 use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
-use nearfield_wire::{ErrorCode, Failure, Role, Time};
+use nearfield_wire::{ErrorCode, Failure, Time};
 
 use crate::Coverage;
 use crate::activation::FIRST_VERSIONED_CALL_ID;
-use crate::faults::Trigger;
 use crate::function::{has_stall, parse_error, parse_result};
 use crate::host::{HostId, Process};
 use crate::replies::Replies;
@@ -128,7 +127,7 @@ impl Simulation {
         );
         match (&outcome, &reply) {
             (Outcome::Failure(_), Err(failure)) => self.check_failure_cause(call, failure),
-            _ => self.check_durability(call.subject_index),
+            _ => self.check_delivered_outcome(call.subject_index),
         }
 
         self.workload.unfinished_count -= 1;
@@ -157,24 +156,6 @@ impl Simulation {
         if call.is_final {
             self.workload.subjects[call.subject_index].final_reply =
                 Some(transient_failure.map_or(Ok(()), Err));
-        }
-    }
-
-    fn check_durability(&mut self, subject_index: usize) {
-        let compute_hosts = &self.hosts[self.list_hosts(Role::Compute)];
-        let subject = &mut self.workload.subjects[subject_index];
-        if !std::mem::replace(&mut subject.is_saved, true) {
-            let shard = subject.key.get_shard();
-            let copy_count = compute_hosts
-                .iter()
-                .filter(|host| host.disk.has_ever_synced(&subject.key))
-                .count();
-            assert!(
-                copy_count >= 2,
-                "P3: a device saw the outcome of {:?} with {copy_count} synced copies",
-                subject.key
-            );
-            self.fire_trigger(Trigger::FirstReply, Some(shard), None);
         }
     }
 

@@ -124,7 +124,6 @@ impl Scenario {
     fn draw_settings(&mut self, rng: &mut SmallRng) {
         self.compute.slots = choose_value(rng, &[1, 2, 8]);
         self.compute.long_slots = choose_value(rng, &[1, 4]);
-        self.compute.sync_grants_first = true;
         self.control.copyset_width = choose_value(rng, &[2, 4, self.control.copyset_width]);
         self.control.repair_delay /= choose_value(rng, &[1, 12, 60]);
         self.router_limits.content_store_bytes = choose_value(rng, &[0, 0, 1 << 12, 1 << 20]);

@@ -8,7 +8,7 @@ use nearfield_wire::{Failure, Identity, IdentityRef, Key, Role};
 use rand::Rng;
 
 use crate::function::{FUNCTION_VERSION, draw_request};
-use crate::host::Input;
+use crate::host::{HostId, Input};
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
 use crate::trace::trace;
@@ -31,6 +31,8 @@ pub struct Subject {
 pub struct Call {
     /// Index into [`Workload::subjects`].
     pub subject_index: usize,
+    /// `None` selects a random device for each try.
+    pub device: Option<HostId>,
     pub deadline: Duration,
     pub remaining_retries: u32,
     /// The call was made after every fault had healed.
@@ -118,6 +120,7 @@ impl Simulation {
             let is_short = self.timeline.rng.random_ratio(1, 4);
             let call = Call {
                 subject_index,
+                device: None,
                 deadline: if is_short {
                     self.timeline.draw_duration(0.01..=5.0)
                 } else {
@@ -139,7 +142,9 @@ impl Simulation {
 
     fn start_call(&mut self, call: Call) {
         let devices = self.list_hosts(Role::Device);
-        let device = self.timeline.rng.random_range(devices);
+        let device = call
+            .device
+            .unwrap_or_else(|| self.timeline.rng.random_range(devices));
         let subject = &self.workload.subjects[call.subject_index];
         let id = self.recorder.add_request(subject.identity, device);
         trace!(

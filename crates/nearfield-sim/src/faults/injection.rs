@@ -30,6 +30,9 @@ impl Simulation {
         );
         let duration = self.timeline.draw_duration(minimum..=maximum);
         match kind {
+            FaultKind::CoordinatorCrash => {
+                self.apply_fault(FaultKind::Crash, self.list_non_replicas(shard), duration)
+            }
             FaultKind::TwoReplicaLoss => self.inject_two_replica_loss(shard, executor),
             FaultKind::ReplicaFaults => self.inject_replica_faults(shard),
             FaultKind::OneWayLink => self.inject_one_way_links(shard, executor, duration),

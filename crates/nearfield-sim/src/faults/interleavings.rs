@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use nearfield_claims::MessageKind;
-use nearfield_wire::{Key, Shard};
+use nearfield_wire::{Key, Role, Shard};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -18,21 +18,19 @@ use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
 use crate::workload::{Call, LONG_DEADLINE, to_wire_identity};
 
-/// The kinds that a filter may affect. Repetition gives weight.
-const FILTERED_KINDS: &[MessageKind] = &[
-    MessageKind::Lookup,
-    MessageKind::Claim,
-    MessageKind::Claim,
-    MessageKind::Prepare,
-    MessageKind::Store,
-    MessageKind::Store,
-    MessageKind::Store,
-    MessageKind::Granted,
-    MessageKind::Stored,
-    MessageKind::Stored,
-    MessageKind::Vote,
-    MessageKind::Release,
-    MessageKind::Holder,
+/// The kinds that a filter may affect, each with the probability of that and the possible
+/// percentages of links. They favour claims that reach two replicas, and stores that reach one.
+const FILTERED_KINDS: &[(MessageKind, f64, &[u64])] = &[
+    (MessageKind::Claim, 0.6, &[30, 40]),
+    (MessageKind::Store, 0.7, &[35, 65, 65, 100]),
+    (MessageKind::ThirdCopy, 0.8, &[100]),
+    (MessageKind::Stored, 0.3, &[50, 100]),
+    (MessageKind::Lookup, 0.4, &[35]),
+    (MessageKind::Prepare, 0.4, &[35, 35, 65]),
+    (MessageKind::Granted, 0.1, &[35, 65]),
+    (MessageKind::Vote, 0.2, &[35]),
+    (MessageKind::Release, 0.3, &[50, 100]),
+    (MessageKind::Holder, 0.1, &[50, 100]),
 ];
 
 const FAULT_KINDS: &[FaultKind] = &[
@@ -61,9 +59,11 @@ pub struct Interleavings {
     /// Every identity is in the copyset of this shard.
     shard: Shard,
     max_identities_per_round: usize,
-    /// The kinds that this run's filters affect.
-    filtered_kinds: Vec<MessageKind>,
-    max_rule_count: usize,
+    /// The entries of `FILTERED_KINDS` that this run uses.
+    filtered_kinds: Vec<(MessageKind, f64, &'static [u64])>,
+    /// The probability that a round loses the catch-up messages, which would repair most partial
+    /// states within a second.
+    catch_up_loss_probability: f64,
     /// How many more calls the messages of this round may cause.
     reaction_count: usize,
 }
@@ -74,7 +74,7 @@ impl Scenario {
     pub fn generate_with_interleavings(rng: &mut SmallRng) -> Self {
         let mut scenario = Self::generate_random(rng);
         let topology = &mut scenario.topology;
-        topology.compute_count = choose_value(rng, &[3, 4, 5, 6, 6, 7, 7, 8]);
+        topology.compute_count = choose_value(rng, &[3, 4, 5, 6, 6, 7, 7, 7, 8, 8]);
         topology.zone_count = topology.compute_count;
         topology.zone_routers_per_zone = 1;
         topology.edge_count = topology.zone_count;
@@ -92,12 +92,16 @@ impl Scenario {
             .choose_multiple(rng, kind_count)
             .copied()
             .collect();
-        let crash_weight = rng.random_range(1..=kind_count.max(1));
-        scenario
-            .fault_kinds
-            .extend(vec![FaultKind::Crash; crash_weight]);
-        scenario.fault_count = choose_value(rng, &[3, 5, 8, 12]);
-        let filtered_count = choose_value(rng, &[3, 5, 8, FILTERED_KINDS.len()]);
+        for _ in 0..rng.random_range(1..=kind_count + 1) {
+            let kinds = [
+                FaultKind::Crash,
+                FaultKind::CoordinatorCrash,
+                FaultKind::CoordinatorCrash,
+            ];
+            scenario.fault_kinds.push(choose_value(rng, &kinds));
+        }
+        scenario.fault_count = choose_value(rng, &[4, 8, 12, 20]);
+        let filtered_count = FILTERED_KINDS.len() - choose_value(rng, &[0, 0, 2, 4]);
         scenario.interleavings = Some(Interleavings {
             shard: rng.random_range(0..nearfield_control::SHARD_COUNT as Shard),
             max_identities_per_round: choose_value(rng, &[1, 3, 8, 8]),
@@ -105,7 +109,7 @@ impl Scenario {
                 .choose_multiple(rng, filtered_count)
                 .copied()
                 .collect(),
-            max_rule_count: choose_value(rng, &[2, 3, 5]),
+            catch_up_loss_probability: choose_value(rng, &[0.1, 0.5, 1.0]),
             reaction_count: 0,
         });
         scenario
@@ -130,14 +134,17 @@ impl Simulation {
         for subject_index in 0..self.workload.subjects.len() {
             let subject = &self.workload.subjects[subject_index];
             let (key, is_saved) = (subject.key, subject.is_saved);
-            if self.timeline.rng.random() {
+            if self.timeline.rng.random_ratio(1, 3) {
                 self.replace_filter(key);
             }
-            if self
-                .timeline
-                .rng
-                .random_ratio(1, if is_saved { 4 } else { 2 })
-            {
+            if self.timeline.rng.random_ratio(
+                1,
+                if is_saved && !self.may_be_in_doubt(key) {
+                    6
+                } else {
+                    2
+                },
+            ) {
                 self.schedule_single_call(subject_index, 0.5);
             }
         }
@@ -156,28 +163,40 @@ impl Simulation {
                 simulation.arm_fault(index, kind, shard)
             });
         }
-        // A shard continues from a survivor about 12 s after it has lost two replicas.
-        let is_recovering = self
-            .list_replicas(shard)
-            .iter()
-            .filter(|&&host| self.hosts[host].isolation_end > self.timeline.now)
-            .count()
-            >= 2
-            && self
-                .consensus
-                .get_map()
-                .get_shard_copyset(shard)
-                .missing_disks
-                .is_empty();
-        let max_seconds = choose_value(&mut self.timeline.rng, &[0.3, 0.6, 1.0, 3.0]);
-        let mut duration =
-            Duration::from_secs_f64(self.timeline.rng.random_range(0.1..=max_seconds));
-        if is_recovering || self.timeline.rng.random_ratio(1, 12) {
-            duration += Duration::from_secs(11);
-        }
+        let max_seconds = choose_value(&mut self.timeline.rng, &[0.4, 0.7, 1.0, 3.0]);
+        let duration = Duration::from_secs_f64(self.timeline.rng.random_range(0.1..=max_seconds));
+        let awaits_recovery = self.timeline.rng.random_ratio(5, 6);
         self.schedule_fault_step(duration, move |simulation| {
-            simulation.run_interleaving_round(index + 1)
+            simulation.end_interleaving_round(index, shard, awaits_recovery)
         });
+    }
+
+    /// With `awaits_recovery`, the next round starts once `shard` has a quorum again.
+    fn end_interleaving_round(&mut self, index: usize, shard: Shard, awaits_recovery: bool) {
+        let replicas = self.list_replicas(shard).into_iter();
+        let isolated_count = replicas
+            .filter(|&host| self.hosts[host].isolation_end > self.timeline.now)
+            .count();
+        if awaits_recovery && isolated_count >= 2 {
+            self.schedule_fault_step(Duration::from_millis(300), move |simulation| {
+                simulation.end_interleaving_round(index, shard, true)
+            });
+        } else {
+            self.run_interleaving_round(index + 1);
+        }
+    }
+
+    pub fn is_copyset_reconfiguring(&self) -> bool {
+        self.scenario
+            .interleavings
+            .as_ref()
+            .is_some_and(|interleavings| {
+                self.consensus
+                    .get_map()
+                    .get_shard_copyset(interleavings.shard)
+                    .next
+                    .is_some()
+            })
     }
 
     /// Sometimes changes the filter of `key`, or calls it, in the middle of a protocol step.
@@ -218,8 +237,15 @@ impl Simulation {
     }
 
     fn schedule_single_call(&mut self, subject_index: usize, max_delay_seconds: f64) {
+        // A replica's messages to itself cannot be lost, so most calls go to other nodes' zones.
+        let hosts = self.list_non_replicas(self.workload.subjects[subject_index].key.get_shard());
+        let coordinator = hosts
+            .choose(&mut self.timeline.rng)
+            .filter(|_| self.timeline.rng.random_ratio(4, 5));
+        let devices = self.list_hosts(Role::Device);
         let call = Call {
             subject_index,
+            device: coordinator.map(|host| devices.start + host % devices.len()),
             deadline: LONG_DEADLINE,
             remaining_retries: choose_value(&mut self.timeline.rng, &[0, 0, 1]),
             is_final: false,
@@ -235,29 +261,34 @@ impl Simulation {
             .as_ref()
             .expect("the suite has rounds");
         let rng = &mut self.timeline.rng;
-        let mut rules = Vec::from_iter(
-            (0..rng.random_range(1..=interleavings.max_rule_count)).map(|_| {
-                let kind = choose_value(rng, &interleavings.filtered_kinds);
-                MessageRule::generate_random(rng, kind)
-            }),
-        );
-        if rng.random_ratio(2, 3) {
-            rules.push(MessageRule::generate_random(rng, MessageKind::ThirdCopy));
+        let mut rules = Vec::new();
+        for &(kind, probability, link_percentages) in &interleavings.filtered_kinds {
+            if rng.random_bool(probability) {
+                rules.push(MessageRule::generate_random(rng, kind, link_percentages));
+            }
         }
         self.faults.message_filters.insert(Some(key), rules);
     }
 
-    /// Catch-up repairs most partial states within a second, so it often has to wait too.
     fn replace_shard_filter(&mut self) {
+        let interleavings = self
+            .scenario
+            .interleavings
+            .as_ref()
+            .expect("the suite has rounds");
         let rng = &mut self.timeline.rng;
         let mut rules = Vec::new();
-        for (kind, denominator) in [
-            (MessageKind::CatchUp, 3),
-            (MessageKind::Step, 10),
-            (MessageKind::Reassert, 10),
+        for (kind, probability, link_percentage) in [
+            (
+                MessageKind::CatchUp,
+                interleavings.catch_up_loss_probability,
+                100,
+            ),
+            (MessageKind::Step, 0.1, 50),
+            (MessageKind::Reassert, 0.1, 50),
         ] {
-            if rng.random_ratio(1, denominator) {
-                rules.push(MessageRule::generate_random(rng, kind));
+            if rng.random_bool(probability) {
+                rules.push(MessageRule::generate_random(rng, kind, &[link_percentage]));
             }
         }
         self.faults.message_filters.insert(None, rules);

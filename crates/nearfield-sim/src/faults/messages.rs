@@ -36,15 +36,25 @@ pub struct MessageRule {
 }
 
 impl MessageRule {
-    pub fn generate_random(rng: &mut SmallRng, kind: MessageKind) -> Self {
-        let max_delay_ms = choose_value(rng, &[0, 0, 0, 0, 0, 20, 400, 3_000]);
+    pub fn generate_random(
+        rng: &mut SmallRng,
+        kind: MessageKind,
+        link_percentages: &[u64],
+    ) -> Self {
+        let max_delay_ms = choose_value(rng, &[0, 0, 0, 0, 0, 0, 0, 20, 400, 3_000]);
         Self {
             kind,
             salt: rng.random(),
-            link_percentage: choose_value(rng, &[35, 50, 65, 100]),
+            link_percentage: choose_value(rng, link_percentages),
             is_selected_by: choose_value(
                 rng,
-                &[[true, true], [true, true], [true, false], [false, true]],
+                &[
+                    [true, true],
+                    [true, true],
+                    [true, true],
+                    [false, true],
+                    [true, false],
+                ],
             ),
             delay: rng.random_range(Duration::ZERO..=Duration::from_millis(max_delay_ms)),
         }
@@ -81,8 +91,12 @@ impl Simulation {
             key.map(|key| key.get_shard()),
             Some(host),
         );
-        if let Some(key) = key {
-            self.react_to_message(key, kind);
+        match key {
+            Some(key) => self.react_to_message(key, kind),
+            None if kind == MessageKind::CatchUp && self.is_copyset_reconfiguring() => {
+                return false;
+            }
+            None => {}
         }
 
         let mut rules = self.faults.message_filters.get(&key).into_iter().flatten();

@@ -27,6 +27,8 @@ const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum FaultKind {
     /// The process dies and its supervisor survives.
     Crash,
+    /// The compute processes that do not replicate one shard die, and their supervisors survive.
+    CoordinatorCrash,
     /// The process and its supervisor die.
     Kill,
     /// The host falls silent, loses unsynced writes and reboots.

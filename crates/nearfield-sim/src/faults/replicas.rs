@@ -16,6 +16,14 @@ const OUTAGE_KINDS: &[FaultKind] = &[FaultKind::Kill, FaultKind::Pause, FaultKin
 const LONG_OUTAGE_SECONDS: std::ops::RangeInclusive<f64> = 11.0..=80.0;
 
 impl Simulation {
+    pub(super) fn list_non_replicas(&self, shard: Shard) -> Vec<HostId> {
+        let replicas = self.list_replicas(shard);
+        let hosts = self.list_hosts(Role::Compute);
+        hosts
+            .filter(|host| !replicas.contains(host) && self.hosts[*host].is_responsive())
+            .collect()
+    }
+
     /// Stops two replicas of `shard` for longer than a lease. They are not `spared_host`, if possible.
     pub(super) fn inject_two_replica_loss(&mut self, shard: Shard, spared_host: Option<HostId>) {
         let mut replicas = self.list_replicas(shard);
@@ -23,7 +31,7 @@ impl Simulation {
         replicas.sort_by_key(|&host| Some(host) == spared_host);
         replicas.truncate(2);
         let kind = choose_value(&mut self.timeline.rng, OUTAGE_KINDS);
-        let duration = Duration::from_secs(self.timeline.rng.random_range(12..=40));
+        let duration = Duration::from_secs(self.timeline.rng.random_range(12..=30));
         self.apply_fault(kind, replicas, duration);
     }
 

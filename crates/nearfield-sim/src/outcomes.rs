@@ -1,0 +1,66 @@
+//! Checks P3 and P4 against the disks and processes, where a violation shows before a device sees it.
+
+use nearfield_wire::Role;
+
+use crate::faults::Trigger;
+use crate::simulation::Simulation;
+use crate::workload::Subject;
+
+impl Simulation {
+    /// Checks the state of the cluster when a device has received an outcome.
+    pub fn check_delivered_outcome(&mut self, subject_index: usize) {
+        if std::mem::replace(&mut self.workload.subjects[subject_index].is_saved, true) {
+            return;
+        }
+        let subject = &self.workload.subjects[subject_index];
+        let (key, hosts) = (subject.key, &self.hosts[self.list_hosts(Role::Compute)]);
+        let copy_count = hosts
+            .iter()
+            .filter(|host| host.disk.has_ever_synced(&key))
+            .count();
+        assert!(
+            copy_count >= 2,
+            "P3: a device saw the outcome of {key:?} with {copy_count} synced copies"
+        );
+        let mut functions = hosts
+            .iter()
+            .filter_map(|host| host.get_compute_process())
+            .flat_map(|process| process.functions.values());
+        assert!(
+            !functions.any(|function| function.identity == subject.identity),
+            "P4: a device saw the outcome of {key:?} while its function runs"
+        );
+        self.check_copies(subject);
+        self.fire_trigger(Trigger::FirstReply, Some(key.get_shard()), None);
+    }
+
+    /// Requires that a reconfiguration has kept two copies of every delivered outcome.
+    pub fn check_all_copies(&self) {
+        let subjects = self.workload.subjects.iter();
+        subjects
+            .filter(|subject| subject.is_saved)
+            .for_each(|subject| self.check_copies(subject));
+    }
+
+    /// A shard that continues from a survivor has one copy, or none and a doubt.
+    fn check_copies(&self, subject: &Subject) {
+        let shard = subject.key.get_shard();
+        let copyset = self.consensus.get_map().get_shard_copyset(shard);
+        if !copyset.missing_disks.is_empty() || !copyset.incomplete_members.is_empty() {
+            return;
+        }
+        let copy_count = self
+            .list_replicas(shard)
+            .into_iter()
+            .filter(|host| {
+                self.hosts[*host].disk.has_outcome(&subject.key)
+                    || self.faults.lost_disks.contains(host)
+            })
+            .count();
+        assert!(
+            copy_count >= 2,
+            "P3: the delivered outcome of {:?} has {copy_count} copies in {copyset:?}",
+            subject.key
+        );
+    }
+}
