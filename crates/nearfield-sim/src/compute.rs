@@ -114,6 +114,7 @@ impl Simulation {
                     if self.is_removed(host) =>
                 {
                     self.hosts[host].outage_count += 1;
+                    self.faults.removed_hosts.insert(host);
                     return self.exit_process(host, "removed");
                 }
                 Action::Exit(ExitReason::Drained) => return self.exit_process(host, "drained"),

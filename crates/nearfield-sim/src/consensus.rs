@@ -5,9 +5,10 @@
 //! or may not commit, and a new leader may learn of its term before it has applied the log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use nearfield_control::{ClusterId, ClusterMap, Command, Recovery};
-use nearfield_wire::Role;
+use nearfield_wire::{Role, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -15,6 +16,7 @@ use crate::controller::LogRequest;
 use crate::faults::Trigger;
 use crate::host::{ConsensusInput, HostId, Input, Process};
 use crate::lifecycle::to_descriptor;
+use crate::scenario::choose_value;
 use crate::simulation::Simulation;
 use crate::trace::{describe_delta, trace};
 
@@ -25,12 +27,24 @@ pub struct Consensus {
     leader_start_count: u32,
     term: u64,
     log: Vec<Command>,
+    /// The state that `log` produces.
+    state: Option<Arc<ClusterMap>>,
+    /// The result of the latest commit, which the controllers' disks may have lost since.
     map: Option<Arc<ClusterMap>>,
+    /// From this time on, the operator runs `bootstrap --recover` whenever the controllers need it.
+    recovery_time: Option<Time>,
     /// The leader's requests that await a majority.
     pending_requests: Vec<LogRequest>,
 }
 
 impl Consensus {
+    /// Returns whether the controllers' disks hold the latest committed map.
+    pub fn has_latest_map(&self) -> bool {
+        let [state, map] =
+            [&self.state, &self.map].map(|map| map.as_ref().map(|map| map.get_position()));
+        state == map
+    }
+
     /// Returns the latest committed map.
     pub fn get_map(&self) -> &ClusterMap {
         self.map.as_ref().expect("the cluster is bootstrapped")
@@ -93,9 +107,54 @@ impl Simulation {
             self.elect_leader();
         }
         self.replicate_log();
+        if self
+            .consensus
+            .recovery_time
+            .is_some_and(|time| time <= self.timeline.now)
+        {
+            self.request_map_recovery();
+        }
         let delay = self.timeline.draw_duration(0.3..=1.5);
         self.timeline
             .schedule_callback(delay, Self::run_election_timer);
+    }
+
+    /// Restores every controller's disk to an earlier state, or empties it. They must all be down.
+    pub fn roll_back_log(&mut self, recovery_delay: Duration) {
+        let (consensus, rng) = (&mut self.consensus, &mut self.timeline.rng);
+        let length = consensus.log.len();
+        let max_lost_count = choose_value(rng, &[2, 10, length, length, 4 * length]);
+        consensus
+            .log
+            .truncate(length.saturating_sub(rng.random_range(0..=max_lost_count)));
+        consensus.pending_requests.clear();
+        consensus.state = None;
+        for command in &consensus.log {
+            command.apply_to(&mut consensus.state);
+        }
+        consensus.recovery_time = Some(self.timeline.now + recovery_delay);
+        let kept_count = consensus.log.len();
+        trace!(self, "fault keeps {kept_count} of {length} log entries");
+    }
+
+    fn request_map_recovery(&mut self) {
+        // A removal that the map has forgotten is one that the operator has not finished.
+        for host in self.faults.removed_hosts.clone() {
+            if !self.is_removed(host) {
+                self.faults.removed_hosts.remove(&host);
+                self.end_outage(host);
+            }
+        }
+        let removed_hosts = self.faults.removed_hosts.iter();
+        let offline_nodes = removed_hosts
+            .map(|&host| self.peers[host].name.clone())
+            .collect();
+        if let Some(leader) = self.consensus.leader {
+            self.push_input(
+                leader,
+                Input::Consensus(ConsensusInput::RecoverMap { offline_nodes }),
+            );
+        }
     }
 
     pub fn elect_leader(&mut self) {
@@ -165,9 +224,17 @@ impl Simulation {
     }
 
     fn commit_command(&mut self, command: Command) {
-        if command.apply_to(&mut self.consensus.map)
-            && let Command::Update(delta) = &command
-        {
+        let has_changed = command.apply_to(&mut self.consensus.state);
+        if has_changed {
+            self.consensus.map = self.consensus.state.clone();
+        }
+        if has_changed && let Command::Recover { map, .. } = &command {
+            trace!(self, "map recovered: {map:?}");
+            self.recorder
+                .coverage
+                .increment("operator", "bootstrap --recover");
+        }
+        if has_changed && let Command::Update(delta) = &command {
             trace!(self, "{}", describe_delta(self.consensus.get_map(), delta));
             for node in &delta.nodes {
                 self.check_fencing(self.network.resolve_address(&node.address));

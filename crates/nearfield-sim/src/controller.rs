@@ -48,6 +48,10 @@ pub fn handle_consensus_input(process: &mut ControllerProcess, now: Time, input:
         }
         ConsensusInput::Commit(command) => controller.handle_commit(now, &command),
         ConsensusInput::QuorumConfirmed(id) => controller.handle_quorum_confirmed(now, id),
+        // The operator repeats the command.
+        ConsensusInput::RecoverMap { offline_nodes } => {
+            _ = controller.recover_map(now, &offline_nodes)
+        }
         // A refused operation is a fault that did not happen.
         ConsensusInput::Operation(operation) => _ = controller.submit_operation(now, *operation),
     }

@@ -157,6 +157,10 @@ impl Simulation {
 
     /// Requires that every member is ready and that every shard has all its replicas.
     pub fn check_membership(&self) -> Condition {
+        require!(
+            self.consensus.has_latest_map(),
+            "the controllers have an old map"
+        );
         let map = self.consensus.get_map();
         for node in map.get_nodes() {
             let host = &self.hosts[self.network.resolve_address(&node.address)];

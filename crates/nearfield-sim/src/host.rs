@@ -67,6 +67,9 @@ pub enum ConsensusInput {
     Commit(Command),
     QuorumConfirmed(u64),
     Operation(Box<Operation>),
+    RecoverMap {
+        offline_nodes: Vec<String>,
+    },
 }
 
 impl Input {

@@ -36,6 +36,7 @@ impl Simulation {
             FaultKind::TwoReplicaLoss => self.inject_two_replica_loss(shard, executor),
             FaultKind::ReplicaFaults => self.inject_replica_faults(shard),
             FaultKind::OneWayLink => self.inject_one_way_links(shard, executor, duration),
+            FaultKind::OldControllerDisks => self.inject_old_controller_disks(duration),
             FaultKind::SitePowerLoss => self.inject_site_power_loss(duration),
             _ => return self.apply_fault(kind, targets, duration),
         }
@@ -188,7 +189,7 @@ impl Simulation {
         self.schedule_fault_step(duration, move |simulation| simulation.end_outage(host));
     }
 
-    fn end_outage(&mut self, host: HostId) {
+    pub fn end_outage(&mut self, host: HostId) {
         self.hosts[host].outage_count -= 1;
         self.start_process(host);
     }

@@ -49,6 +49,7 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::SlowDisk,
     FaultKind::FailedSync,
     FaultKind::OldDisk,
+    FaultKind::OldControllerDisks,
     FaultKind::Join,
     FaultKind::Remove,
 ];

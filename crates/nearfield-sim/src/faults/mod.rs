@@ -67,6 +67,8 @@ pub enum FaultKind {
     /// The disk is restored from a backup.
     OldDisk,
     EmptyDisk,
+    /// Every controller restarts with an old or empty disk, sometimes together with every other node.
+    OldControllerDisks,
     /// The disk is lost, and an operator removes the node with `--force`.
     ForcedRemoval,
     /// An operator resets an identity that has a result, which must change nothing.
@@ -134,6 +136,8 @@ pub struct FaultState {
     /// Set once the faults have healed. Only a crashing request can cause a later exit.
     pub exit_count_at_recovery: Option<usize>,
     pub spare_hosts: Vec<HostId>,
+    /// The hosts that the operator has switched off after their removal.
+    pub removed_hosts: BTreeSet<HostId>,
     armed: Vec<ArmedFault>,
     message_filters: MessageFilters,
     /// The hosts that have lost a disk since the cluster was last fully replicated.

@@ -91,6 +91,21 @@ impl Simulation {
         self.block_paths(paths, duration);
     }
 
+    pub(super) fn inject_old_controller_disks(&mut self, duration: Duration) {
+        if self.timeline.rng.random() {
+            self.inject_site_power_loss(duration);
+        } else {
+            self.apply_fault(
+                FaultKind::Kill,
+                self.list_hosts(Role::Controller).collect(),
+                duration,
+            );
+        }
+        let recovery_delay = duration + self.timeline.draw_duration(0.0..=40.0);
+        self.roll_back_log(recovery_delay);
+        self.schedule_fault_step(recovery_delay, |_| {});
+    }
+
     /// Cuts the power of every node at once. Some return much later than the others.
     pub(super) fn inject_site_power_loss(&mut self, duration: Duration) {
         for host in 0..self.list_hosts(Role::Device).start {
