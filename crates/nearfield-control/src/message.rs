@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{
-    ClusterId, ClusterMap, HostLockId, Incarnation, Launch, MapDelta, MapPosition, NodeDescriptor,
-    Step,
+    ClusterId, ClusterMap, ControllerSet, HostLockId, Incarnation, Launch, MapDelta, MapPosition,
+    NodeDescriptor, Step,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -106,6 +106,8 @@ pub enum ControlMessage {
     /// The sender leads, but does not act on its map for the given reason.
     MapProblem(String),
     RequestMap,
+    /// Followers send it too, since the leader may be at an address that the node does not know.
+    Controllers(ControllerSet),
 
     // Between compute nodes.
     WitnessRequest(LeaseRequest),

@@ -17,10 +17,11 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
-use crate::raft::Raft;
+use crate::raft::{Network, Raft, RpcRequest, RpcResponse, serve_rpc};
 
 pub const BOOTSTRAP_PATH: &str = "/v1/admin/bootstrap";
 pub const RECOVER_PATH: &str = "/v1/admin/recover";
+pub const VOTERS_PATH: &str = "/v1/admin/voters";
 pub const MAP_PATH: &str = "/v1/admin/map";
 pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
 
@@ -42,6 +43,7 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
     match (request.method(), request.uri().path()) {
         (&Method::POST, BOOTSTRAP_PATH) => create_response(bootstrap_cluster(&process).await),
         (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),
+        (&Method::POST, VOTERS_PATH) => create_response(request_voters(&process, request).await),
         (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
         (&Method::POST, OPERATIONS_PATH) => {
             create_response(submit_operation(&process, request).await)
@@ -125,6 +127,13 @@ fn get_not_ready_reason(process: &Process) -> Option<String> {
         Some(raft) if raft.voter_ids().next().is_none() => {
             "there is no cluster yet; run `nearfield bootstrap`"
         }
+        Some(raft)
+            if !raft
+                .voter_ids()
+                .any(|voter| voter == process.context.node.name) =>
+        {
+            "the controller does not vote; to add it, run `nearfield node update-controllers`"
+        }
         Some(_) if get_leader(process).is_none() => "the controllers have no leader",
         Some(raft) if !process.has_applied_initial_log(raft) => {
             "the controller is replaying its log"
@@ -198,6 +207,26 @@ async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failu
         cluster_id,
         is_new: cluster_id == new_id,
     })
+}
+
+/// The operator's cluster file may no longer have the leader, so a follower forwards the request.
+async fn request_voters(process: &Process, request: Request) -> Result<(), Failure> {
+    let request = RpcRequest::ChangeVoters(http::read_json(request).await?);
+    let response = match get_leader(process) {
+        Some(leader) if leader == process.context.node.name => serve_rpc(request, process).await,
+        Some(leader) => {
+            Network(process.reactor.clone())
+                .call_peer(&leader, request)
+                .await
+        }
+        None => None,
+    };
+    match response {
+        Some(RpcResponse::VotersChanged(outcome)) => {
+            outcome.map_err(|message| Failure::new(ErrorCode::Unavailable, message))
+        }
+        _ => Err(create_unavailable_failure(process)),
+    }
 }
 
 async fn initialize_raft(process: &Process) -> Result<&Raft, Failure> {

@@ -7,6 +7,7 @@
 mod api;
 mod commands;
 mod endpoint;
+mod group;
 mod process;
 mod raft;
 

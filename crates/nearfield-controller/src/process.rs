@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use nearfield_control::ClusterMap;
 use nearfield_monitor::Dashboard;
@@ -16,9 +16,9 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
 use tokio::sync::mpsc;
 
-use crate::api;
 use crate::endpoint::{ControllerEndpoint, Job, RaftAdapter};
 use crate::raft::{self, LogId, Network, Raft, Rpc, StateFile, StateMachine, Vote};
+use crate::{api, group};
 
 /// The limit on queued jobs, and on running ones.
 const MAX_JOBS: usize = 256;
@@ -30,7 +30,7 @@ pub struct Process {
     pub dashboard: Dashboard,
     /// Empty until the controller has caught up.
     pub raft: OnceCell<Raft>,
-    file: StateFile,
+    pub file: StateFile,
     /// The end of the log after the catch-up. The map is outdated until Raft has applied that far.
     initial_log_end: RefCell<Option<LogId>>,
     /// The vote that made the state machine a leader.
@@ -94,20 +94,15 @@ impl Process {
     /// Returns only if Raft fails.
     async fn run_raft(&self, trust_disk: bool) -> anyhow::Result<()> {
         let name = &self.context.node.name;
-        let mut peers = Vec::new();
-        for peer in self
-            .context
-            .config
-            .list_nodes(Role::Controller)
-            .filter(|node| node.name != *name)
-        {
+        // Each controller has dialed those that were installed before it, so every pair has a link.
+        let controllers = self.context.config.list_nodes(Role::Controller);
+        for peer in controllers.filter(|node| node.name != *name) {
             self.reactor
                 .with(|_, _, links| links.connect(&peer.name, &peer.ndn_address));
-            peers.push(peer.name.as_str());
         }
-        let network = Network(self.reactor.clone());
-        tracing::info!(?peers, trust_disk, "catching up before voting");
-        raft::catch_up_with_peers(&self.file, &network, &peers, trust_disk).await;
+        let (network, configured) = (Network(self.reactor.clone()), self.list_controllers());
+        tracing::info!(?configured, trust_disk, "catching up before voting");
+        raft::catch_up_with_peers(&self.file, &network, name, &configured, trust_disk).await;
         tracing::info!("caught up");
         self.initial_log_end
             .replace(self.file.get_state().get_last_log_id().cloned());
@@ -122,18 +117,15 @@ impl Process {
         )
         .await
         .map_err(|error| anyhow::anyhow!("cannot start Raft: {error}"))?;
-        // The catch-up counted its majority among the controllers in the cluster file.
-        let voters: BTreeSet<String> = raft
-            .with_raft_state(|state| state.membership_state.effective().voter_ids().collect())
-            .await
-            .ok()
-            .context(RAFT_STOPPED)?;
-        let controllers = self.list_controllers();
-        ensure!(
-            voters.is_empty() || voters == controllers,
-            "the cluster was bootstrapped with the controllers {voters:?}, but the cluster file lists {controllers:?}; only their addresses may change"
-        );
-        let mut metrics = self.raft.get_or_init(|| raft).server_metrics();
+        let raft = self.raft.get_or_init(|| raft);
+        tokio::select! {
+            outcome = self.follow_leadership(raft) => outcome,
+            () = group::publish_controllers(self, raft) => Ok(()),
+        }
+    }
+
+    async fn follow_leadership(&self, raft: &Raft) -> anyhow::Result<()> {
+        let mut metrics = raft.server_metrics();
         loop {
             let current = metrics.borrow_watched().clone();
             let leader_vote = (current.state == ServerState::Leader).then_some(current.vote);
@@ -149,8 +141,8 @@ impl Process {
 
     async fn run_job(&self, job: Job) {
         match (job, self.raft.get()) {
-            (Job::ServeRpc { face, id, request }, raft) => {
-                let response = Rpc::Response(id, raft::serve_rpc(*request, &self.file, raft).await);
+            (Job::ServeRpc { face, id, request }, _) => {
+                let response = Rpc::Response(id, raft::serve_rpc(*request, self).await);
                 self.reactor
                     .with(|_, _, links| links.send_message(face, Channel::Control, &response));
             }

@@ -5,6 +5,7 @@
 //! Protocol decisions belong in `nearfield-compute`, where the simulator runs them too.
 
 mod administration;
+mod controller_links;
 mod driver;
 mod kill_timer;
 mod process;

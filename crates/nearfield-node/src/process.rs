@@ -16,6 +16,7 @@ use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
 
 use crate::administration::handle_request;
+use crate::controller_links::maintain_controller_links;
 use crate::driver::{Driver, exit_process};
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, open_store};
@@ -86,13 +87,14 @@ pub(crate) async fn run_process(
         handle_request(http_context.clone(), http_reactor.clone(), request)
     })?;
     spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
+    spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
     spawn_task(forward_wall_clock(reactor.clone()));
     reactor.with(|_, _, links| {
         let routers = context
             .config
             .list_nodes(Role::ZoneRouter)
             .filter(|router| router.zone == context.node.zone);
-        for peer in context.config.list_nodes(Role::Controller).chain(routers) {
+        for peer in routers {
             links.connect(&peer.name, &peer.ndn_address);
         }
     });

@@ -17,7 +17,8 @@ use crate::message::*;
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
     pub descriptor: NodeDescriptor,
-    /// The names of the controllers. The driver keeps a connection to each.
+    /// The names of the controllers. The driver keeps a connection to each, and to each of
+    /// [`Agent::get_published_controllers`].
     pub controllers: Vec<String>,
     pub launch: Launch,
     /// The node's locks from earlier boots of this host.
@@ -68,6 +69,8 @@ pub struct Agent {
     membership: Option<(Incarnation, Arc<ClusterMap>)>,
     needs_snapshot: bool,
     map_problem: Option<String>,
+    published_controllers: ControllerSet,
+    connected_controllers: BTreeSet<String>,
     lease: Holder,
     witness: Witness,
     intent: Intent,
@@ -86,11 +89,17 @@ pub struct Agent {
 
 impl Agent {
     pub fn new(config: AgentConfig, now: Time) -> Self {
-        Self {
+        let stored_controllers = config
+            .stored_map
+            .as_ref()
+            .map(|map| map.get_controllers().clone());
+        let mut agent = Self {
             config,
             membership: None,
             needs_snapshot: false,
             map_problem: None,
+            published_controllers: ControllerSet::default(),
+            connected_controllers: BTreeSet::new(),
             lease: Holder::default(),
             witness: Witness::default(),
             intent: Intent::Serve,
@@ -103,6 +112,28 @@ impl Agent {
             steps: BTreeSet::new(),
             unsent_steps: Vec::new(),
             actions: VecDeque::new(),
+        };
+        agent.adopt_controllers(stored_controllers.unwrap_or_default());
+        agent
+    }
+
+    /// Returns the newest controllers that the node has heard of.
+    pub fn get_published_controllers(&self) -> &ControllerSet {
+        &self.published_controllers
+    }
+
+    pub fn is_connected_to_controller(&self, name: &str) -> bool {
+        self.connected_controllers.contains(name)
+    }
+
+    fn adopt_controllers(&mut self, controllers: ControllerSet) {
+        if controllers.since_version > self.published_controllers.since_version {
+            for name in controllers.addresses.keys() {
+                if self.find_controller(name).is_none() {
+                    self.config.controllers.push(name.clone());
+                }
+            }
+            self.published_controllers = controllers;
         }
     }
 
@@ -176,12 +207,14 @@ impl Agent {
     pub fn handle_peer_up(&mut self, now: Time, name: &str) {
         // Every controller checks its map against this node's, so that it is ready to lead.
         if self.find_controller(name).is_some() {
+            self.connected_controllers.insert(name.to_owned());
             self.leader_index = None;
             self.next_heartbeat_at = now;
         }
     }
 
     pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
+        self.connected_controllers.remove(name);
         if self.find_controller(name) == self.leader_index {
             self.leader_index = None;
         }
@@ -250,6 +283,7 @@ impl Agent {
                 self.exit(ExitReason::Refused(reason));
             }
             ControlMessage::MapProblem(problem) => return self.map_problem = Some(problem),
+            ControlMessage::Controllers(controllers) => return self.adopt_controllers(controllers),
             ControlMessage::RequestMap => {
                 return self.actions.push_back(AgentAction::Send {
                     to: self.config.controllers[controller_index].clone(),

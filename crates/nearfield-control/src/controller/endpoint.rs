@@ -1,6 +1,6 @@
 //! Connects a [`Controller`] to its faces and to the replicated log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_wire::{
     Channel, Endpoint, FaceId, Outbox, Packet, PacketError, Peer, Role, Time, decode_message,
@@ -47,6 +47,14 @@ impl<L: ReplicatedLog> ControllerEndpoint<L> {
     /// Returns the face that carries the messages to the peer `name`.
     pub fn find_face(&self, name: &str) -> Option<FaceId> {
         self.faces.get(name)?.last().copied()
+    }
+
+    pub fn list_connected_controllers(&self) -> BTreeSet<String> {
+        let controllers = self
+            .peers
+            .values()
+            .filter(|peer| peer.role == Role::Controller);
+        controllers.map(|peer| peer.name.clone()).collect()
     }
 
     fn dispatch_frame(&mut self, now: Time, face: FaceId, frame: &[u8]) -> Result<(), PacketError> {

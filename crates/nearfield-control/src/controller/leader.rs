@@ -1,6 +1,6 @@
 //! One term of leadership: answers the compute nodes and schedules proposals.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(super) struct Leader {
     subscribers: BTreeSet<String>,
     registrations: Registrations,
     operations: Vec<Operation>,
+    unpublished_controllers: Option<BTreeMap<String, String>>,
     /// A quorum confirmation has succeeded, so the map includes every earlier term.
     is_map_current: bool,
     /// The start of the running quorum confirmation, which is also its identifier.
@@ -53,6 +54,7 @@ impl Leader {
             subscribers: BTreeSet::new(),
             registrations: Registrations::default(),
             operations: Vec::new(),
+            unpublished_controllers: None,
             is_map_current: false,
             confirming_since: None,
             next_confirmation_at: now,
@@ -73,6 +75,11 @@ impl Leader {
     pub fn submit_operation(&mut self, now: Time, operation: Operation) {
         self.operations.retain(|queued| *queued != operation);
         self.operations.push(operation);
+        self.schedule_plan(now);
+    }
+
+    pub fn publish_controllers(&mut self, now: Time, addresses: BTreeMap<String, String>) {
+        self.unpublished_controllers = Some(addresses);
         self.schedule_plan(now);
     }
 
@@ -214,7 +221,7 @@ impl Leader {
             let mut draft = Draft::new(map);
             match find_problem() {
                 None => self.plan_changes(now, settings, &mut draft),
-                // Only an operator's removals can lower the number of nodes to hear from.
+                // The nodes may not know this controller's address yet, or be lost for good.
                 Some(MapProblem::Unconfirmed { .. }) => self.apply_operations(&mut draft),
                 Some(_) => self.operations.clear(),
             }
@@ -251,6 +258,9 @@ impl Leader {
     }
 
     fn apply_operations(&mut self, draft: &mut Draft) {
+        if let Some(addresses) = self.unpublished_controllers.take() {
+            draft.set_controllers(addresses);
+        }
         self.operations
             .drain(..)
             .for_each(|operation| operation.apply_to(draft));
@@ -262,9 +272,24 @@ impl Leader {
         if self.registrations.plan_incarnations(now, draft) {
             self.schedule_plan(self.registrations.get_next_batch_time());
         }
+        let confirmed_dead =
+            Vec::from_iter(
+                self.operations
+                    .iter()
+                    .filter_map(|operation| match operation {
+                        Operation::ConfirmDead { node } => Some(map.find_node(node)?.id),
+                        _ => None,
+                    }),
+            );
         self.apply_operations(draft);
         self.observations.refresh(now, map);
-        incarnations::update_liveness(now, &self.observations, &self.grantor, draft);
+        incarnations::update_liveness(
+            now,
+            &self.observations,
+            &self.grantor,
+            &confirmed_dead,
+            draft,
+        );
         witnesses::assign_witnesses(&self.grantor, draft);
         self.reconfigurator.plan_copysets(
             &Context {

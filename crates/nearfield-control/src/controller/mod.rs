@@ -19,7 +19,7 @@ mod registrations;
 mod verification;
 mod witnesses;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
@@ -33,7 +33,9 @@ pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
 pub use self::verification::MapProblem;
 use self::verification::Verification;
-use crate::{BranchId, ClusterMap, ControlMessage, ControlSettings, MapDelta, MapPosition};
+use crate::{
+    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, MapDelta, MapPosition,
+};
 
 /// An entry of the replicated log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +156,7 @@ impl Controller {
         if !command.apply_to(&mut self.map) {
             return;
         }
+        self.announce_controllers(previous_map.as_deref());
         match (
             command,
             &mut self.leader,
@@ -169,7 +172,8 @@ impl Controller {
 
     /// Replaces the map with a snapshot of the log.
     pub fn handle_snapshot(&mut self, now: Time, map: Option<Arc<ClusterMap>>) {
-        self.map = map;
+        let previous_map = std::mem::replace(&mut self.map, map);
+        self.announce_controllers(previous_map.as_deref());
         self.handle_leadership(now, self.is_leader());
     }
 
@@ -183,6 +187,10 @@ impl Controller {
 
     pub fn handle_peer_up(&mut self, _now: Time, name: &str) {
         self.peers.insert(name.to_owned());
+        if let Some(controllers) = self.find_new_controllers(None) {
+            self.actions
+                .send(name, ControlMessage::Controllers(controllers));
+        }
     }
 
     pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
@@ -258,6 +266,15 @@ impl Controller {
         Ok(())
     }
 
+    /// Asks a leader to record the voters' `addresses` in the map. A change of leader may lose it.
+    pub fn publish_controllers(&mut self, now: Time, addresses: BTreeMap<String, String>) {
+        if let (Some(leader), Some(map)) = (&mut self.leader, &self.map)
+            && map.get_controllers().addresses != addresses
+        {
+            leader.publish_controllers(now, addresses);
+        }
+    }
+
     /// Returns why this controller would not act on its map. A follower's map may merely lag.
     pub fn find_map_problem(&self) -> Option<MapProblem> {
         self.verification.find_problem(self.map.as_deref())
@@ -312,6 +329,21 @@ impl Controller {
 
     pub fn poll_action(&mut self) -> Option<ControllerAction> {
         self.actions.0.pop_front()
+    }
+
+    fn find_new_controllers(&self, previous_map: Option<&ClusterMap>) -> Option<ControllerSet> {
+        let controllers = self.map.as_ref()?.get_controllers();
+        let previous_version = previous_map.map_or(0, |map| map.get_controllers().since_version);
+        (controllers.since_version != previous_version).then(|| controllers.clone())
+    }
+
+    fn announce_controllers(&mut self, previous_map: Option<&ClusterMap>) {
+        if let Some(controllers) = self.find_new_controllers(previous_map) {
+            for name in &self.peers {
+                self.actions
+                    .send(name, ControlMessage::Controllers(controllers.clone()));
+            }
+        }
     }
 
     fn announce_leadership(&mut self) {

@@ -89,6 +89,15 @@ impl<'a> Draft<'a> {
         self.map.rebuild_shard_index();
     }
 
+    pub fn set_controllers(&mut self, addresses: BTreeMap<String, String>) {
+        if addresses != self.map.controllers.addresses {
+            self.map.controllers = ControllerSet {
+                since_version: self.map.version,
+                addresses,
+            };
+        }
+    }
+
     pub fn set_active_version(&mut self, function: &str, version: &str) {
         self.map
             .active_versions
@@ -104,12 +113,15 @@ impl<'a> Draft<'a> {
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
             branch,
+            controllers: Some(self.map.controllers).filter(|set| *set != self.base.controllers),
             nodes: select_changed(&self.base.nodes, self.map.nodes),
             copysets: select_changed(&self.base.copysets, self.map.copysets),
             active_versions: self.map.active_versions,
         };
-        let is_empty =
-            delta.nodes.is_empty() && delta.copysets.is_empty() && delta.active_versions.is_empty();
+        let is_empty = delta.controllers.is_none()
+            && delta.nodes.is_empty()
+            && delta.copysets.is_empty()
+            && delta.active_versions.is_empty();
         (!is_empty).then_some(delta)
     }
 }

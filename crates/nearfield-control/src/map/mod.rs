@@ -1,5 +1,6 @@
 //! The cluster map, which the controllers own and every compute node follows.
 
+mod controllers;
 mod copyset;
 mod draft;
 mod lineage;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use controllers::ControllerSet;
 pub use copyset::*;
 pub(crate) use draft::Draft;
 use lineage::Lineage;
@@ -63,6 +65,8 @@ pub struct MapDelta {
     pub parent_branch: BranchId,
     #[serde(default)]
     pub branch: BranchId,
+    #[serde(default)]
+    pub controllers: Option<ControllerSet>,
     pub nodes: Vec<Arc<Node>>,
     pub copysets: Vec<Arc<Copyset>>,
     pub active_versions: BTreeMap<String, String>,
@@ -77,6 +81,8 @@ pub struct ClusterMap {
     version: u64,
     #[serde(default)]
     lineage: Lineage,
+    #[serde(default)]
+    controllers: ControllerSet,
     copyset_width: usize,
     nodes: Vec<Arc<Node>>,
     copysets: Vec<Arc<Copyset>>,
@@ -105,6 +111,7 @@ impl ClusterMap {
             cluster_id,
             version: 1,
             lineage: Lineage::default(),
+            controllers: ControllerSet::default(),
             copyset_width,
             nodes,
             copysets,
@@ -171,6 +178,10 @@ impl ClusterMap {
         position.cluster_id == self.cluster_id
             && !self.descends_from(position)
             && Rule::CheckMapLineage.is_enforced()
+    }
+
+    pub fn get_controllers(&self) -> &ControllerSet {
+        &self.controllers
     }
 
     pub fn get_copyset_width(&self) -> usize {
@@ -315,6 +326,9 @@ impl ClusterMap {
         }
         self.version = delta.version;
         self.lineage.append_version(delta.version, delta.branch);
+        if let Some(controllers) = &delta.controllers {
+            self.controllers = controllers.clone();
+        }
         for node in &delta.nodes {
             replace_or_push(&mut self.nodes, node.id.0, node);
         }

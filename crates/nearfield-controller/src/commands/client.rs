@@ -10,7 +10,9 @@ use nearfield_server::{AdminClient, AdminError};
 use nearfield_wire::{ErrorCode, Role};
 use tokio::time::{Instant, sleep};
 
-use crate::api::{BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH};
+use crate::api::{
+    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
+};
 
 /// Covers a restart of the controllers, their catch-up and an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -84,15 +86,48 @@ impl ControllerClient {
         has_committed: impl Fn(&ClusterMap) -> bool,
     ) -> anyhow::Result<()> {
         while !has_committed(&self.read_map().await?) {
-            self.ask_leader::<()>(async |controller| {
-                self.admin
-                    .post_json(controller, OPERATIONS_PATH, operation)
-                    .await
-            })
-            .await?;
-            sleep(POLL_INTERVAL).await;
+            self.submit_operation(operation).await?;
         }
         Ok(())
+    }
+
+    /// Submits `operation` once, and leaves it time to commit.
+    pub(super) async fn submit_operation(&self, operation: &Operation) -> anyhow::Result<()> {
+        self.ask_leader::<()>(async |controller| {
+            self.admin
+                .post_json(controller, OPERATIONS_PATH, operation)
+                .await
+        })
+        .await?;
+        sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+
+    /// Makes the cluster file's controllers the voters, and waits until the map publishes them.
+    pub async fn update_controllers(&self) -> anyhow::Result<Vec<String>> {
+        let controllers = self.config.list_nodes(Role::Controller);
+        let mut names = Vec::from_iter(controllers.map(|node| node.name.clone()));
+        names.sort_unstable();
+        self.ask_leader::<()>(async |controller| {
+            self.admin
+                .clone()
+                .with_timeout(LEADER_TIMEOUT)
+                .post_json(controller, VOTERS_PATH, &names)
+                .await
+        })
+        .await?;
+        while !self
+            .read_map()
+            .await?
+            .get_controllers()
+            .addresses
+            .keys()
+            .eq(&names)
+        {
+            self.report_and_wait("waiting for the map to publish the controllers".into())
+                .await;
+        }
+        Ok(names)
     }
 
     /// Prints what a command is waiting for, if that has changed, and waits for the next poll.

@@ -37,7 +37,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Drain or remove a compute node
+    /// Drain or remove a compute node, or change the controllers
     #[command(subcommand)]
     Node(NodeCommand),
     /// Switch a function's version
@@ -57,6 +57,8 @@ pub enum Command {
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
+    /// Make the controllers in the cluster file the voting ones; new ones must be running
+    UpdateControllers(ClusterArguments),
     /// Let a node finish its work, move its shards and exit; it serves again when restarted
     Drain {
         /// Name of the compute node
@@ -130,6 +132,14 @@ impl Command {
                 };
                 Ok(format!("cluster {} {state}", response.cluster_id))
             }),
+            Self::Node(NodeCommand::UpdateControllers(cluster)) => {
+                run_with_client(&cluster, async |client| {
+                    Ok(format!(
+                        "the controllers are {}",
+                        client.update_controllers().await?.join(", ")
+                    ))
+                })
+            }
             Self::Node(NodeCommand::Drain { node, cluster }) => {
                 run_with_client(&cluster, async |client| {
                     Ok(match client.drain_node(&node).await? {

@@ -36,8 +36,14 @@ impl ControllerClient {
 
     /// Declares the evicting incarnations of the node `name` dead, and returns their number.
     pub async fn confirm_node_dead(&self, name: &str) -> anyhow::Result<usize> {
+        // While most nodes are silent, only this request evicts one.
+        let operation = Operation::ConfirmDead {
+            node: name.to_owned(),
+        };
+        let earlier_map = self.read_map().await?;
+        self.submit_operation(&operation).await?;
         let map = self.read_map().await?;
-        let incarnations = find_node(&map, name)?
+        let incarnations = find_node(&earlier_map, name)?
             .records
             .iter()
             .map(|record| record.incarnation);
@@ -46,13 +52,7 @@ impl ControllerClient {
             .collect();
         let are_dead =
             |map: &ClusterMap| evicting.iter().all(|incarnation| map.is_dead(*incarnation));
-        self.commit_operation(
-            &Operation::ConfirmDead {
-                node: name.to_owned(),
-            },
-            are_dead,
-        )
-        .await?;
+        self.commit_operation(&operation, are_dead).await?;
         Ok(evicting.len())
     }
 

@@ -5,6 +5,7 @@
 //! controller was ever part of, so the highest vote and the newest log in it cover every vote that
 //! elected a leader and every entry that committed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -18,38 +19,58 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// forgotten. Within this time the others either receive that entry or elect another leader.
 const SILENT_PEER_DELAY: Duration = Duration::from_secs(5);
 
-/// Returns once `file` holds the merged state of enough of `peers`. With `trust_disk`, the operator
-/// vouches for this controller's disk, which then counts toward the majority.
+/// Returns once `file` holds the merged state of enough voters. Until there are any, those are the
+/// `configured` controllers. With `trust_disk`, the operator vouches for the disk of this controller,
+/// `name`, which then counts toward the majority.
 pub async fn catch_up_with_peers(
     file: &StateFile,
     network: &Network,
-    peers: &[&str],
+    name: &str,
+    configured: &BTreeSet<String>,
     trust_disk: bool,
 ) {
     let mut majority_since = None;
     loop {
-        let responses = join_all(
-            peers
-                .iter()
-                .map(|peer| network.call_peer(peer, RpcRequest::ReadState)),
-        )
-        .await;
-        let states: Vec<RaftState> = responses
-            .into_iter()
-            .filter_map(|response| match response {
-                Some(RpcResponse::State(state)) => Some(*state),
+        // The group may have changed since the cluster file and the disk were written.
+        let peers = network.list_connected_controllers();
+        let responses = peers.iter().map(async |peer| {
+            match network.call_peer(peer, RpcRequest::ReadState).await? {
+                RpcResponse::State(state) => Some((peer.as_str(), *state)),
                 _ => None,
+            }
+        });
+        let mut states = BTreeMap::from_iter(join_all(responses).await.into_iter().flatten());
+        let own = file.get_state().clone();
+        let mut merged = own.clone();
+        states
+            .values()
+            .for_each(|state| merge_state(&mut merged, state.clone()));
+        let voter_sets = match merged.list_voter_sets() {
+            [] => std::slice::from_ref(configured),
+            voter_sets => voter_sets,
+        };
+        let is_complete = (voter_sets.iter().flatten())
+            .all(|voter| voter == name || states.contains_key(voter.as_str()));
+        let may_resume_term = is_complete && own.vote == merged.vote;
+        states.extend(trust_disk.then_some((name, own)));
+        majority_since = (voter_sets.iter())
+            .all(|voters| {
+                has_majority(
+                    voters.iter().filter_map(|voter| states.get(voter.as_str())),
+                    voters.len(),
+                )
             })
-            .collect();
-        let trusted_state = trust_disk.then(|| file.get_state().clone());
-        majority_since = has_majority(states.iter().chain(&trusted_state), peers.len() + 1)
             .then(|| majority_since.unwrap_or_else(Instant::now));
-        if states.len() == peers.len()
-            || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY)
-        {
-            return file
-                .update_state(|own| states.into_iter().for_each(|state| merge_state(own, state)))
-                .await;
+        if is_complete || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY) {
+            // A former leader would otherwise lead at once, and could reuse a log position of its term.
+            if let Some(vote) = merged
+                .vote
+                .as_mut()
+                .filter(|vote| vote.leader_id.node_id == name)
+            {
+                vote.committed &= may_resume_term;
+            }
+            return file.update_state(|state| *state = merged).await;
         }
         sleep(RETRY_INTERVAL).await;
     }

@@ -1,5 +1,6 @@
 //! Remote procedure calls between controllers, on the control channel of their links.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_server::Reactor;
@@ -12,8 +13,10 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
 use super::state_file::RaftState;
-use super::{LogId, Raft, Snapshot, SnapshotData, SnapshotMeta, StateFile, Types, Vote};
+use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 use crate::endpoint::ControllerEndpoint;
+use crate::group::change_voters;
+use crate::process::Process;
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -27,6 +30,9 @@ pub enum Rpc {
 #[derive(Serialize, Deserialize)]
 pub enum RpcRequest {
     ReadState,
+    ReadAddress,
+    /// Forwards an operator's request to the leader.
+    ChangeVoters(BTreeSet<String>),
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -36,6 +42,8 @@ pub enum RpcRequest {
 #[derive(Serialize, Deserialize)]
 pub enum RpcResponse {
     State(Box<RaftState>),
+    Address(String),
+    VotersChanged(Result<(), String>),
     Appended(Option<LogId>),
     AppendConflict(LogId),
     HigherVote(Vote),
@@ -43,14 +51,19 @@ pub enum RpcResponse {
     InstallSnapshot(SnapshotResponse<Types>),
 }
 
-/// Answers a peer's request. `raft` is `None` until this controller has caught up.
-pub async fn serve_rpc(
-    request: RpcRequest,
-    file: &StateFile,
-    raft: Option<&Raft>,
-) -> Option<RpcResponse> {
+/// Answers a peer's request. Until this controller has caught up, it only shows its state.
+pub async fn serve_rpc(request: RpcRequest, process: &Process) -> Option<RpcResponse> {
+    let (file, raft) = (&process.file, process.raft.get());
     Some(match request {
         RpcRequest::ReadState => RpcResponse::State(Box::new(file.get_state().clone())),
+        RpcRequest::ReadAddress => {
+            raft.map(|_| RpcResponse::Address(process.context.node.ndn_address.clone()))?
+        }
+        RpcRequest::ChangeVoters(names) => {
+            let raft = raft.filter(|raft| raft.is_leader())?;
+            let outcome = change_voters(process, raft, names).await;
+            RpcResponse::VotersChanged(outcome.map_err(|error| error.to_string()))
+        }
         RpcRequest::Append(request) => match raft?.append_entries(request).await.ok()? {
             Ok(matched) => RpcResponse::Appended(matched),
             Err(AppendError::Conflict { log_id, .. }) => RpcResponse::AppendConflict(log_id),
@@ -71,6 +84,11 @@ pub async fn serve_rpc(
 pub struct Network(pub Reactor<ControllerEndpoint>);
 
 impl Network {
+    pub fn list_connected_controllers(&self) -> BTreeSet<String> {
+        self.0
+            .inspect(|endpoint| endpoint.list_connected_controllers())
+    }
+
     /// Returns `None` if the controller named `peer` gives no answer.
     pub async fn call_peer(&self, peer: &str, request: RpcRequest) -> Option<RpcResponse> {
         let response = self.0.with(|endpoint, _, links| {

@@ -4,13 +4,14 @@
 //! `#[serde(default)]`; any other change needs a new format version and a migration.
 
 use std::cell::{Ref, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Mutex;
@@ -38,6 +39,22 @@ pub struct RaftState {
 }
 
 impl RaftState {
+    /// Returns the voters of the latest membership: two sets during a change, and none before bootstrap.
+    pub fn list_voter_sets(&self) -> &[BTreeSet<String>] {
+        let snapshot = self.snapshot.as_ref().map(|(meta, _)| meta);
+        let snapshot_index = snapshot.and_then(|meta| Some(meta.last_log_id.as_ref()?.index));
+        let entries = self.entries.values().rev();
+        let logged = entries
+            .take_while(|entry| Some(entry.log_id.index) > snapshot_index)
+            .find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership) => Some(membership),
+                _ => None,
+            });
+        logged
+            .or(snapshot.map(|meta| meta.last_membership.membership()))
+            .map_or(&[], |membership| membership.get_joint_config())
+    }
+
     pub fn get_last_log_id(&self) -> Option<&LogId> {
         self.entries
             .values()
@@ -121,7 +138,6 @@ fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
 #[cfg(test)]
 mod tests {
     use nearfield_control::ClusterMap;
-    use openraft::EntryPayload;
 
     use super::*;
 
