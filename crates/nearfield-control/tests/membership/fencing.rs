@@ -113,3 +113,21 @@ fn nodes_lost_with_their_witnesses_wait_for_the_operator() {
     });
     cluster.run_until_healthy(seconds(1));
 }
+
+#[test]
+fn a_leader_that_hears_only_a_minority_evicts_only_on_the_operators_word() {
+    let mut cluster = Cluster::start(9, 3);
+    (1..9).for_each(|index| cluster.hosts[index].side = 1);
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.count_claiming_hosts(), 9);
+    assert_eq!(cluster.get_map().count_under_replicated_shards(), 0);
+
+    cluster.stop_hosts(&[8]);
+    let operation = Operation::ConfirmDead { node: "8".into() };
+    for _ in 0..2 {
+        cluster.submit_operation(operation.clone()).unwrap();
+        cluster.run_for(seconds(1));
+    }
+    assert!(cluster.is_dead(8));
+    assert_eq!(cluster.get_map().iter_records().count(), 8);
+}

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use nearfield_wire::Outbox;
 use tokio::time::{Instant, sleep};
 
 use super::state_file::RaftState;
@@ -45,6 +46,15 @@ pub async fn catch_up_with_peers(
         states
             .values()
             .for_each(|state| merge_state(&mut merged, state.clone()));
+        for (peer, address) in merged
+            .compute_latest_map()
+            .iter()
+            .flat_map(|map| &map.get_controllers().addresses)
+        {
+            if !configured.contains(peer) {
+                network.0.with(|_, _, links| links.connect(peer, address));
+            }
+        }
         let voter_sets = match merged.list_voter_sets() {
             [] => std::slice::from_ref(configured),
             voter_sets => voter_sets,

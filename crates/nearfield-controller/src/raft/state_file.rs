@@ -39,6 +39,17 @@ pub struct RaftState {
 }
 
 impl RaftState {
+    /// Applies the whole log to the snapshot, whether it has committed or not.
+    pub fn compute_latest_map(&self) -> SnapshotData {
+        let mut map = self.snapshot.clone().and_then(|(_, map)| map);
+        for entry in self.entries.values() {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                command.apply_to(&mut map);
+            }
+        }
+        map
+    }
+
     /// Returns the voters of the latest membership: two sets during a change, and none before bootstrap.
     pub fn list_voter_sets(&self) -> &[BTreeSet<String>] {
         let snapshot = self.snapshot.as_ref().map(|(meta, _)| meta);
@@ -141,15 +152,11 @@ mod tests {
 
     use super::*;
 
-    /// Applies the log in `directory` to its snapshot.
     fn read_latest_map(directory: &Path) -> ClusterMap {
-        let state = StateFile::open(directory).unwrap().get_state().clone();
-        let (_, mut map) = state.snapshot.unwrap();
-        for entry in state.entries.values() {
-            if let EntryPayload::Normal(command) = &entry.payload {
-                command.apply_to(&mut map);
-            }
-        }
+        let map = StateFile::open(directory)
+            .unwrap()
+            .get_state()
+            .compute_latest_map();
         (*map.unwrap()).clone()
     }
 

@@ -1,5 +1,6 @@
 //! Changes the membership of a cluster of real processes under load.
 
+mod controller_replacement;
 mod controllers;
 mod lineage;
 mod load;
