@@ -18,8 +18,8 @@ mod settings;
 pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
 pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
 pub use controller::{
-    Command, Controller, ControllerAction, ControllerEndpoint, MapProblem, Operation,
-    OperationError, RecoveryError, ReplicatedLog,
+    Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
+    Operation, OperationError, RecoveryError, ReplicatedLog,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::*;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{
-    ClusterId, ClusterMap, ControllerSet, HostLockId, Incarnation, Launch, MapDelta, MapPosition,
-    NodeDescriptor, Step,
+    ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation, Launch,
+    MapDelta, MapPosition, NodeDescriptor, Step,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -37,6 +37,15 @@ pub struct MapReport {
     pub incarnation: Option<Incarnation>,
     /// The node's map, or before its registration the one on its disk.
     pub map: Option<Arc<ClusterMap>>,
+}
+
+/// A version in a node's own functions file that the map lacks, or has with other settings.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionProposal {
+    pub function: String,
+    pub version: FunctionVersion,
+    /// It is the function's first version in the file, and becomes active if none is.
+    pub is_default: bool,
 }
 
 /// What an incarnation asks the controllers to do with it.
@@ -87,6 +96,8 @@ pub enum ControlMessage {
         steps: Vec<Step>,
     },
     MapReport(MapReport),
+    /// Follows each heartbeat while the list is not empty.
+    Proposals(Vec<VersionProposal>),
 
     // From a controller to a compute node.
     /// The sender has become the leader.

@@ -48,6 +48,9 @@ impl Agent {
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
         })));
+        if !self.proposals.is_empty() {
+            self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));
+        }
         for node in get_witnesses(&map, holder)
             .iter()
             .filter_map(|witness| map.get_node(witness.node))

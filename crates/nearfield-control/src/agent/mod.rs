@@ -84,6 +84,7 @@ pub struct Agent {
     next_heartbeat_at: Time,
     steps: BTreeSet<Step>,
     unsent_steps: Vec<Step>,
+    proposals: Vec<VersionProposal>,
     actions: VecDeque<AgentAction>,
 }
 
@@ -111,6 +112,7 @@ impl Agent {
             next_heartbeat_at: now,
             steps: BTreeSet::new(),
             unsent_steps: Vec::new(),
+            proposals: Vec::new(),
             actions: VecDeque::new(),
         };
         agent.adopt_controllers(stored_controllers.unwrap_or_default());
@@ -201,6 +203,14 @@ impl Agent {
     pub fn report_step(&mut self, step: Step) {
         if self.steps.insert(step) {
             self.unsent_steps.push(step);
+        }
+    }
+
+    /// Sets the function versions that this node asks the controllers to pin.
+    pub fn set_proposals(&mut self, proposals: Vec<VersionProposal>) {
+        if self.proposals != proposals {
+            self.proposals = proposals.clone();
+            self.send_to_leader(ControlMessage::Proposals(proposals));
         }
     }
 

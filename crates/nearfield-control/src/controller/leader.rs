@@ -7,6 +7,7 @@ use std::time::Duration;
 use nearfield_wire::Time;
 
 use super::observations::Observations;
+use super::proposals::Proposals;
 use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
 use super::registrations::Registrations;
@@ -34,6 +35,7 @@ pub(super) struct Leader {
     subscribers: BTreeSet<String>,
     registrations: Registrations,
     operations: Vec<Operation>,
+    proposals: Proposals,
     unpublished_controllers: Option<BTreeMap<String, String>>,
     /// A quorum confirmation has succeeded, so the map includes every earlier term.
     is_map_current: bool,
@@ -54,6 +56,7 @@ impl Leader {
             subscribers: BTreeSet::new(),
             registrations: Registrations::default(),
             operations: Vec::new(),
+            proposals: Proposals::default(),
             unpublished_controllers: None,
             is_map_current: false,
             confirming_since: None,
@@ -114,6 +117,12 @@ impl Leader {
                     out.send(from, ControlMessage::Snapshot(Arc::clone(map)));
                 }
                 self.handle_heartbeat(now, &heartbeat, map);
+            }
+            ControlMessage::Proposals(proposals) if map.find_node(from).is_some() => {
+                let have_changed = self.proposals.record_proposals(now, from, proposals);
+                if have_changed {
+                    self.schedule_plan(now);
+                }
             }
             ControlMessage::Steps { reporter, steps } if is_sender(reporter) => {
                 self.reconfigurator.record_steps(reporter, &steps, map);
@@ -281,6 +290,7 @@ impl Leader {
                         _ => None,
                     }),
             );
+        self.proposals.plan_versions(now, draft);
         self.apply_operations(draft);
         self.observations.refresh(now, map);
         incarnations::update_liveness(

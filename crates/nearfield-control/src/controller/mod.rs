@@ -7,12 +7,14 @@
 mod balancer;
 mod drain;
 mod endpoint;
+mod functions;
 mod incarnations;
 mod leader;
 mod map_recovery;
 mod members;
 mod observations;
 mod operation;
+mod proposals;
 mod reconfiguration;
 mod recovery;
 mod registrations;
@@ -27,6 +29,7 @@ use nearfield_wire::Time;
 use serde::{Deserialize, Serialize};
 
 pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
+pub use self::functions::FunctionChange;
 use self::leader::Leader;
 use self::map_recovery::MapRecovery;
 pub use self::map_recovery::RecoveryError;

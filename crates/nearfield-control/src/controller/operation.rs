@@ -2,29 +2,25 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::FunctionChange;
 use crate::map::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Operation {
     /// Drains the node's current incarnation. The next one serves again.
-    Drain {
-        node: String,
-    },
+    Drain { node: String },
     /// Drains the node, or replaces it at once if it is down, and gives it no shards again. With
     /// `force`, no shard waits for its disk and its lease runs out without its witnesses' consent.
-    Remove {
-        node: String,
-        force: bool,
-    },
+    Remove { node: String, force: bool },
     /// Declares the node's evicting incarnations dead on the operator's word, for a machine that was
     /// lost together with its witnesses.
-    ConfirmDead {
-        node: String,
-    },
-    Activate {
+    ConfirmDead { node: String },
+    /// Sends all of the function's requests to `version`.
+    Activate { function: String, version: String },
+    ChangeFunction {
         function: String,
-        version: String,
+        change: FunctionChange,
     },
 }
 
@@ -36,6 +32,8 @@ pub enum OperationError {
     MapProblem(super::MapProblem),
     #[error("the cluster map has no compute node named {0:?}")]
     UnknownNode(String),
+    #[error("{0}")]
+    Function(String),
     #[error(
         "saving a result takes {QUORUM} compute nodes, but only {remaining_count} would remain without {node}"
     )]
@@ -47,8 +45,21 @@ pub enum OperationError {
 
 impl Operation {
     pub(super) fn validate(&self, map: &ClusterMap) -> Result<(), OperationError> {
-        let (Self::Drain { node: name } | Self::Remove { node: name, .. }) = self else {
-            return Ok(());
+        let name = match self {
+            Self::Drain { node } | Self::Remove { node, .. } => node,
+            Self::Activate { function, version } if map.get_functions().contains_key(function) => {
+                return map
+                    .require_published(function, version)
+                    .map(drop)
+                    .map_err(OperationError::Function);
+            }
+            Self::ChangeFunction { function, change } => {
+                return change
+                    .apply_to(map, function)
+                    .map(drop)
+                    .map_err(OperationError::Function);
+            }
+            _ => return Ok(()),
         };
         let node = map
             .find_node(name)
@@ -76,8 +87,13 @@ impl Operation {
     /// Does nothing if the map has changed so that the operation is no longer valid.
     pub(super) fn apply_to(&self, draft: &mut Draft) {
         let (name, state, liveness) = match self {
+            Self::Activate { .. } if self.validate(draft).is_err() => return,
             Self::Activate { function, version } => {
-                return draft.set_active_version(function, version);
+                draft.set_active_version(function, version);
+                return FunctionChange::SetCanary(None).apply_to_draft(draft, function);
+            }
+            Self::ChangeFunction { function, change } => {
+                return change.apply_to_draft(draft, function);
             }
             Self::ConfirmDead { node } => {
                 let records = draft

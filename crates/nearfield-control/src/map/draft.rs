@@ -104,11 +104,19 @@ impl<'a> Draft<'a> {
             .insert(function.to_owned(), version.to_owned());
     }
 
+    pub fn set_function(&mut self, name: &str, function: Function) {
+        self.map
+            .functions
+            .insert(name.to_owned(), Arc::new(function));
+    }
+
     /// Returns the edits, or `None` if they changed nothing.
     pub fn into_delta(mut self, branch: BranchId) -> Option<MapDelta> {
         self.map
             .active_versions
             .retain(|name, version| self.base.active_versions.get(name) != Some(version));
+        (self.map.functions)
+            .retain(|name, function| self.base.functions.get(name) != Some(function));
         let delta = MapDelta {
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
@@ -117,11 +125,13 @@ impl<'a> Draft<'a> {
             nodes: select_changed(&self.base.nodes, self.map.nodes),
             copysets: select_changed(&self.base.copysets, self.map.copysets),
             active_versions: self.map.active_versions,
+            functions: self.map.functions,
         };
         let is_empty = delta.controllers.is_none()
             && delta.nodes.is_empty()
             && delta.copysets.is_empty()
-            && delta.active_versions.is_empty();
+            && delta.active_versions.is_empty()
+            && delta.functions.is_empty();
         (!is_empty).then_some(delta)
     }
 }

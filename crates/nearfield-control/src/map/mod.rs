@@ -3,6 +3,7 @@
 mod controllers;
 mod copyset;
 mod draft;
+mod function;
 mod lineage;
 mod node;
 mod rebuild;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use controllers::ControllerSet;
 pub use copyset::*;
 pub(crate) use draft::Draft;
+pub use function::*;
 use lineage::Lineage;
 pub use lineage::{BranchId, MapPosition};
 pub use nearfield_wire::limits::SHARD_COUNT;
@@ -70,9 +72,11 @@ pub struct MapDelta {
     pub nodes: Vec<Arc<Node>>,
     pub copysets: Vec<Arc<Copyset>>,
     pub active_versions: BTreeMap<String, String>,
+    #[serde(default)]
+    pub functions: BTreeMap<String, Arc<Function>>,
 }
 
-/// Incarnations, shard configurations and active function versions.
+/// Incarnations, shard configurations and function versions.
 ///
 /// Disks hold it as JSON, so a new field of this or any contained type needs `#[serde(default)]`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,6 +93,8 @@ pub struct ClusterMap {
     /// The first shard of each copyset, in ascending order.
     shard_index: Vec<(u16, CopysetId)>,
     active_versions: BTreeMap<String, String>,
+    #[serde(default)]
+    functions: BTreeMap<String, Arc<Function>>,
 }
 
 impl ClusterMap {
@@ -117,6 +123,7 @@ impl ClusterMap {
             copysets,
             shard_index: Vec::new(),
             active_versions: BTreeMap::new(),
+            functions: BTreeMap::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -293,8 +300,7 @@ impl ClusterMap {
             .sum()
     }
 
-    /// Returns the version that an operator activated, by function name. A function without an
-    /// entry uses the version in the cluster file.
+    /// Returns the version that was activated last, by function name. It may have been retired.
     pub fn get_active_versions(&self) -> &BTreeMap<String, String> {
         &self.active_versions
     }
@@ -339,6 +345,7 @@ impl ClusterMap {
             self.rebuild_shard_index();
         }
         self.active_versions.extend(delta.active_versions.clone());
+        self.functions.extend(delta.functions.clone());
         Ok(())
     }
 

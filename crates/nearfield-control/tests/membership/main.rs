@@ -3,6 +3,7 @@
 mod churn;
 mod cluster;
 mod fencing;
+mod functions;
 mod lineage;
 mod placement;
 mod recovery;

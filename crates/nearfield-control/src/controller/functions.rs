@@ -1,0 +1,139 @@
+//! An operator's changes to the functions in the map.
+
+use nearfield_wire::Sha256Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::map::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FunctionChange {
+    /// Adds a version, brings a retired one back, or changes the settings of a published one.
+    Deploy(Box<FunctionVersion>),
+    /// Lets a staged version take requests.
+    Publish {
+        version: String,
+        digest: Sha256Digest,
+    },
+    /// Takes back a staged version.
+    Discard {
+        version: String,
+        digest: Sha256Digest,
+    },
+    SetCanary(Option<Canary>),
+    /// With `force`, the version may be the active one, and the function then has none.
+    Retire {
+        version: String,
+        force: bool,
+    },
+}
+
+impl FunctionChange {
+    /// Returns the function `name` of `map` after the change, or why the change is refused. A change
+    /// that has been made already leaves the function as it is.
+    pub fn apply_to(&self, map: &ClusterMap, name: &str) -> Result<Function, String> {
+        let function = map.get_functions().get(name);
+        let mut function = function.map_or_else(Function::default, |found| Function::clone(found));
+        let active_version = map.find_active_version(name).map(|active| &active.version);
+        match self {
+            Self::Deploy(version) => deploy_version(&mut function, name, version)?,
+            Self::Publish { version, digest } => {
+                let existing = edit_version(&mut function, name, version)?;
+                if existing.digest != *digest || existing.state == VersionState::Retired {
+                    return Err(format!(
+                        "another command has replaced or retired version {version:?} of {name}"
+                    ));
+                }
+                existing.state = VersionState::Published;
+            }
+            Self::Discard { version, digest } => function.versions.retain_mut(|other| {
+                let is_named = other.version == *version && other.digest == *digest;
+                if is_named && other.state == VersionState::Restaged {
+                    retire_version(other);
+                }
+                !is_named || other.state != VersionState::Staged
+            }),
+            Self::SetCanary(canary) => {
+                if let Some(Canary { version, .. }) = canary {
+                    map.require_published(name, version)?;
+                    if active_version.is_none_or(|active| active == version) {
+                        return Err(format!(
+                            "a share of {name} needs another version than {version:?} to be active"
+                        ));
+                    }
+                }
+                function.canary.clone_from(canary);
+            }
+            Self::Retire { version, force } => {
+                let is_active = active_version == Some(version);
+                if is_active && !force {
+                    return Err(format!(
+                        "version {version:?} of {name} is active; activate another first, or pass --force to remove the function"
+                    ));
+                }
+                function
+                    .canary
+                    .take_if(|canary| is_active || canary.version == *version);
+                retire_version(edit_version(&mut function, name, version)?);
+            }
+        }
+        Ok(function)
+    }
+
+    /// Does nothing if the change is refused, or would leave a new function without a version.
+    pub(super) fn apply_to_draft(&self, draft: &mut Draft, name: &str) {
+        if let Ok(function) = self.apply_to(draft, name)
+            && (!function.versions.is_empty() || draft.get_functions().contains_key(name))
+        {
+            draft.set_function(name, function);
+        }
+    }
+}
+
+fn edit_version<'a>(
+    function: &'a mut Function,
+    name: &str,
+    version: &str,
+) -> Result<&'a mut FunctionVersion, String> {
+    (function.versions.iter_mut())
+        .find(|other| other.version == version)
+        .ok_or_else(|| format!("{name} has no version {version:?}"))
+}
+
+fn deploy_version(
+    function: &mut Function,
+    name: &str,
+    new: &FunctionVersion,
+) -> Result<(), String> {
+    let mut new = new.clone();
+    match function.find_version(&new.version) {
+        None => {}
+        Some(existing) if existing.state == VersionState::Staged => {}
+        Some(existing) if existing.digest != new.digest => {
+            return Err(format!(
+                "version {:?} of {name} exists with another declaration or other files; change `version`, or omit it",
+                new.version
+            ));
+        }
+        Some(existing) if existing.state == VersionState::Published => {
+            // The files of a version that is serving keep their source.
+            if new.is_package() != existing.is_package() {
+                return Ok(());
+            }
+            new.state = VersionState::Published;
+        }
+        Some(_) if new.state == VersionState::Staged => new.state = VersionState::Restaged,
+        Some(_) => {}
+    }
+    function.set_version(new);
+    Ok(())
+}
+
+/// Keeps only what reserves the version's name, since the map holds it for ever.
+fn retire_version(version: &mut FunctionVersion) {
+    version.state = VersionState::Retired;
+    version.declaration.clear();
+    if let CodeSource::Installed { file_digests } = &mut version.source {
+        file_digests.clear();
+    }
+}

@@ -1,0 +1,128 @@
+//! Pins the versions that compute nodes find in their own functions files.
+//!
+//! One node's mistake should not become the cluster's definition. A new version is pinned as soon as
+//! most nodes propose the same, and otherwise after a delay, as the most frequent proposal. The
+//! settings of a pinned version change only when most nodes propose the same change.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+use crate::map::*;
+use crate::{HEARTBEAT_INTERVAL, VersionProposal};
+
+/// How long a new version waits for the proposals of other nodes.
+const COLLECTION_DELAY: Duration = Duration::from_millis(1500);
+/// A node repeats its proposals with each heartbeat.
+const PROPOSAL_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
+
+#[derive(Clone, Debug)]
+struct NodeProposals {
+    proposals: Vec<VersionProposal>,
+    changed_at: Time,
+    received_at: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Proposals(BTreeMap<String, NodeProposals>);
+
+/// The nodes that agree on one proposal.
+struct Tally<'a> {
+    proposal: &'a VersionProposal,
+    node_count: usize,
+    since: Time,
+}
+
+impl Proposals {
+    /// Returns whether the proposals of `node` have changed.
+    pub fn record_proposals(
+        &mut self,
+        now: Time,
+        node: &str,
+        proposals: Vec<VersionProposal>,
+    ) -> bool {
+        let previous = self
+            .0
+            .get(node)
+            .filter(|previous| previous.proposals == proposals);
+        let has_changed = previous.is_none();
+        let entry = NodeProposals {
+            changed_at: previous.map_or(now, |previous| previous.changed_at),
+            received_at: now,
+            proposals,
+        };
+        self.0.insert(node.to_owned(), entry);
+        has_changed
+    }
+
+    pub fn plan_versions(&mut self, now: Time, draft: &mut Draft) {
+        self.0
+            .retain(|_, entry| now < entry.received_at + PROPOSAL_LIFETIME);
+        let nodes = draft.get_nodes().iter();
+        let member_count = nodes.filter(|node| node.state == NodeState::Member).count();
+        let tallies = self.count_proposals();
+        for tally in &tallies {
+            let VersionProposal {
+                function: name,
+                version: proposed,
+                is_default,
+            } = tally.proposal;
+            let has_majority = 2 * tally.node_count > member_count;
+            let mut function = (draft.get_functions().get(name))
+                .map_or_else(Function::default, |found| Function::clone(found));
+            let is_accepted = match function.find_version(&proposed.version) {
+                _ if proposed.is_package() || proposed.state != VersionState::Published => false,
+                None => {
+                    let is_outvoted = tallies.iter().any(|other| {
+                        other.node_count > tally.node_count
+                            && other.proposal.function == *name
+                            && (other.proposal.version.version == proposed.version
+                                || other.proposal.is_default && *is_default)
+                    });
+                    has_majority || !is_outvoted && now >= tally.since + COLLECTION_DELAY
+                }
+                Some(pinned) if pinned.is_package() || pinned.state != proposed.state => false,
+                Some(pinned) if pinned.digest == proposed.digest => has_majority,
+                // The version was pinned before its code was installed.
+                Some(pinned) => {
+                    pinned.files_digest.is_none()
+                        && proposed.files_digest.is_some()
+                        && pinned.declaration == proposed.declaration
+                }
+            };
+            if is_accepted {
+                function.set_version(proposed.clone());
+                draft.set_function(name, function);
+                if *is_default && draft.find_active_version(name).is_none()
+                    // A map of release 0.3.0 names an active version before any is pinned.
+                    && draft.get_active_versions().get(name).is_none_or(|active| {
+                        draft.get_functions()[name].find_version(active).is_some()
+                    })
+                {
+                    draft.set_active_version(name, &proposed.version);
+                }
+            }
+        }
+    }
+
+    fn count_proposals(&self) -> Vec<Tally<'_>> {
+        let mut tallies: Vec<Tally<'_>> = Vec::new();
+        for entry in self.0.values() {
+            for proposal in &entry.proposals {
+                match tallies.iter_mut().find(|tally| tally.proposal == proposal) {
+                    Some(tally) => {
+                        tally.node_count += 1;
+                        tally.since = tally.since.min(entry.changed_at);
+                    }
+                    None => tallies.push(Tally {
+                        proposal,
+                        node_count: 1,
+                        since: entry.changed_at,
+                    }),
+                }
+            }
+        }
+        tallies
+    }
+}
