@@ -14,7 +14,7 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from ._replies import BusyError, CallError, Progress, Result
+from ._replies import BusyError, CallError, Progress, Result, Status
 
 __all__ = [
     "AsyncClient",
@@ -24,6 +24,7 @@ __all__ = [
     "Client",
     "Progress",
     "Result",
+    "Status",
     "canonicalize",
 ]
 

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 from weakref import WeakKeyDictionary
 
-from ._client import DEFAULT_DEADLINE, BaseClient, Params
+from ._client import DEFAULT_DEADLINE, BaseClient, Options, Params, Priority
 from ._native import Blob, Call, Notifier
-from ._replies import Progress, Result
+from ._replies import Progress, Result, Status
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -23,7 +23,7 @@ class _Dispatcher:
         self._waiters: dict[int, asyncio.Future[None]] = {}
         loop.add_reader(self._notifier.fileno(), self._wake_waiters)
 
-    async def wait_for_update(self, call: Call) -> Progress | Result:
+    async def wait_for_update(self, call: Call) -> Progress | Result | Status:
         key = id(call)
         while (update := call.poll_update(self._notifier, key)) is None:
             self._waiters[key] = asyncio.get_running_loop().create_future()
@@ -54,22 +54,58 @@ class AsyncClient(BaseClient):
         deadline: float = DEFAULT_DEADLINE,
         blobs: Iterable[Blob | bytes] = (),
         on_progress: Callable[[Progress], object] | None = None,
+        priority: Priority = "normal",
+        detach: bool = False,
+        version: str | None = None,
     ) -> Result:
-        """Like :meth:`Client.call`. Cancelling the task ends the wait but not the execution."""
-        loop = asyncio.get_running_loop()
-        if (dispatcher := _DISPATCHERS.get(loop)) is None:
-            dispatcher = _DISPATCHERS[loop] = _Dispatcher(loop)
-        call = self._start_call(function, params, blobs, deadline)
-        try:
-            while isinstance(update := await dispatcher.wait_for_update(call), Progress):
-                if on_progress is not None:
-                    on_progress(update)
-            return update
-        finally:
-            call.cancel()
+        """Like :meth:`Client.call`. Cancelling the task ends the wait, but no started execution."""
+        options = Options(deadline, version, priority, detach)
+        call = self._start_call("call", function, params, options, blobs)
+        return cast("Result", await _wait_for_reply(call, on_progress))
+
+    async def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        version: str | None = None,
+    ) -> Result | Status:
+        """Like :meth:`Client.lookup`."""
+        return await _wait_for_reply(
+            self._start_call("lookup", function, params, Options(deadline, version))
+        )
+
+    async def cancel(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        version: str | None = None,
+    ) -> None:
+        """Like :meth:`Client.cancel`."""
+        await _wait_for_reply(
+            self._start_call("cancel", function, params, Options(deadline, version))
+        )
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
         self.close()
+
+
+async def _wait_for_reply(
+    call: Call, on_progress: Callable[[Progress], object] | None = None
+) -> Result | Status:
+    try:
+        loop = asyncio.get_running_loop()
+        if (dispatcher := _DISPATCHERS.get(loop)) is None:
+            dispatcher = _DISPATCHERS[loop] = _Dispatcher(loop)
+        while isinstance(update := await dispatcher.wait_for_update(call), Progress):
+            if on_progress is not None:
+                on_progress(update)
+        return update
+    finally:
+        call.cancel()

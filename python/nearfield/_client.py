@@ -6,18 +6,28 @@ import json
 import os
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
 
 from . import _native
 from ._native import Blob
-from ._replies import Progress, Result
+from ._replies import Progress, Result, Status
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
 Params = Mapping[str, Any] | str | bytes
+Priority = Literal["high", "normal", "low"]
 DEFAULT_DEADLINE = 120.0
 _MAX_LOCAL_EDGE_COUNT = 8
+
+
+class Options(NamedTuple):
+    """The options of a request, as the native module reads them."""
+
+    deadline: float
+    version: str | None
+    priority: Priority = "normal"
+    detach: bool = False
 
 
 class BaseClient:
@@ -60,7 +70,12 @@ class BaseClient:
         self._clients.clear()
 
     def _start_call(
-        self, function: str, params: Params, blobs: Iterable[Blob | bytes], deadline: float
+        self,
+        method: str,
+        function: str,
+        params: Params,
+        options: Options,
+        blobs: Iterable[Blob | bytes] = (),
     ) -> _native.Call:
         if not self._clients:
             raise RuntimeError("the client is closed")
@@ -68,7 +83,7 @@ class BaseClient:
         if (client := self._clients.get(pid)) is None:
             client = self._clients[pid] = _native.Client(*self._arguments)
         attached = [blob if isinstance(blob, Blob) else Blob(blob) for blob in blobs]
-        return client.start_call(function, params, attached, deadline)
+        return client.start_call(method, function, params, attached, options)
 
 
 class Client(BaseClient):
@@ -82,6 +97,9 @@ class Client(BaseClient):
         deadline: float = DEFAULT_DEADLINE,
         blobs: Iterable[Blob | bytes] = (),
         on_progress: Callable[[Progress], object] | None = None,
+        priority: Priority = "normal",
+        detach: bool = False,
+        version: str | None = None,
     ) -> Result:
         """Return the result of ``function`` for ``params``.
 
@@ -89,20 +107,61 @@ class Client(BaseClient):
         :param deadline: the seconds within which the call returns or raises.
         :param blobs: content that ``params`` names by its SHA-256.
         :param on_progress: called in this thread with each progress report.
+        :param priority: the order of service under contention. ``high`` needs a token right.
+        :param detach: keep the work queued after this call has ended without a result.
+        :param version: a deployed version, which need not be active.
         :raises BusyError: if the network has no capacity for the call.
         :raises CallError: for any other reply than a result.
         """
-        call = self._start_call(function, params, blobs, deadline)
-        try:
-            while isinstance(update := call.wait_for_update(), Progress):
-                if on_progress is not None:
-                    on_progress(update)
-            return update
-        finally:
-            call.cancel()
+        options = Options(deadline, version, priority, detach)
+        call = self._start_call("call", function, params, options, blobs)
+        return cast("Result", _wait_for_reply(call, on_progress))
+
+    def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        version: str | None = None,
+    ) -> Result | Status:
+        """Return the saved result, or the state of pending work. It never starts work.
+
+        :raises CallError: with the saved error, or with the code ``not-found``.
+        """
+        return _wait_for_reply(
+            self._start_call("lookup", function, params, Options(deadline, version))
+        )
+
+    def cancel(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        version: str | None = None,
+    ) -> None:
+        """Cancel pending work. Its callers get the error ``cancelled``.
+
+        :raises CallError: with ``not-found`` if no work is pending, and with ``forbidden`` if it is
+            running or has another caller, unless the token has that right.
+        """
+        _wait_for_reply(self._start_call("cancel", function, params, Options(deadline, version)))
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+def _wait_for_reply(
+    call: _native.Call, on_progress: Callable[[Progress], object] | None = None
+) -> Result | Status:
+    try:
+        while isinstance(update := call.wait_for_update(), Progress):
+            if on_progress is not None:
+                on_progress(update)
+        return update
+    finally:
+        call.cancel()

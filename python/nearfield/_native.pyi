@@ -1,7 +1,8 @@
 from collections.abc import Mapping
 from typing import Any, final
 
-from ._replies import Progress, Result
+from ._client import Options
+from ._replies import Progress, Result, Status
 
 @final
 class Blob:
@@ -16,8 +17,8 @@ class Notifier:
 
 @final
 class Call:
-    def wait_for_update(self) -> Progress | Result: ...
-    def poll_update(self, notifier: Notifier, key: int) -> Progress | Result | None: ...
+    def wait_for_update(self) -> Progress | Result | Status: ...
+    def poll_update(self, notifier: Notifier, key: int) -> Progress | Result | Status | None: ...
     def cancel(self) -> None: ...
 
 @final
@@ -27,10 +28,11 @@ class Client:
     ) -> Client: ...
     def start_call(
         self,
+        method: str,
         function: str,
         params: Mapping[str, Any] | str | bytes,
         blobs: list[Blob],
-        deadline: float,
+        options: Options,
     ) -> Call: ...
 
 def canonicalize(params: Mapping[str, Any] | str | bytes) -> bytes: ...

@@ -2,7 +2,7 @@
 
 import json
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,6 +23,14 @@ class Result:
 class Progress:
     """A sign that the execution is advancing, with its completed fraction if it reports one."""
 
+    fraction: float | None
+
+
+@dataclass(frozen=True, slots=True)
+class Status:
+    """The state of work that has no outcome, with its completed fraction if it reports one."""
+
+    state: Literal["queued", "running", "cancelled"]
     fraction: float | None
 
 

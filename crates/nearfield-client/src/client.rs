@@ -13,13 +13,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nearfield_config::{ClusterConfig, split_address};
-use nearfield_wire::{ErrorCode, Failure, Role};
+use nearfield_wire::{ErrorCode, Failure, Method, Role};
 use tokio::sync::{mpsc, oneshot};
 
 use self::driver::{Instruction, Waiter};
 use crate::{
     CallResult, DeviceConfig, DeviceCredentials, Edge, MAX_EDGE_COUNT, Progress, Request,
-    select_edges,
+    RequestStatus, select_edges,
 };
 
 /// A caller that falls this many progress reports behind loses the later ones.
@@ -136,6 +136,24 @@ impl Client {
         }
     }
 
+    /// Asks for the outcome of `request` or the state of its work, and never starts it. Fails with
+    /// the saved error, or with `not-found`.
+    pub fn lookup(&self, request: Request) -> Query {
+        self.start_query(Method::Lookup, request)
+    }
+
+    /// Cancels the work of `request`, and resolves to [`RequestStatus::Cancelled`]. Fails with
+    /// `not-found` if none is pending, and with `forbidden` if the work is running or has another
+    /// caller, unless the token has that right.
+    pub fn cancel(&self, request: Request) -> Query {
+        self.start_query(Method::Cancel, request)
+    }
+
+    fn start_query(&self, method: Method, mut request: Request) -> Query {
+        request.method = method;
+        Query(self.start_call(request))
+    }
+
     /// Sends `request` now and returns a handle to poll.
     pub fn start_call(&self, request: Request) -> Call {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
@@ -161,11 +179,11 @@ impl Client {
     }
 }
 
-/// A pending call. Dropping it stops the wait but not the execution.
+/// A pending call. Dropping it stops the wait, but no execution that has started.
 #[derive(Debug)]
 pub struct Call {
     id: u64,
-    reply: oneshot::Receiver<Result<CallResult, Failure>>,
+    reply: oneshot::Receiver<Result<RequestStatus, Failure>>,
     progress: mpsc::Receiver<Progress>,
     client: Client,
 }
@@ -183,14 +201,36 @@ impl Call {
         if let Poll::Ready(Some(progress)) = self.progress.poll_recv(context) {
             return Poll::Ready(Update::Progress(progress));
         }
+        self.poll_reply(context).map(|reply| {
+            Update::Reply(reply.map(|status| match status {
+                RequestStatus::Finished(result) => result,
+                _ => unreachable!("the device accepts a status only for a query"),
+            }))
+        })
+    }
+
+    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<RequestStatus, Failure>> {
         Pin::new(&mut self.reply).poll(context).map(|reply| {
-            Update::Reply(reply.unwrap_or_else(|_| {
+            reply.unwrap_or_else(|_| {
                 Err(Failure::new(
                     ErrorCode::Unavailable,
                     "the client's thread has stopped",
                 ))
-            }))
+            })
         })
+    }
+}
+
+/// A pending lookup or cancellation.
+#[derive(Debug)]
+#[must_use = "dropping a query discards its reply"]
+pub struct Query(Call);
+
+impl Future for Query {
+    type Output = Result<RequestStatus, Failure>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_reply(context)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The `call` command.
+//! The `call`, `lookup` and `cancel` commands.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
@@ -13,7 +13,9 @@ use nearfield_security::CredentialsDirectory;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure};
 
-use crate::{Blob, Client, ClientConfig, DeviceCredentials, Progress, Request};
+use crate::{
+    Blob, Client, ClientConfig, DeviceCredentials, Priority, Progress, Request, RequestStatus,
+};
 
 /// `EX_TEMPFAIL` of sysexits.h: the same call may succeed later.
 const RETRYABLE_EXIT_CODE: u8 = 75;
@@ -27,6 +29,13 @@ pub enum Command {
         after_help = "Exit status: 0 for a result, 75 for a failure that a retry may clear, 1 otherwise."
     )]
     Call(CallArguments),
+    /// Print a request's saved result, or the state of its work, without starting it
+    #[command(
+        after_help = "Exit status: 0 for a result, 75 for pending work or a failure that a retry may clear, 1 otherwise."
+    )]
+    Lookup(QueryArguments),
+    /// Cancel a request's queued or running work
+    Cancel(QueryArguments),
 }
 
 /// The options that name a request.
@@ -42,10 +51,25 @@ pub struct RequestArguments {
 #[derive(Debug, clap::Args)]
 pub struct CallArguments {
     #[command(flatten)]
-    request: RequestArguments,
+    query: QueryArguments,
     /// Attach a file that the parameters name by its SHA-256 (repeatable)
     #[arg(long, value_name = "FILE")]
     blob: Vec<PathBuf>,
+    /// Order of service under contention; high needs a token that allows it
+    #[arg(long, value_name = "high|normal|low", default_value = "normal")]
+    priority: Priority,
+    /// Keep the queued work if this command exits or reaches its deadline
+    #[arg(long)]
+    detach: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct QueryArguments {
+    #[command(flatten)]
+    request: RequestArguments,
+    /// A deployed version of the function [default: the active one]
+    #[arg(long, alias = "function-version")]
+    version: Option<String>,
     /// Time to wait for the reply
     #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
     deadline: Duration,
@@ -64,17 +88,40 @@ pub struct CallArguments {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let Self::Call(arguments) = self;
-        let request = arguments.build_request()?;
-        let client = Client::new(arguments.build_client_config()?)?;
-        let mut display = ProgressDisplay::new();
-        let call = client.call_with_progress(request, |progress| display.show_progress(progress));
-        let reply = tokio::runtime::Builder::new_current_thread()
-            .build()?
-            .block_on(call);
-        display.bar.finish_and_clear();
+        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let reply = match self {
+            Self::Call(arguments) => {
+                let request = arguments.build_request()?;
+                let client = arguments.query.connect()?;
+                let mut display = ProgressDisplay::new();
+                let reply = runtime.block_on(
+                    client.call_with_progress(request, |progress| display.show_progress(progress)),
+                );
+                display.bar.finish_and_clear();
+                reply.map(RequestStatus::Finished)
+            }
+            Self::Lookup(query) => {
+                runtime.block_on(query.connect()?.lookup(query.build_request()?))
+            }
+            Self::Cancel(query) => {
+                runtime.block_on(query.connect()?.cancel(query.build_request()?))
+            }
+        };
         match reply {
-            Ok(result) => {
+            Ok(RequestStatus::Queued) => {
+                eprintln!("queued");
+                Ok(RETRYABLE_EXIT_CODE.into())
+            }
+            Ok(RequestStatus::Running { fraction }) => {
+                let percentage = fraction.map(|done| format!(": {:.0}%", done * 100.0));
+                eprintln!("running{}", percentage.unwrap_or_default());
+                Ok(RETRYABLE_EXIT_CODE.into())
+            }
+            Ok(RequestStatus::Cancelled) => {
+                eprintln!("cancelled");
+                Ok(ExitCode::SUCCESS)
+            }
+            Ok(RequestStatus::Finished(result)) => {
                 write_result(&result.content).context("cannot write the result")?;
                 Ok(ExitCode::SUCCESS)
             }
@@ -108,11 +155,29 @@ impl RequestArguments {
 
 impl CallArguments {
     fn build_request(&self) -> Result<Request> {
-        let mut request = self.request.to_request()?.with_deadline(self.deadline);
+        let mut request = self
+            .query
+            .build_request()?
+            .with_priority(self.priority)
+            .with_detach(self.detach);
         for path in &self.blob {
             request = request.with_blob(Blob::new(read_input(path, MAX_BLOB_BYTES)?)?)?;
         }
         Ok(request)
+    }
+}
+
+impl QueryArguments {
+    fn build_request(&self) -> Result<Request> {
+        let request = self.request.to_request()?.with_deadline(self.deadline);
+        Ok(match &self.version {
+            Some(version) => request.with_version(version)?,
+            None => request,
+        })
+    }
+
+    fn connect(&self) -> Result<Client> {
+        Ok(Client::new(self.build_client_config()?)?)
     }
 
     fn build_client_config(&self) -> Result<ClientConfig> {

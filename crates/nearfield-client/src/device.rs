@@ -9,11 +9,14 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use nearfield_transfer::{Fetcher, WorkSpawner, send_to};
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
-use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::{
+    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority, Time,
+};
 
 use self::links::Links;
 use self::replies::Source;
-use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request};
+use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
 
 /// The most by which a device's own `deadline-exceeded` precedes the deadline.
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
@@ -102,6 +105,8 @@ pub struct Device {
     deadline_grace: Duration,
     fetcher: Fetcher<FaceId, u64>,
     events: VecDeque<Event>,
+    /// The replies to lookups and cancellations that are neither a result nor a failure.
+    statuses: VecDeque<(u64, RequestStatus)>,
 }
 
 struct Call {
@@ -195,6 +200,7 @@ impl Device {
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
             fetcher: Fetcher::new(u64::MAX, config.work_spawner),
             events: VecDeque::new(),
+            statuses: VecDeque::new(),
         }
     }
 
@@ -238,8 +244,28 @@ impl Device {
         );
     }
 
-    /// Forgets a call without a reply. Its execution continues, and its result is saved.
+    /// Forgets a call without a reply. An execution that has started continues, and its result is
+    /// saved. Queued work is dropped if no other caller waits for it, unless it is detached.
     pub fn cancel(&mut self, id: u64, out: &mut impl Outbox) {
+        if let Some(face) = self.links.get_active_face()
+            && self.calls.contains_key(&id)
+        {
+            let update = InterestUpdate {
+                token: id,
+                lifetime_ms: 0,
+                priority: Priority::Low,
+                flags: InterestFlags::ABANDONED,
+            };
+            LinkMessage::Update(update).send(face, out);
+        }
+        self.remove_call(id, out);
+    }
+
+    pub(crate) fn poll_status(&mut self) -> Option<(u64, RequestStatus)> {
+        self.statuses.pop_front()
+    }
+
+    fn remove_call(&mut self, id: u64, out: &mut impl Outbox) {
         if self
             .calls
             .remove(&id)
@@ -261,7 +287,7 @@ impl Device {
         origin: ReplyOrigin,
         out: &mut impl Outbox,
     ) {
-        self.cancel(id, out);
+        self.remove_call(id, out);
         self.events.push_back(Event::Reply { id, reply, origin });
     }
 

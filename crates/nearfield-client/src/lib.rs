@@ -23,10 +23,10 @@ mod device;
 mod edge;
 mod request;
 
-pub use client::{Call, Client, ClientConfig, Update};
+pub use client::{Call, Client, ClientConfig, Query, Update};
 pub use command::{Command, RequestArguments};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, MAX_EDGE_COUNT, select_edges};
 pub use nearfield_server::DeviceCredentials;
-pub use nearfield_wire::{ErrorCode, Failure};
-pub use request::{Blob, CallResult, Progress, Request, canonicalize_params};
+pub use nearfield_wire::{ErrorCode, Failure, Priority};
+pub use request::{Blob, CallResult, Progress, Request, RequestStatus, canonicalize_params};

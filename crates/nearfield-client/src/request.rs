@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES};
+use nearfield_wire::limits::{
+    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES,
+};
 use nearfield_wire::{
-    BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags, OutgoingInterest,
-    Sha256Digest, compute_parameters_digest, compute_sha256,
+    BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags, InterestOptions,
+    Method, OutgoingInterest, Priority, Sha256Digest, compute_parameters_digest, compute_sha256,
 };
 
 /// About 49 days. It keeps deadline arithmetic from saturating.
@@ -66,6 +68,11 @@ pub struct Request {
     name_digest: Sha256Digest,
     blobs: Vec<Blob>,
     deadline: Duration,
+    pub(crate) method: Method,
+    priority: Priority,
+    is_detached: bool,
+    /// Empty for the active version.
+    version: Bytes,
 }
 
 impl Request {
@@ -95,6 +102,10 @@ impl Request {
             name_digest: [0; 32],
             blobs: Vec::new(),
             deadline: DEFAULT_DEADLINE,
+            method: Method::Call,
+            priority: Priority::Normal,
+            is_detached: false,
+            version: Bytes::new(),
         };
         request.name_digest = request.with_wire_params(compute_parameters_digest);
         request
@@ -106,6 +117,36 @@ impl Request {
             deadline: deadline.min(MAX_DEADLINE),
             ..self
         }
+    }
+
+    /// Sets the order in which contended capacity is given out. [`Priority::High`] needs a token that
+    /// allows it.
+    pub fn with_priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
+    }
+
+    /// With `true`, queued work is kept after its callers have left.
+    pub fn with_detach(self, is_detached: bool) -> Self {
+        Self {
+            is_detached,
+            ..self
+        }
+    }
+
+    /// Names a deployed version, which need not be active. Fails with `unknown-function` unless it
+    /// has 1 to 64 bytes.
+    pub fn with_version(self, version: &str) -> Result<Self, Failure> {
+        if !(1..=MAX_VERSION_BYTES).contains(&version.len()) {
+            let message = format!(
+                "version has {} bytes; it must have 1 to {MAX_VERSION_BYTES}",
+                version.len()
+            );
+            return Err(Failure::new(ErrorCode::UnknownFunction, message));
+        }
+        Ok(Self {
+            version: Bytes::copy_from_slice(version.as_bytes()),
+            ..self
+        })
     }
 
     /// Attaches `blob`. Fails with `too-large` if the request's blobs exceed 64 MiB in total.
@@ -140,18 +181,26 @@ impl Request {
             .map(|blob| &blob.content[..])
     }
 
-    /// Compares every byte of the function name and the parameters. The edge chooses the version.
+    /// Compares every byte of the function name, the parameters and a named version.
     pub(crate) fn has_identity(&self, identity: IdentityRef) -> bool {
         identity.function == self.function.as_bytes()
+            && (self.version.is_empty() || identity.version == self.version)
             && self.with_wire_params(|params| identity.params == params)
     }
 
     pub(crate) fn encode_interest(&self, token: u64, lifetime: Duration, buffer: &mut Vec<u8>) {
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        flags.set(InterestFlags::DETACH, self.is_detached);
         self.with_wire_params(|params| {
             let interest = OutgoingInterest {
                 token: &token.to_be_bytes(),
-                flags: InterestFlags::NATIVE | InterestFlags::PROGRESS,
-                options: Default::default(),
+                flags,
+                options: InterestOptions {
+                    method: self.method,
+                    priority: self.priority,
+                    version: &self.version,
+                    ..InterestOptions::default()
+                },
                 identity: IdentityRef {
                     function: self.function.as_bytes(),
                     version: &[],
@@ -191,6 +240,18 @@ pub struct CallResult {
     pub function: FunctionName,
     pub version: String,
     pub params_sha256: Sha256Digest,
+}
+
+/// What a lookup has found, or a cancellation has done.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RequestStatus {
+    Queued,
+    Running {
+        /// The completed fraction, from 0 to 1, if the function reports one.
+        fraction: Option<f32>,
+    },
+    Finished(CallResult),
+    Cancelled,
 }
 
 /// A sign that a request's execution is advancing.

@@ -22,7 +22,7 @@ mod timing;
 
 pub use config::{ForwarderConfig, Limits, Placement};
 pub use local::{
-    LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, Params, PartialUploadId,
+    CallOptions, LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, LocalTrace, Params,
 };
 pub use params::PreparedFrame;
 pub use pipeline::Forwarder;

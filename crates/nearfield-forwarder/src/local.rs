@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{Failure, Sha256Digest};
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{Failure, Method, Priority, Sha256Digest, Source, StageTimes, Trace};
 
 slotmap::new_key_type! {
     /// A device that calls [`Forwarder::submit`](crate::Forwarder::submit) instead of sending
@@ -12,10 +13,16 @@ slotmap::new_key_type! {
     pub struct LocalFace;
 }
 
-/// A blob that is served while it arrives. See
-/// [`Forwarder::start_partial_upload`](crate::Forwarder::start_partial_upload).
-#[derive(Clone, Copy, Debug)]
-pub struct PartialUploadId(pub(crate) u64);
+/// The options of a request that are not part of its parameters.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallOptions<'a> {
+    pub method: Method,
+    pub priority: Priority,
+    /// Keeps queued work after its callers have left.
+    pub is_detached: bool,
+    /// A deployed version, or `None` for the active one.
+    pub version: Option<&'a str>,
+}
 
 /// The parameters of a [`LocalRequest`].
 #[derive(Clone, Debug)]
@@ -39,6 +46,7 @@ pub struct LocalRequest<'a> {
     pub blobs: Vec<(Sha256Digest, Bytes)>,
     pub timeout: Duration,
     pub wants_progress: bool,
+    pub options: CallOptions<'a>,
 }
 
 /// A whole result.
@@ -47,6 +55,35 @@ pub struct LocalResult {
     pub version: Rc<str>,
     pub params_sha256: Sha256Digest,
     pub content: Bytes,
+    /// The SHA-256 of `content`, if it is too large for one packet.
+    pub large_content_sha256: Option<Sha256Digest>,
+    pub trace: LocalTrace,
+}
+
+/// An owned [`Trace`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LocalTrace {
+    pub source: Source,
+    pub node: String,
+    pub stage_times: StageTimes,
+}
+
+impl LocalTrace {
+    pub(crate) fn new(trace: Trace<'_>) -> Self {
+        Self {
+            source: trace.source,
+            node: trace.node.into(),
+            stage_times: trace.stage_times,
+        }
+    }
+
+    pub(crate) fn as_trace(&self) -> Trace<'_> {
+        Trace {
+            source: self.source,
+            node: &self.node,
+            stage_times: self.stage_times,
+        }
+    }
 }
 
 /// The one reply to a [`LocalRequest`].
@@ -55,6 +92,18 @@ pub type LocalReply = Result<LocalResult, Failure>;
 /// Output for a pending [`LocalRequest`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum LocalEvent {
-    Progress { token: u64, fraction: Option<f32> },
-    Reply { token: u64, reply: LocalReply },
+    Progress {
+        token: u64,
+        fraction: Option<f32>,
+    },
+    Reply {
+        token: u64,
+        reply: LocalReply,
+    },
+    /// The reply to a lookup of pending work, or to a cancellation that has succeeded.
+    Status {
+        token: u64,
+        state: RequestState,
+        fraction: Option<f32>,
+    },
 }

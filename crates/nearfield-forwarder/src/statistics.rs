@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Failure, IdentityRef, Peer, Time};
+use nearfield_wire::{Failure, IdentityRef, Peer, Time, Trace};
 
 /// Table sizes, and counters since the forwarder was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,6 +61,8 @@ pub struct ReplyRecord<'a> {
     pub latency: Duration,
     /// `None` for a result.
     pub failure: Option<&'a Failure>,
+    /// `None` for a failure.
+    pub trace: Option<Trace<'a>>,
     /// `None` if the request was refused before it had a canonical identity.
     pub identity: Option<IdentityRef<'a>>,
 }

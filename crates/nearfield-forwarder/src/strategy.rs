@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use nearfield_wire::{Role, Sha256Digest, Time, get_shard};
+use nearfield_wire::{Method, Role, Sha256Digest, Time, get_shard};
 
 use crate::table::entry::{Attempt, AttemptState, Entry, Scope};
 use crate::table::fib::{Fib, Route};
@@ -57,7 +57,9 @@ pub fn select_next_hop(
     }
     let hop = if config.role == Role::Edge {
         selector.select_zone_router()?
-    } else if let Some(hop) = selector.select_free_slot(config.placement) {
+    } else if entry.get_method() == Method::Call
+        && let Some(hop) = selector.select_free_slot(config.placement)
+    {
         return Some(Choice {
             hop,
             is_final: false,

@@ -167,20 +167,40 @@ impl MetricWriter<'_> {
             MetricType::Histogram,
         )?;
         for (function, histogram) in &edge.latency {
-            let bounds = BUCKET_BOUNDS_US
-                .iter()
-                .map(|&bound| bound as f64 / 1e6)
-                .chain([f64::MAX]);
-            let buckets = Vec::from_iter(bounds.zip(histogram.buckets));
-            family
-                .encode_family(&[("function", &**function)])?
-                .encode_histogram::<NoLabelSet>(
-                    histogram.sum_us as f64 / 1e6,
-                    histogram.get_count(),
-                    &buckets,
-                    None,
-                )?;
+            encode_latency(
+                family.encode_family(&[("function", &**function)])?,
+                histogram,
+            )?;
+        }
+        let mut family = self.0.encode_descriptor(
+            "stage_duration_seconds",
+            "Time that the executions which this router's devices started spent in each stage.",
+            None,
+            MetricType::Histogram,
+        )?;
+        for (function, stages) in &edge.stage_latency {
+            for (stage, histogram) in stages {
+                let labels = [("function", &**function), ("stage", stage)];
+                encode_latency(family.encode_family(&labels)?, histogram)?;
+            }
         }
         Ok(())
     }
+}
+
+fn encode_latency(
+    mut encoder: prometheus_client::encoding::MetricEncoder<'_>,
+    histogram: &crate::LatencyHistogram,
+) -> std::fmt::Result {
+    let bounds = BUCKET_BOUNDS_US
+        .iter()
+        .map(|&bound| bound as f64 / 1e6)
+        .chain([f64::MAX]);
+    let buckets = Vec::from_iter(bounds.zip(histogram.buckets));
+    encoder.encode_histogram::<NoLabelSet>(
+        histogram.sum_us as f64 / 1e6,
+        histogram.get_count(),
+        &buckets,
+        None,
+    )
 }

@@ -46,6 +46,8 @@ pub struct RouterStatus {
     pub failures_by_code: BTreeMap<String, u64>,
     /// Time from a device's request to its result, by function name.
     pub latency: BTreeMap<String, LatencyHistogram>,
+    /// Time in each stage of an execution, by function name and then stage.
+    pub stage_latency: BTreeMap<String, BTreeMap<String, LatencyHistogram>>,
     pub recent_failures: Vec<FailureRecord>,
 }
 

@@ -1,12 +1,13 @@
 //! Waits for a call's updates, by blocking a thread or through an asyncio event loop.
 
 use std::os::fd::{AsRawFd, RawFd};
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use nearfield_client::Update;
+use nearfield_client::{Query, RequestStatus, Update};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -18,12 +19,17 @@ use crate::convert_failure;
 /// How often a blocked thread lets Python run its signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
+pub enum Pending {
+    Call(nearfield_client::Call),
+    Query(Query),
+}
+
 /// A pending call. It holds `None` after its reply or cancellation.
 #[pyclass(module = "nearfield._native")]
-pub struct Call(Option<nearfield_client::Call>);
+pub struct Call(Option<Pending>);
 
 impl Call {
-    pub fn new(call: nearfield_client::Call) -> Self {
+    pub fn new(call: Pending) -> Self {
         Self(Some(call))
     }
 
@@ -34,37 +40,54 @@ impl Call {
     ) -> PyResult<Option<Bound<'py, PyAny>>> {
         static PROGRESS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         static RESULT: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        static STATUS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         let call = self
             .0
             .as_mut()
             .ok_or_else(|| PyRuntimeError::new_err("the call has ended"))?;
-        match call.poll_update(&mut Context::from_waker(waker)) {
-            Poll::Pending => Ok(None),
-            Poll::Ready(Update::Progress(progress)) => PROGRESS
-                .import(python, "nearfield._replies", "Progress")?
-                .call1((progress.fraction,))
-                .map(Some),
-            Poll::Ready(Update::Reply(reply)) => {
-                self.0 = None;
-                let result = reply.map_err(convert_failure)?;
+        let context = &mut Context::from_waker(waker);
+        let reply = match call {
+            Pending::Query(query) => Pin::new(query).poll(context),
+            Pending::Call(call) => match call.poll_update(context) {
+                Poll::Pending => Poll::Pending,
+                Poll::Ready(Update::Reply(reply)) => {
+                    Poll::Ready(reply.map(RequestStatus::Finished))
+                }
+                Poll::Ready(Update::Progress(progress)) => {
+                    let class = PROGRESS.import(python, "nearfield._replies", "Progress")?;
+                    return class.call1((progress.fraction,)).map(Some);
+                }
+            },
+        };
+        let Poll::Ready(reply) = reply else {
+            return Ok(None);
+        };
+        self.0 = None;
+        let fields = match reply.map_err(convert_failure)? {
+            RequestStatus::Queued => ("queued", None),
+            RequestStatus::Running { fraction } => ("running", fraction),
+            RequestStatus::Cancelled => ("cancelled", None),
+            RequestStatus::Finished(result) => {
                 let fields = (
                     &result.content[..],
                     result.function.to_string(),
                     result.version,
                     hex::encode(result.params_sha256),
                 );
-                RESULT
-                    .import(python, "nearfield._replies", "Result")?
-                    .call1(fields)
-                    .map(Some)
+                let class = RESULT.import(python, "nearfield._replies", "Result")?;
+                return class.call1(fields).map(Some);
             }
-        }
+        };
+        STATUS
+            .import(python, "nearfield._replies", "Status")?
+            .call1(fields)
+            .map(Some)
     }
 }
 
 #[pymethods]
 impl Call {
-    /// Blocks until the next `Progress` or the `Result`.
+    /// Blocks until the next `Progress`, or the final `Result` or `Status`.
     fn wait_for_update<'py>(&mut self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let waker = Arc::new(ThreadWaker(thread::current())).into();
         loop {

@@ -13,7 +13,7 @@ use nearfield_client::{ClientConfig, DeviceCredentials, Failure, Request};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::call::{Call, Notifier};
+use crate::call::{Call, Notifier, Pending};
 use crate::params::{Blob, Params};
 
 /// Builds the `CallError` or `BusyError` for `failure`.
@@ -40,6 +40,15 @@ fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
             "{name} must be a finite, non-negative number of seconds, not {seconds}"
         ))
     })
+}
+
+/// Read from a `nearfield._client.Options`.
+#[derive(FromPyObject)]
+struct Options {
+    deadline: f64,
+    version: Option<String>,
+    priority: String,
+    detach: bool,
 }
 
 #[pyclass(frozen, module = "nearfield._native")]
@@ -71,14 +80,17 @@ impl Client {
             })
     }
 
+    /// `method` is `call`, `lookup` or `cancel`.
     fn start_call(
         &self,
+        method: &str,
         function: &str,
         params: &Bound<'_, PyAny>,
         blobs: Vec<Py<Blob>>,
-        deadline: f64,
+        options: Options,
     ) -> PyResult<Call> {
-        let deadline = convert_seconds("deadline", deadline)?;
+        let deadline = convert_seconds("deadline", options.deadline)?;
+        let priority = options.priority.parse().map_err(PyValueError::new_err)?;
         let Params {
             encoded,
             blobs: embedded_blobs,
@@ -89,9 +101,20 @@ impl Client {
             .chain(embedded_blobs);
         let request = params.py().detach(|| Request::new(function, encoded));
         let request = request.and_then(|request| blobs.try_fold(request, Request::with_blob));
-        Ok(Call::new(self.0.start_call(
-            request.map_err(convert_failure)?.with_deadline(deadline),
-        )))
+        let request = request.and_then(|request| match &options.version {
+            Some(version) => request.with_version(version),
+            None => Ok(request),
+        });
+        let request = request
+            .map_err(convert_failure)?
+            .with_deadline(deadline)
+            .with_priority(priority)
+            .with_detach(options.detach);
+        Ok(Call::new(match method {
+            "lookup" => Pending::Query(self.0.lookup(request)),
+            "cancel" => Pending::Query(self.0.cancel(request)),
+            _ => Pending::Call(self.0.start_call(request)),
+        }))
     }
 }
 

@@ -3,9 +3,9 @@
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
-use nearfield_forwarder::{LocalEvent, LocalFace, LocalReply, LocalRequest};
+use nearfield_forwarder::{LocalEvent, LocalFace, LocalRequest};
 use nearfield_server::Reactor;
-use nearfield_wire::Peer;
+use nearfield_wire::{Failure, Peer};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 
 use crate::endpoint::RouterEndpoint;
@@ -23,7 +23,9 @@ struct CallState {
 
 impl CallTable {
     pub fn deliver_event(&mut self, event: LocalEvent) {
-        let (LocalEvent::Progress { token, .. } | LocalEvent::Reply { token, .. }) = event;
+        let (LocalEvent::Progress { token, .. }
+        | LocalEvent::Reply { token, .. }
+        | LocalEvent::Status { token, .. }) = event;
         let Some(state) = self.0.get_mut(KeyData::from_ffi(token).into()) else {
             return;
         };
@@ -34,7 +36,7 @@ impl CallTable {
     }
 }
 
-/// Dropping a call discards its reply. The work continues.
+/// Dropping a call discards its reply. Work that has started continues.
 pub(crate) struct Call {
     reactor: Reactor<RouterEndpoint>,
     face: LocalFace,
@@ -42,29 +44,36 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// Submits `request` under a new token. Also returns the reply if it is known at once.
+    /// Submits `request` under a new token. Fails if the forwarder refuses it at once.
     pub fn start(
         reactor: &Reactor<RouterEndpoint>,
         peer: &Peer,
         request: LocalRequest<'_>,
-    ) -> (Self, Option<LocalReply>) {
-        reactor.with(|endpoint, now, links| {
+    ) -> Result<Self, Failure> {
+        let (call, refusal) = reactor.with(|endpoint, now, links| {
             let face = endpoint.forwarder.open_local(peer);
             let key = endpoint.calls.0.insert(CallState::default());
-            let request = LocalRequest {
-                token: key.data().as_ffi(),
-                ..request
-            };
+            let token = key.data().as_ffi();
+            let request = LocalRequest { token, ..request };
             let reply = endpoint.forwarder.submit(now, face, request, links);
+            let refusal = match reply {
+                Some(Err(failure)) => Some(failure),
+                reply => {
+                    endpoint.calls.0[key].event =
+                        reply.map(|reply| LocalEvent::Reply { token, reply });
+                    None
+                }
+            };
             (
                 Self {
                     reactor: reactor.clone(),
                     face,
                     key,
                 },
-                reply,
+                refusal,
             )
-        })
+        });
+        refusal.map_or(Ok(call), Err)
     }
 
     pub async fn receive_event(&self) -> LocalEvent {
@@ -76,14 +85,6 @@ impl Call {
             })
         })
         .await
-    }
-
-    pub async fn receive_reply(self) -> LocalReply {
-        loop {
-            if let LocalEvent::Reply { reply, .. } = self.receive_event().await {
-                return reply;
-            }
-        }
     }
 }
 

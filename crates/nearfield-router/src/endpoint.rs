@@ -100,8 +100,4 @@ impl Endpoint for RouterEndpoint {
     fn poll_timeout(&self) -> Option<Time> {
         self.forwarder.poll_timeout()
     }
-
-    fn count_pending_requests(&self) -> usize {
-        self.forwarder.count_pending_requests()
-    }
 }

@@ -1,13 +1,13 @@
 //! A router's HTTP routes. `nearfield_server::http` has already checked the origin and the credential.
 
-mod append_buffer;
 mod body;
 mod budget;
 mod call;
+mod downloads;
 mod event_stream;
 mod input;
 mod multipart;
-mod partial_upload;
+mod response;
 mod websocket;
 
 use std::rc::Rc;
@@ -18,18 +18,19 @@ use nearfield_monitor::failures::{FAILURES_PATH, FailureQuery};
 use nearfield_monitor::serve_node_endpoint;
 use nearfield_server::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
+    read_json,
 };
 use nearfield_server::{Caller, offload_work};
-use nearfield_wire::{ErrorCode, Failure, Role};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Role};
 use serde::de::DeserializeOwned;
 
 pub(crate) use budget::UploadBudget;
+pub(crate) use downloads::DownloadTable;
 
 use crate::failure_log::search_log;
 use crate::router::Router;
 
-/// The function's name follows, from its leading slash.
-const CALL_PATH: &str = "/v1/call";
+const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
 const WEBSOCKET_PATH: &str = "/v1/ndn";
 
 pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
@@ -39,11 +40,7 @@ pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
         move |request, caller| route_request(shared.clone(), request, caller),
         move |request, refusal| {
             if observer.context.node.role == Role::Edge {
-                let function = request
-                    .uri()
-                    .path()
-                    .strip_prefix(CALL_PATH)
-                    .unwrap_or_default();
+                let function = parse_call_path(request.uri().path()).map_or("", |(_, name)| name);
                 observer.record_early_refusal(&refusal.device, function, &refusal.failure);
             }
         },
@@ -52,19 +49,16 @@ pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
 
 async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>) -> Response {
     let is_edge = router.context.node.role == Role::Edge;
-    let is_call = request
-        .uri()
-        .path()
-        .strip_prefix(CALL_PATH)
-        .is_some_and(|name| name.starts_with('/'));
+    let is_call = parse_call_path(request.uri().path()).is_some();
     let outcome = match (request.method(), request.uri().path()) {
         (&Method::POST, _) if is_edge && is_call => {
-            Ok(call::serve_call(&router, request, &caller.peer).await)
+            Ok(call::serve_call(router, request, &caller.peer).await)
         }
         (method, _) if is_edge && is_call => Ok(create_method_refusal(method)),
         (&Method::GET, WEBSOCKET_PATH) if is_edge => {
             websocket::accept_upgrade(router, request, caller)
         }
+        (&Method::POST, CLEAR_CACHE_PATH) => clear_cache(&router, request).await,
         (&Method::GET, FAILURES_PATH) if is_edge => serve_failures(&router, &request).await,
         _ => Ok(
             serve_node_endpoint(&request, &router.context, || router.get_status())
@@ -72,6 +66,19 @@ async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>)
         ),
     };
     outcome.unwrap_or_else(|failure| create_failure_response(&failure))
+}
+
+/// Splits `/v1/METHOD/NAME` into the method and the function's name, from its leading slash.
+fn parse_call_path(path: &str) -> Option<(nearfield_wire::Method, &str)> {
+    let path = path.strip_prefix("/v1/")?;
+    let (method, function) = path.split_at(path.find('/')?);
+    let method = match method {
+        "call" => nearfield_wire::Method::Call,
+        "lookup" => nearfield_wire::Method::Lookup,
+        "cancel" => nearfield_wire::Method::Cancel,
+        _ => return None,
+    };
+    Some((method, function))
 }
 
 fn create_method_refusal(method: &Method) -> Response {
@@ -82,6 +89,18 @@ fn create_method_refusal(method: &Method) -> Response {
         .headers_mut()
         .insert(header::ALLOW, HeaderValue::from_static("POST"));
     response
+}
+
+async fn clear_cache(router: &Router, request: Request) -> Result<Response, Failure> {
+    #[derive(serde::Deserialize)]
+    struct ClearCache {
+        function: FunctionName,
+    }
+    let ClearCache { function } = read_json(request).await?;
+    router
+        .reactor
+        .with(|endpoint, _, _| endpoint.forwarder.clear_cached_results(&function));
+    Ok(create_json_response(StatusCode::OK, &true))
 }
 
 async fn serve_failures(router: &Router, request: &Request) -> Result<Response, Failure> {

@@ -8,16 +8,34 @@ use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
 use nearfield_monitor::status::RouterStatus;
 use nearfield_server::read_clock;
-use nearfield_wire::{ErrorCode, Failure, IdentityRef, Time};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Source, Stage, Time};
 
 use crate::failure_log::FailureLog;
 
 const RECENT_FAILURE_COUNT: usize = 10;
 const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
+#[derive(Default)]
+struct FunctionLatency {
+    total: LatencyHistogram,
+    /// By [`Stage`], for the requests that started an execution.
+    stages: [LatencyHistogram; Stage::ALL.len()],
+}
+
+impl FunctionLatency {
+    fn record_result(&mut self, record: &ReplyRecord<'_>) {
+        self.total.record_latency(record.latency);
+        if let Some(trace) = record.trace.filter(|trace| trace.source == Source::Run) {
+            for (stage, histogram) in Stage::ALL.into_iter().zip(&mut self.stages) {
+                histogram.record_latency(trace.stage_times.get_duration(stage));
+            }
+        }
+    }
+}
+
 pub(crate) struct ReplyRecorder {
     edge_name: String,
-    latency: BTreeMap<String, LatencyHistogram>,
+    latency: BTreeMap<String, FunctionLatency>,
     /// Indexed by `ErrorCode`.
     failure_counts: [u64; ErrorCode::ALL.len()],
     /// The requests and connections that were refused before they reached the forwarder and its counters.
@@ -63,7 +81,16 @@ impl ReplyRecorder {
             .filter(|&code| code != ErrorCode::Busy)
             .map(|code| (code.to_string(), self.failure_counts[code as usize]))
             .collect();
-        status.latency = self.latency.clone();
+        for (function, latency) in &self.latency {
+            status
+                .latency
+                .insert(function.clone(), latency.total.clone());
+            let names = Stage::ALL.map(|stage| stage.as_str().to_owned());
+            status.stage_latency.insert(
+                function.clone(),
+                names.into_iter().zip(latency.stages.clone()).collect(),
+            );
+        }
         status.recent_failures = self
             .recent_failures
             .iter()
@@ -118,14 +145,14 @@ impl Observer for ReplyRecorder {
                 record.identity,
                 failure,
             );
-        } else if let Some(histogram) = self.latency.get_mut(record.function) {
-            histogram.record_latency(record.latency);
+        } else if let Some(latency) = self.latency.get_mut(record.function) {
+            latency.record_result(record);
         } else {
             // Only deployed functions have results, which bounds the number of histograms.
             self.latency
                 .entry(record.function.into())
                 .or_default()
-                .record_latency(record.latency);
+                .record_result(record);
         }
     }
 }

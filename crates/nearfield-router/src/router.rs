@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::endpoint::RouterEndpoint;
 use crate::failure_log::FailureLog;
-use crate::http::UploadBudget;
+use crate::http::{DownloadTable, UploadBudget};
 use crate::recorder::ReplyRecorder;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,6 +25,7 @@ pub(crate) struct Router {
     pub context: Rc<NodeContext>,
     pub reactor: Reactor<RouterEndpoint>,
     pub upload_budget: UploadBudget,
+    pub downloads: DownloadTable,
     /// Each HTTP call holds a clone until its response is written.
     pub drain_guard: Arc<()>,
     pub drain_start_time: Cell<Option<Instant>>,
@@ -54,6 +55,7 @@ impl Router {
         let router = Rc::new(Self {
             reactor,
             upload_budget: UploadBudget::new(&config.router.limits),
+            downloads: DownloadTable::new(config.router.limits.max_transfer_bytes),
             drain_guard: Arc::default(),
             drain_start_time: Cell::new(None),
             context,

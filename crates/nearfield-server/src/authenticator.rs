@@ -197,6 +197,9 @@ impl Caller {
         Self {
             peer: Peer {
                 prefixes: node.open_prefixes.clone(),
+                // A cluster with credentials admits anonymous devices only to its open prefixes.
+                may_use_high_priority: node.open_prefixes.is_none(),
+                may_cancel_running: node.open_prefixes.is_none(),
                 ..Peer::new_device(address.to_string())
             },
             credential: None,

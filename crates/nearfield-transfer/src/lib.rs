@@ -7,7 +7,6 @@
 //! - [`Fetcher`] pulls content through a window, verifies it, and resumes from another source when
 //!   one fails. A compute node fetches inputs with it; routers and clients fetch large results.
 //! - [`serve_range`] answers one request from bytes in memory. Devices serve their blobs with it.
-//! - [`PartialSource`] serves a blob that an edge router is still receiving.
 //! - [`Offers`] holds a large result until each requester has pulled it.
 //!
 //! The crate is sans-IO and depends only on `nearfield-wire`. It is generic over the link
@@ -18,7 +17,6 @@
 mod assembly;
 mod fetch;
 mod fetcher;
-mod partial_source;
 mod source;
 
 use std::time::Duration;
@@ -30,7 +28,6 @@ use nearfield_wire::{FaceId, Outbox};
 pub use assembly::WorkSpawner;
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
-pub use partial_source::PartialSource;
 pub use source::{Offers, serve_range};
 
 /// The largest segment. A small packet waits for at most one segment in a sender's queue.

@@ -24,34 +24,23 @@ pub fn serve_range<L: Copy>(
         send(link, TransferMessage::Missing { transfer });
         return false;
     };
-    send_segments(link, request, content, content.len() as u64, send) == content.len()
-}
-
-/// Sends at most one window of the requested range of `prefix`, and returns the offset after it.
-pub(crate) fn send_segments<L: Copy>(
-    link: L,
-    request: &RangeRequest,
-    prefix: &[u8],
-    total_length: u64,
-    send: &mut impl FnMut(L, TransferMessage<'_>),
-) -> usize {
-    let mut offset = request.offset.min(prefix.len() as u64) as usize;
-    let end = prefix
+    let mut offset = request.offset.min(content.len() as u64) as usize;
+    let end = content
         .len()
         .min(offset + request.length.min(WINDOW_BYTES) as usize);
     // An empty range also gets a segment, which tells the fetcher the total length.
     loop {
-        let bytes = &prefix[offset..end.min(offset + SEGMENT_BYTES)];
+        let bytes = &content[offset..end.min(offset + SEGMENT_BYTES)];
         let segment = Segment {
-            transfer: request.transfer,
+            transfer,
             offset: offset as u64,
-            total_length,
+            total_length: content.len() as u64,
             bytes,
         };
         send(link, TransferMessage::Segment(segment));
         offset += bytes.len();
         if offset == end {
-            return end;
+            return end == content.len();
         }
     }
 }

@@ -67,6 +67,12 @@ pub struct Peer {
     pub zone: String,
     /// The name prefixes that a device may request. `None` allows every name.
     pub prefixes: Option<Vec<FunctionName>>,
+    /// The device may ask for [`Priority::High`](crate::Priority::High).
+    pub may_use_high_priority: bool,
+    /// The device may cancel running work, and work that other devices have requested.
+    pub may_cancel_running: bool,
+    /// The device is a function that calls other functions.
+    pub is_worker: bool,
     /// What both ends of a link between nodes support.
     pub capabilities: Capabilities,
 }
@@ -78,6 +84,9 @@ impl Peer {
             role,
             zone: zone.into(),
             prefixes: None,
+            may_use_high_priority: false,
+            may_cancel_running: false,
+            is_worker: false,
             capabilities: Capabilities::default(),
         }
     }
@@ -175,9 +184,4 @@ pub trait Endpoint {
 
     /// Returns when to call [`handle_timeout`](Self::handle_timeout). It runs after every batch.
     fn poll_timeout(&self) -> Option<Time>;
-
-    /// The driver may hold input for under 1 ms to enlarge its batches, but only while this is large.
-    fn count_pending_requests(&self) -> usize {
-        0
-    }
 }

@@ -166,8 +166,4 @@ impl Endpoint for Fleet {
         let next_timer = self.timers.get_earliest().map(|(timeout, _)| timeout);
         next_send.into_iter().chain(next_timer).min()
     }
-
-    fn count_pending_requests(&self) -> usize {
-        (self.recorder.counters.sent - self.recorder.counters.replied) as usize
-    }
 }

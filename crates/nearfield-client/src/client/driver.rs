@@ -13,7 +13,7 @@ use nearfield_server::{
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::{CallResult, ClientConfig, Device, DeviceConfig, Event, Progress, Request};
+use crate::{ClientConfig, Device, DeviceConfig, Event, Progress, Request, RequestStatus};
 
 /// How long a call waits for a connection before the driver asks the edge routers for the cause.
 const DIAGNOSIS_DELAY: Duration = Duration::from_millis(200);
@@ -30,7 +30,7 @@ pub(super) enum Instruction {
 }
 
 pub(super) struct Waiter {
-    pub reply: oneshot::Sender<Result<CallResult, Failure>>,
+    pub reply: oneshot::Sender<Result<RequestStatus, Failure>>,
     pub progress: mpsc::Sender<Progress>,
 }
 
@@ -188,6 +188,11 @@ impl Endpoint for Driver {
 
     // A send fails only if the caller has dropped its `Call` or is not reading progress.
     fn handle_batch_end(&mut self, _now: Time, _out: &mut impl Outbox) {
+        while let Some((id, status)) = self.device.poll_status() {
+            if let Some(waiter) = self.waiters.remove(&id) {
+                let _ = waiter.reply.send(Ok(status));
+            }
+        }
         while let Some(event) = self.device.poll_event() {
             match event {
                 Event::Progress { id, progress } => {
@@ -197,7 +202,7 @@ impl Endpoint for Driver {
                 }
                 Event::Reply { id, reply, .. } => {
                     if let Some(waiter) = self.waiters.remove(&id) {
-                        let _ = waiter.reply.send(reply);
+                        let _ = waiter.reply.send(reply.map(RequestStatus::Finished));
                     }
                 }
                 _ => {}

@@ -5,11 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
-use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, decode_token};
-use nearfield_wire::{Channel, Content, Data, ErrorCode, FaceId, Failure, Outbox, Packet, Time};
+use nearfield_wire::link::{
+    LinkMessage, ProgressReport, RequestState, TransferMessage, decode_token,
+};
+use nearfield_wire::{
+    Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, Time,
+};
 
 use super::{Call, Device, Download, Event, NOTICE_MARGIN, ReplyOrigin};
-use crate::{CallResult, Progress};
+use crate::{CallResult, Progress, RequestStatus};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
 const REPORT_JITTER: Duration = Duration::from_millis(20);
@@ -189,6 +193,21 @@ impl Device {
                 reports
                     .iter()
                     .for_each(|report| self.handle_progress(now, report));
+            }
+            LinkMessage::Status(reply) => {
+                if let Some(id) = self.match_reply(now, source, &reply.token.to_be_bytes())
+                    && self.calls[&id].request.method != Method::Call
+                {
+                    let status = match reply.state {
+                        RequestState::Queued => RequestStatus::Queued,
+                        RequestState::Running => RequestStatus::Running {
+                            fraction: reply.fraction,
+                        },
+                        RequestState::Cancelled => RequestStatus::Cancelled,
+                    };
+                    self.remove_call(id, out);
+                    self.statuses.push_back((id, status));
+                }
             }
             LinkMessage::Transfer(TransferMessage::Request(range)) => {
                 let call = self.calls.get(&range.token);

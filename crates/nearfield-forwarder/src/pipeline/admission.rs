@@ -4,25 +4,26 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
+use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES};
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, FunctionName, Interest, InterestFlags, Outbox, Role, Time,
-    compute_sha256, format_name,
+    BlobReference, ErrorCode, FunctionName, Interest, InterestFlags, Method, Outbox, Priority,
+    Role, Time, compute_sha256, format_name,
 };
 
 use super::Forwarder;
 use super::lookup::Arrival;
-use super::refusal::{refuse_unknown_function, send_refusal};
-use crate::Observer;
+use super::refusal::{refuse_unknown_function, refuse_without_routes, send_refusal};
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
 use crate::replier::Request;
+use crate::table::demand::DEMAND_FLAGS;
 use crate::table::entry::Scope;
 use crate::table::face::Face;
 use crate::table::target::Target;
 use crate::table::waiter::{NameDigest, Waiter};
+use crate::{CallOptions, Observer};
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -64,22 +65,35 @@ impl<O: Observer> Forwarder<O> {
         prepared: Option<&PreparedFrame>,
         out: &mut impl Outbox,
     ) -> Result<(), Refusal> {
-        let target = self.authorize_function(now, face, interest.prefix)?;
+        let version = String::from_utf8_lossy(interest.options.version);
+        let options = CallOptions {
+            method: interest.options.method,
+            priority: interest.options.priority,
+            is_detached: interest.flags.contains(InterestFlags::DETACH),
+            version: Some(&*version).filter(|version| !version.is_empty()),
+        };
+        let target = self.authorize_request(now, face, interest.prefix, options)?;
         let native_token =
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
+        if native_token.is_none() && options.method != Method::Call {
+            let message =
+                "a lookup or a cancellation needs the NATIVE flag and an 8-byte PIT token";
+            return Err((ErrorCode::InvalidParams, message.into()));
+        }
         let create_arrival = |received_at, name_digest| {
             let waiter = Waiter::new(
                 received_at,
                 face.clone(),
-                interest.flags,
+                interest.flags & (InterestFlags::NATIVE | InterestFlags::PROGRESS),
                 interest.token,
                 name_digest,
             );
             Arrival::new(
                 now,
-                waiter.with_timeout(Duration::from_millis(interest.lifetime_ms)),
+                apply_options(waiter, options)
+                    .with_timeout(Duration::from_millis(interest.lifetime_ms)),
             )
         };
         if let Some(prepared) = prepared
@@ -163,13 +177,17 @@ impl<O: Observer> Forwarder<O> {
             Role::ZoneRouter => Scope::CrossedForSlot,
             _ => Scope::Origin,
         };
-        let waiter = Waiter::new(
+        let mut waiter = Waiter::new(
             now,
             face.clone(),
-            InterestFlags::NATIVE | InterestFlags::PROGRESS,
+            InterestFlags::NATIVE | InterestFlags::PROGRESS | (interest.flags & DEMAND_FLAGS),
             interest.token,
             NameDigest::Canonical(digest),
         );
+        waiter.deadline = now + Duration::from_millis(interest.lifetime_ms);
+        waiter.method = interest.options.method;
+        waiter.priority = interest.options.priority;
+        waiter.caller = interest.options.caller;
         let request = Request {
             target: &target,
             params: identity.params,
@@ -188,11 +206,12 @@ impl<O: Observer> Forwarder<O> {
 
     /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
     #[inline]
-    pub(super) fn authorize_function(
+    pub(super) fn authorize_request(
         &mut self,
         now: Time,
         face: &Face,
         function: &[u8],
+        options: CallOptions<'_>,
     ) -> Result<Rc<Target>, Refusal> {
         if !face.peer.may_request(function) {
             return Err((
@@ -203,9 +222,25 @@ impl<O: Observer> Forwarder<O> {
                 ),
             ));
         }
-        match self.fib.find_route(function) {
-            Some(route) => Ok(route.active.clone()),
-            None => self.admit_unlisted_function(now, function),
+        if options.priority == Priority::High && !face.peer.may_use_high_priority {
+            let message = "the device's credential does not allow priority high";
+            return Err((ErrorCode::Forbidden, message.into()));
+        }
+        match (self.fib.find_route(function), options.version) {
+            (Some(route), None) => Ok(route.active.clone()),
+            (Some(_), Some(version)) => self
+                .fib
+                .find_deployed_target(function, version)
+                .ok_or_else(|| {
+                    let message = format!(
+                        "{} has no deployed version {version:.MAX_VERSION_BYTES$}",
+                        format_name(function)
+                    );
+                    (ErrorCode::UnknownFunction, message)
+                }),
+            // An entry without a version would continue under the active one.
+            (None, Some(_)) if !self.fib.has_functions() => Err(refuse_without_routes()),
+            (None, _) => self.admit_unlisted_function(now, function),
         }
     }
 
@@ -220,10 +255,7 @@ impl<O: Observer> Forwarder<O> {
             Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
                 .expects_routes(now)
                 .then(|| Target::without_version(name))
-                .ok_or_else(|| {
-                    let message = "the edge router has no route to any compute node";
-                    (ErrorCode::Unavailable, message.into())
-                }),
+                .ok_or_else(refuse_without_routes),
             _ => Err(refuse_unknown_function(function)),
         }
     }
@@ -285,4 +317,17 @@ impl<O: Observer> Forwarder<O> {
             out,
         );
     }
+}
+
+/// Gives a device's `waiter` its authorized `options`, and the flags that its credential implies.
+pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Waiter {
+    let peer = &waiter.face.peer;
+    let may_cancel_running = options.method == Method::Cancel && peer.may_cancel_running;
+    waiter
+        .flags
+        .set(InterestFlags::MAY_CANCEL_RUNNING, may_cancel_running);
+    waiter.flags.set(InterestFlags::CHILD, peer.is_worker);
+    waiter.flags.set(InterestFlags::DETACH, options.is_detached);
+    (waiter.method, waiter.priority) = (options.method, options.priority);
+    waiter
 }

@@ -54,9 +54,6 @@ impl<O: Observer> Forwarder<O> {
     ) {
         let upstream = (self.fib.get_hop(hop).face, request.transfer);
         let entry = self.find_awaiting_entry(hop, request.token);
-        if entry.is_some_and(|id| self.serve_partial_upload(id, upstream.0, request, out)) {
-            return;
-        }
         let send = &mut send_to(out);
         let existing_id = self.relays.by_upstream.get(&upstream).copied();
         let upload = entry.and_then(|id| {

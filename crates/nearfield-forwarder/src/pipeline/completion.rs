@@ -2,8 +2,10 @@
 
 use nearfield_transfer::send_to;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
-use nearfield_wire::link::{FunctionClass, decode_token};
-use nearfield_wire::{Content, Data, ErrorCode, Failure, Nack, Outbox, Time};
+use nearfield_wire::link::{FunctionClass, StatusReply, decode_token};
+use nearfield_wire::{
+    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time, Trace,
+};
 
 use super::Forwarder;
 use super::lookup::Arrival;
@@ -37,12 +39,33 @@ impl<O: Observer> Forwarder<O> {
         if data.identity != self.pit.get(id).get_identity() {
             return self.reject_reply(now, id, hop, "the result of a different request", out);
         }
+        if self.pit.get(id).get_method() == Method::Cancel {
+            let failure = self.replier.create_failure(
+                ErrorCode::NotFound,
+                "the work has finished, and its result is saved",
+            );
+            return self.finish_entry(now, id, Reply::Failure(&failure), out);
+        }
         self.record_latency(now, id, hop);
+        let sender = self
+            .faces
+            .get(self.fib.get_hop(hop).face)
+            .expect("the next hop's face is open")
+            .clone();
+        let trace = data.trace.unwrap_or(Trace {
+            node: &sender.peer.name,
+            ..Trace::default()
+        });
         match data.content {
-            Content::Inline(bytes) => {
-                self.finish_entry(now, id, Ok(ResultContent::Inline(bytes)), out)
+            Content::Inline(bytes) => self.finish_entry(
+                now,
+                id,
+                Reply::Result(ResultContent::Inline(bytes), trace),
+                out,
+            ),
+            Content::Reference(reference) => {
+                self.start_result_fetch(now, id, hop, reference, trace, out)
             }
-            Content::Reference(reference) => self.start_result_fetch(now, id, hop, reference, out),
         }
     }
 
@@ -59,6 +82,24 @@ impl<O: Observer> Forwarder<O> {
                 .record_latency(now, hop, &entry.target, now - waiter.arrived_at)
         {
             self.replier.statistics.slow_next_hops += 1;
+        }
+    }
+
+    pub(super) fn handle_status(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        status: StatusReply,
+        out: &mut impl Outbox,
+    ) {
+        match self.match_reply(now, hop, &status.token.to_be_bytes(), None) {
+            Some(id) if self.pit.get(id).get_method() == Method::Call => {
+                self.reject_reply(now, id, hop, "a status for a call", out)
+            }
+            Some(id) => {
+                self.finish_entry(now, id, Reply::Status(status.state, status.fraction), out)
+            }
+            None => {}
         }
     }
 
@@ -91,7 +132,19 @@ impl<O: Observer> Forwarder<O> {
         let is_current_hop = self.pit.get_hop(id) == Some(hop);
         let has_recent_progress =
             entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - PROGRESS_INTERVAL;
+        let is_abandoned = entry.get_demand().flags.contains(InterestFlags::ABANDONED);
         match failure.code {
+            // The node dropped abandoned work before it heard of a new waiter.
+            ErrorCode::DeadlineExceeded if is_current_hop && !is_abandoned => {
+                self.send_interest(now, id, &digest, retry, out);
+            }
+            ErrorCode::DeadlineExceeded if is_current_hop => {
+                self.finish_entry(now, id, Reply::Failure(&failure), out)
+            }
+            // The function's own transient error, which another node would not improve on.
+            ErrorCode::Unavailable if failure.retry_after_ms.is_some() => {
+                self.finish_entry(now, id, Reply::Failure(&failure), out)
+            }
             ErrorCode::MissingBlob if is_current_hop && self.reopen_blob_searches(id) => {
                 self.send_interest(now, id, &digest, retry, out);
             }
@@ -102,7 +155,7 @@ impl<O: Observer> Forwarder<O> {
             code if code.is_retryable() || code == ErrorCode::UnknownFunction => {
                 self.handle_refusal(now, id, hop, failure, out)
             }
-            _ => self.finish_entry(now, id, Err(&failure), out),
+            _ => self.finish_entry(now, id, Reply::Failure(&failure), out),
         }
     }
 
@@ -140,18 +193,25 @@ impl<O: Observer> Forwarder<O> {
             target: &entry.target,
             params: &entry.params,
         };
-        if let Ok(content) = reply {
+        if let Reply::Result(content, trace) = reply
+            && !entry.is_invalidated()
+        {
             let route = self.fib.get_route(&entry.target);
             let retention = route.and_then(|route| route.description.retention);
             let expiry =
                 retention.map_or(Time::MAX, |retention| now + retention / RETENTION_DIVISOR);
-            self.content_store
-                .insert(entry.short_hash, request.get_identity(), content, expiry);
+            self.content_store.insert(
+                entry.short_hash,
+                request.get_identity(),
+                content,
+                trace.node,
+                expiry,
+            );
         }
         let mut uploads = Vec::new();
         let mut merged_waiters = Vec::new();
         if let Some(extension) = entry.extension {
-            if extension.is_fetching_result {
+            if extension.fetched_result_trace.is_some() {
                 self.result_fetcher.cancel(&id, &mut send_to(out));
             }
             for relay_id in extension.relay_ids {
@@ -168,6 +228,7 @@ impl<O: Observer> Forwarder<O> {
         }
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
+            waiter.face.remove_request(waiter.get_key(id));
             if let Some(target) = &self.fib.find_successor(&entry.target, waiter.arrived_at)
                 && waiter.face.is_device()
             {

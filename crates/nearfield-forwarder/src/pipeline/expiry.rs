@@ -6,7 +6,7 @@ use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Role, Sha256Digest, Tim
 
 use super::Forwarder;
 use crate::Observer;
-use crate::replier::Request;
+use crate::replier::{Reply, Request};
 use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
 use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
@@ -94,7 +94,7 @@ impl<O: Observer> Forwarder<O> {
             .find_map(|attempt| self.faces.get(attempt.face));
         let node = silent_face.map_or_else(|| self.get_hop_name(hop), |face| &face.peer.name);
         node.clone_into(failure.node.get_or_insert_default());
-        self.finish_entry(now, id, Err(failure), out);
+        self.finish_entry(now, id, Reply::Failure(failure), out);
     }
 
     /// The entry outlives its waiters, so that their retries merge into it.
@@ -104,7 +104,7 @@ impl<O: Observer> Forwarder<O> {
         if let Some(extension) = &mut entry.extension {
             for waiter in extension
                 .merged_waiters
-                .extract_if(.., |waiter| waiter.deadline <= now)
+                .extract_if(.., |waiter| waiter.get_expiry() <= now)
             {
                 self.faces.release_usage(&waiter.face, WAITER_USAGE);
                 expired.push(waiter);
@@ -112,7 +112,7 @@ impl<O: Observer> Forwarder<O> {
             extension.earliest_deadline = extension
                 .merged_waiters
                 .iter()
-                .map(|waiter| waiter.deadline)
+                .map(Waiter::get_expiry)
                 .min();
         }
         self.waiter_count -= expired.len() as u64;
@@ -136,10 +136,13 @@ impl<O: Observer> Forwarder<O> {
         };
         for waiter in expired {
             if !retransmissions.contains(&get_reply_key(&waiter)) {
+                waiter.face.remove_request(waiter.get_key(id));
                 self.replier
                     .send_deadline_failure(now, waiter, request, out);
             }
         }
+        drop(retransmissions);
+        self.check_abandonment(now, id, out);
     }
 }
 

@@ -5,6 +5,7 @@ use nearfield_wire::{ErrorCode, Outbox, Role, Time};
 use super::Forwarder;
 use super::refusal::refuse_unknown_function;
 use crate::Observer;
+use crate::replier::Reply;
 use crate::table::next_hop::{Health, HopIndex};
 use crate::table::pit::EntryId;
 
@@ -32,7 +33,7 @@ impl<O: Observer> Forwarder<O> {
                 let (code, message) =
                     refuse_unknown_function(self.pit.get(id).target.function.as_bytes());
                 let failure = self.replier.create_failure(code, message);
-                self.finish_entry(now, id, Err(&failure), out);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
             }
         }
         let is_edge = self.config.role == Role::Edge;

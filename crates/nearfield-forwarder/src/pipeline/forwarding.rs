@@ -2,11 +2,13 @@
 
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{
-    ErrorCode, Failure, InterestFlags, Outbox, OutgoingInterest, Role, Sha256Digest, Time,
+    ErrorCode, Failure, InterestFlags, InterestOptions, Outbox, OutgoingInterest, Role,
+    Sha256Digest, Time,
 };
 
 use super::Forwarder;
 use crate::Observer;
+use crate::replier::Reply;
 use crate::strategy::{Choice, select_next_hop};
 use crate::table::entry::{Attempt, AttemptState, Scope};
 use crate::table::next_hop::{Health, HopIndex, Locality};
@@ -119,7 +121,8 @@ impl<O: Observer> Forwarder<O> {
         self.begin_attempt(now, id, choice);
         let (entry, hop) = (self.pit.get(id), self.fib.get_hop(choice.hop));
         let is_crossing = hop.locality != Locality::Direct;
-        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        let demand = entry.get_demand();
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | demand.flags;
         flags.set(
             InterestFlags::MAY_QUEUE,
             choice.is_final && self.config.role == Role::ZoneRouter,
@@ -131,10 +134,15 @@ impl<O: Observer> Forwarder<O> {
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
-            options: Default::default(),
+            options: InterestOptions {
+                method: entry.get_method(),
+                priority: demand.priority,
+                caller: demand.caller,
+                ..InterestOptions::default()
+            },
             identity: entry.get_identity(),
             digest,
-            lifetime_ms: None,
+            lifetime_ms: Some(demand.get_lifetime_ms(now)),
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
         let hop = self.fib.get_hop_mut(choice.hop);
@@ -165,7 +173,7 @@ impl<O: Observer> Forwarder<O> {
                 )
             }
         });
-        self.finish_entry(now, id, Err(&failure), out);
+        self.finish_entry(now, id, Reply::Failure(&failure), out);
     }
 
     /// Prefers a responsive next hop that already has the Interest, then a new one, then a

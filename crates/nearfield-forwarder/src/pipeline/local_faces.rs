@@ -5,6 +5,7 @@ use std::rc::Rc;
 use nearfield_wire::{ErrorCode, FunctionName, InterestFlags, Outbox, Peer, Time};
 
 use super::Forwarder;
+use super::admission::apply_options;
 use super::lookup::Arrival;
 use crate::params::{Refusal, canonicalize};
 use crate::table::face::Face;
@@ -17,9 +18,11 @@ impl<O: Observer> Forwarder<O> {
         self.faces.open_local(peer)
     }
 
-    /// Discards the replies to the face's pending requests. Their work continues.
+    /// Discards the replies to the face's pending requests. Work that has started continues.
     pub fn close_local(&mut self, face: LocalFace) {
-        self.faces.close_local(face);
+        if let Some(face) = self.faces.close_local(face) {
+            self.orphaned_entries.extend(face.take_requests());
+        }
     }
 
     /// Returns the next progress report or reply for a local face.
@@ -59,7 +62,7 @@ impl<O: Observer> Forwarder<O> {
         // Admission produces no event other than this request's reply.
         match self.replier.local_events.remove(event_count)? {
             LocalEvent::Reply { reply, .. } => Some(reply),
-            LocalEvent::Progress { .. } => unreachable!("progress comes only from next hops"),
+            _ => unreachable!("progress and status come only from next hops"),
         }
     }
 
@@ -71,7 +74,7 @@ impl<O: Observer> Forwarder<O> {
         request: LocalRequest<'_>,
         out: &mut impl Outbox,
     ) -> Result<(), Refusal> {
-        let target = self.authorize_function(now, face, function.as_bytes())?;
+        let target = self.authorize_request(now, face, function.as_bytes(), request.options)?;
         let mut flags = InterestFlags::NATIVE;
         flags.set(InterestFlags::PROGRESS, request.wants_progress);
         let waiter = Waiter::new(
@@ -84,7 +87,7 @@ impl<O: Observer> Forwarder<O> {
         .with_timeout(request.timeout);
         let arrival = Arrival {
             uploads: request.blobs,
-            ..Arrival::new(now, waiter)
+            ..Arrival::new(now, apply_options(waiter, request.options))
         };
         match request.params {
             Params::Encoded(input) => {

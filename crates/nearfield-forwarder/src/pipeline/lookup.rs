@@ -5,11 +5,13 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use nearfield_wire::{ErrorCode, IdentityRef, Outbox, Sha256Digest, Time};
+use nearfield_wire::{
+    ErrorCode, IdentityRef, InterestFlags, Method, Outbox, Sha256Digest, Source, Time, Trace,
+};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::replier::Request;
+use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE};
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
@@ -59,15 +61,33 @@ impl<O: Observer> Forwarder<O> {
         let short_hash = short_hash.unwrap_or_else(|| self.compute_short_hash(identity));
         debug_assert_eq!(short_hash, self.compute_short_hash(identity));
         if self.fib.has_version_lease(now)
-            && let Some(content) = self.content_store.find(now, short_hash, identity)
+            && waiter.method != Method::Cancel
+            && let Some((content, node)) = self.content_store.find(now, short_hash, identity)
         {
             self.replier.statistics.cache_hits += 1;
-            return self
-                .replier
-                .send_reply(now, waiter, request, Ok(content), out);
+            let trace = Trace {
+                source: Source::Cached,
+                node,
+                ..Trace::default()
+            };
+            return self.replier.send_reply(
+                now,
+                waiter,
+                request,
+                Reply::Result(content, trace),
+                out,
+            );
         }
 
         let pending = self.pit.find_identity(short_hash, identity, scope);
+        if pending.is_some_and(|id| is_forbidden_cancellation(&waiter, self.pit.get(id))) {
+            let message = "another device has requested this work, and the caller's token has no right to cancel it";
+            let failure = self.replier.create_failure(ErrorCode::Forbidden, message);
+            return self
+                .replier
+                .send_reply(now, waiter, request, Reply::Failure(&failure), out);
+        }
+        let pending = pending.filter(|_| waiter.method == Method::Call);
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
             uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
         }
@@ -85,32 +105,22 @@ impl<O: Observer> Forwarder<O> {
             );
             return self
                 .replier
-                .send_reply(now, waiter, request, Err(&failure), out);
+                .send_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
 
         self.waiter_count += 1;
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
-            None => {
-                let creator = waiter.face.clone();
-                self.create_entry(
-                    last_progress,
-                    creator,
-                    Some(waiter),
-                    request,
-                    short_hash,
-                    scope,
-                )
-            }
+            None => self.create_entry(last_progress, waiter, request, short_hash, scope),
         };
         if let Some(owner) = owner {
             self.store_uploads(id, &owner, uploads);
-            self.interrupt_partial_upload(id, out);
         }
         self.schedule_expiry(now, id);
-        if pending.is_none() {
-            self.forward_new_entry(now, id, out);
+        match pending {
+            Some(_) => self.send_update(now, id, out),
+            None => self.forward_new_entry(now, id, out),
         }
     }
 
@@ -128,20 +138,18 @@ impl<O: Observer> Forwarder<O> {
     }
 
     fn merge_waiter(&mut self, id: EntryId, waiter: Waiter) -> EntryId {
-        let extension = self.pit.get_mut(id).ensure_extension();
-        let is_first = std::mem::take(&mut extension.awaits_first_waiter);
-        self.replier.statistics.merged += u64::from(!is_first);
+        self.replier.statistics.merged += 1;
+        waiter.face.add_request(waiter.get_key(id), id);
         self.faces.add_usage(&waiter.face, WAITER_USAGE);
         self.pit.get_mut(id).merge_waiter(waiter);
         id
     }
 
     #[inline]
-    pub(super) fn create_entry(
+    fn create_entry(
         &mut self,
         last_progress: Time,
-        creator: Rc<Face>,
-        first_waiter: Option<Waiter>,
+        waiter: Waiter,
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
@@ -152,15 +160,19 @@ impl<O: Observer> Forwarder<O> {
             short_hash,
             scope,
             is_final_attempt: false,
-            creator,
+            creator: waiter.face.clone(),
             last_progress,
             has_progress: false,
             awaits_first_route: false,
-            first_waiter,
+            first_waiter: Some(waiter),
             extension: None,
         };
         self.faces.add_usage(&entry.creator, entry.get_usage());
-        self.pit.insert(entry)
+        let id = self.pit.insert(entry);
+        for waiter in self.pit.get(id).iter_waiters() {
+            waiter.face.add_request(waiter.get_key(id), id);
+        }
+        id
     }
 
     fn store_uploads(
@@ -183,7 +195,7 @@ impl<O: Observer> Forwarder<O> {
 
     /// Returns the name and value of a limit that one more request with `new_bytes` would exceed.
     #[inline]
-    pub(super) fn find_exceeded_limit(
+    fn find_exceeded_limit(
         &self,
         face: &Face,
         pending: Option<EntryId>,
@@ -207,4 +219,12 @@ impl<O: Observer> Forwarder<O> {
             None
         }
     }
+}
+
+/// Whether `waiter` would cancel other callers' work in `entry` without the right to do so. The
+/// executor checks this too, but may not yet have heard of the entry's latest waiter.
+fn is_forbidden_cancellation(waiter: &Waiter, entry: &Entry) -> bool {
+    waiter.method == Method::Cancel
+        && !waiter.flags.contains(InterestFlags::MAY_CANCEL_RUNNING)
+        && (entry.get_demand().merge(waiter.get_demand()).flags).contains(InterestFlags::SHARED)
 }

@@ -6,14 +6,15 @@ mod completion;
 mod expiry;
 mod failover;
 mod forwarding;
+mod invalidation;
 mod liveness;
 mod local_faces;
 mod lookup;
-mod partial_uploads;
 mod progress;
 mod refusal;
 mod result_fetch;
 mod routing;
+mod updates;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -55,6 +56,9 @@ pub struct Forwarder<O = ()> {
     first_route_change_at: Option<Time>,
     /// Reports to send when the current batch of events ends.
     progress_batches: BTreeMap<FaceId, Vec<ProgressReport>>,
+    /// Entries with a waiter whose face has closed.
+    orphaned_entries: Vec<EntryId>,
+    next_orphan_check: Time,
     waiter_count: u64,
     /// No next hop needs a probe or a suspicion before this time.
     next_liveness_check: Time,
@@ -87,6 +91,8 @@ impl<O: Observer> Forwarder<O> {
             routes_changed_at: None,
             first_route_change_at: None,
             progress_batches: BTreeMap::new(),
+            orphaned_entries: Vec::new(),
+            next_orphan_check: Time::MAX,
             waiter_count: 0,
             next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
@@ -205,6 +211,7 @@ impl<O: Observer> Forwarder<O> {
                 self.record_reply(now, hop, sent_at)
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
+                self.apply_retention_changes(&announcement);
                 self.fib.set_announcement(hop, announcement);
                 self.record_route_change(now);
             }
@@ -212,7 +219,9 @@ impl<O: Observer> Forwarder<O> {
             (LinkMessage::Transfer(message), _) => {
                 self.handle_transfer(now, id, face, message, out)
             }
-            _ => self.replier.statistics.invalid_frames += 1,
+            (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
+            (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
+            (_, None) => self.replier.statistics.invalid_frames += 1,
         }
     }
 
@@ -235,7 +244,8 @@ impl<O: Observer> Forwarder<O> {
             (TransferMessage::Request(request), _) => {
                 self.replier
                     .offers
-                    .handle_request(now, id, &request, &mut send_to(out))
+                    .handle_request(now, id, &request, &mut send_to(out));
+                self.replier.backlog.record_send(face, out);
             }
             (TransferMessage::Close { transfer, reason }, _) => {
                 self.relay_close(id, transfer, reason, out)
@@ -268,6 +278,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         let Some(face) = self.faces.close(id) else {
             return;
         };
+        self.orphaned_entries.extend(face.take_requests());
         self.replier.offers.handle_close(id);
         self.close_face_relays(id, out);
         if let Some(hop) = face.hop {
@@ -286,6 +297,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         }
         self.check_liveness(now, out);
         self.expire_entries(now, out);
+        self.check_orphaned_entries(now, out);
         self.result_fetcher.handle_timeout(now, &mut send_to(out));
         self.handle_fetch_events(now, out);
         self.replier.offers.handle_timeout(now);
@@ -294,6 +306,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.send_progress_batches(out);
+        self.check_orphaned_entries(now, out);
         if std::mem::take(&mut self.has_route_change) {
             self.update_announcements(out);
             self.reroute_blocked_entries(now, out);
@@ -309,12 +322,9 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .pit
             .get_next_timer()
             .min(self.next_liveness_check)
+            .min(self.next_orphan_check)
             .min(self.replier.get_pacing_time());
         Some(transfer_times.into_iter().flatten().fold(time, Time::min))
             .filter(|&time| time != Time::MAX)
-    }
-
-    fn count_pending_requests(&self) -> usize {
-        self.pit.get_entry_count()
     }
 }

@@ -56,6 +56,11 @@ pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
     (ErrorCode::UnknownFunction, message)
 }
 
+pub(super) fn refuse_without_routes() -> Refusal {
+    let message = "the edge router has no route to any compute node";
+    (ErrorCode::Unavailable, message.into())
+}
+
 pub(super) fn send_refusal(
     face: &Face,
     token: &[u8],

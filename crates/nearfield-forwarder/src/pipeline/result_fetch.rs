@@ -5,13 +5,14 @@
 
 use nearfield_transfer::{FetchError, FetchEvent, send_to};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
-use nearfield_wire::{BlobReference, ErrorCode, Outbox, Time};
+use nearfield_wire::{BlobReference, ErrorCode, Outbox, Time, Trace};
 
 use super::Forwarder;
-use crate::Observer;
+use crate::replier::Reply;
 use crate::table::content_store::ResultContent;
 use crate::table::next_hop::HopIndex;
 use crate::table::pit::EntryId;
+use crate::{LocalTrace, Observer};
 
 impl<O: Observer> Forwarder<O> {
     /// The entry stays pending on `hop`, so probes and failover also cover the transfer.
@@ -21,9 +22,10 @@ impl<O: Observer> Forwarder<O> {
         id: EntryId,
         hop: HopIndex,
         reference: BlobReference,
+        trace: Trace<'_>,
         out: &mut impl Outbox,
     ) {
-        self.pit.get_mut(id).ensure_extension().is_fetching_result = true;
+        self.pit.get_mut(id).ensure_extension().fetched_result_trace = Some(LocalTrace::new(trace));
         let (face, token) = (self.fib.get_hop(hop).face, id.to_token());
         let send = &mut send_to(out);
         self.result_fetcher.add_source(now, &id, face, token, send);
@@ -51,7 +53,16 @@ impl<O: Observer> Forwarder<O> {
                     digest,
                     result: Ok(content),
                 } => {
-                    self.finish_entry(now, key, Ok(ResultContent::Large(&digest, &content)), out);
+                    let trace = self
+                        .pit
+                        .get_mut(key)
+                        .ensure_extension()
+                        .fetched_result_trace
+                        .clone()
+                        .unwrap_or_default();
+                    let reply =
+                        Reply::Result(ResultContent::Large(&digest, &content), trace.as_trace());
+                    self.finish_entry(now, key, reply, out);
                 }
                 FetchEvent::Finished {
                     key,
@@ -72,7 +83,7 @@ impl<O: Observer> Forwarder<O> {
         match (error, self.pit.get_hop(id)) {
             (FetchError::OutOfMemory { .. }, _) => {
                 let failure = self.replier.create_transfer_refusal();
-                self.finish_entry(now, id, Err(&failure), out);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
             }
             (FetchError::Corrupt | FetchError::TooLarge { .. }, Some(hop)) => {
                 self.reject_reply(

@@ -5,6 +5,7 @@ use nearfield_wire::{ErrorCode, Outbox, Role, Time};
 
 use super::Forwarder;
 use crate::Observer;
+use crate::replier::Reply;
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::timing::{DRAIN_PERIOD, ROUTE_TIMEOUT};
@@ -90,7 +91,7 @@ impl<O: Observer> Forwarder<O> {
         // Ending an entry of a superseded version can create another.
         while self.pit.get_entry_count() > 0 {
             for id in self.list_all_entries() {
-                self.finish_entry(now, id, Err(&failure), out);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
             }
         }
         self.replier.fail_paced_replies(now, &failure, out);
@@ -159,7 +160,7 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    fn list_all_entries(&self) -> Vec<EntryId> {
+    pub(super) fn list_all_entries(&self) -> Vec<EntryId> {
         let hops = self.fib.iter_hops().map(|(index, _)| Some(index));
         hops.chain([None])
             .flat_map(|hop| self.pit.list_entries(hop))

@@ -1,5 +1,6 @@
 //! Sends the one reply to each request, in the form that its requester understands.
 
+mod backlog;
 mod paced;
 
 use std::collections::VecDeque;
@@ -8,18 +9,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_transfer::Offers;
+use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
 use nearfield_wire::{
     BlobReference, ChunkedData, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack,
-    Outbox, Signature, Time, encode_name, format_name,
+    Outbox, Signature, Source, Time, Trace, encode_name, format_name,
 };
 
+use self::backlog::ReplyBacklog;
 use self::paced::PacedReplies;
 use crate::table::content_store::ResultContent;
 use crate::table::face::Face;
 use crate::table::target::Target;
 use crate::table::waiter::Waiter;
 use crate::timing::RETRY_AFTER_MS;
-use crate::{ForwarderConfig, LocalEvent, LocalResult, Observer, ReplyRecord, Statistics};
+use crate::{
+    ForwarderConfig, LocalEvent, LocalResult, LocalTrace, Observer, ReplyRecord, Statistics,
+};
 
 /// A canonical request.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +40,13 @@ impl<'a> Request<'a> {
     }
 }
 
-pub type Reply<'a> = Result<ResultContent<'a>, &'a Failure>;
+#[derive(Clone, Copy, Debug)]
+pub enum Reply<'a> {
+    Result(ResultContent<'a>, Trace<'a>),
+    /// The state and the completed fraction of work that was looked up or cancelled.
+    Status(RequestState, Option<f32>),
+    Failure(&'a Failure),
+}
 
 #[derive(Debug)]
 pub struct Replier<O> {
@@ -44,6 +55,7 @@ pub struct Replier<O> {
     pub statistics: Statistics,
     pub offers: Offers<FaceId>,
     pub local_events: VecDeque<LocalEvent>,
+    pub backlog: ReplyBacklog,
     paced: PacedReplies,
     node_name: String,
     name_buffer: Vec<u8>,
@@ -59,6 +71,7 @@ impl<O: Observer> Replier<O> {
             offers: Offers::new(config.limits.max_transfer_bytes as u64),
             local_events: VecDeque::new(),
             paced: PacedReplies::new(config.limits.max_transfer_bytes),
+            backlog: ReplyBacklog::new(config.limits.max_transfer_bytes),
             node_name: config.name.clone(),
             name_buffer: Vec::new(),
             last_failure: None,
@@ -83,7 +96,7 @@ impl<O: Observer> Replier<O> {
         reply: Reply<'_>,
         out: &mut impl Outbox,
     ) {
-        if let Ok(ResultContent::Large(sha256, content)) = reply
+        if let Reply::Result(ResultContent::Large(sha256, content), _) = reply
             && waiter.face.is_open.get()
         {
             if waiter.is_stock_client() {
@@ -117,6 +130,7 @@ impl<O: Observer> Replier<O> {
                 class: target.map(|target| target.class),
                 latency: Duration::ZERO,
                 failure: Some(failure),
+                trace: None,
                 identity: None,
             });
         }
@@ -131,10 +145,11 @@ impl<O: Observer> Replier<O> {
         out: &mut impl Outbox,
     ) {
         let elapsed_ms = (now - waiter.arrived_at).as_millis();
-        let message =
-            format!("no result after {elapsed_ms} ms; the work continues, and a retry joins it");
+        let message = format!(
+            "no result after {elapsed_ms} ms; work that has started continues, and a retry joins it"
+        );
         let failure = self.create_failure(ErrorCode::DeadlineExceeded, message);
-        self.write_reply(now, waiter, request, Err(&failure), out);
+        self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
     }
 
     pub fn create_transfer_refusal(&self) -> Failure {
@@ -156,7 +171,7 @@ impl<O: Observer> Replier<O> {
         out: &mut impl Outbox,
     ) {
         let failure = self.create_transfer_refusal();
-        self.write_reply(now, waiter, request, Err(&failure), out);
+        self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
     }
 
     #[inline]
@@ -172,6 +187,31 @@ impl<O: Observer> Replier<O> {
             return;
         }
         let identity = request.get_identity();
+        let token = waiter.get_numeric_token();
+        let reply = match reply {
+            Reply::Result(content, mut trace) => {
+                if waiter.is_merged && trace.source == Source::Run {
+                    trace.source = Source::Merged;
+                }
+                Ok((content, trace))
+            }
+            Reply::Failure(failure) => Err(failure),
+            Reply::Status(state, fraction) => {
+                return match waiter.face.id {
+                    Some(face) => LinkMessage::Status(StatusReply {
+                        token,
+                        state,
+                        fraction,
+                    })
+                    .send(face, out),
+                    None => self.local_events.push_back(LocalEvent::Status {
+                        token,
+                        state,
+                        fraction,
+                    }),
+                };
+            }
+        };
         self.count_reply(reply.err());
         if waiter.face.is_device() {
             self.observer.observe_reply(&ReplyRecord {
@@ -181,26 +221,29 @@ impl<O: Observer> Replier<O> {
                 class: Some(request.target.class),
                 latency: now - waiter.arrived_at,
                 failure: reply.err(),
+                trace: reply.ok().map(|(_, trace)| trace),
                 identity: Some(identity),
             });
         }
-        match waiter.face.id {
-            Some(face) => self.send_packet(face, &waiter, request, reply, out),
-            None => {
-                let reply = reply.map_err(Failure::clone).map(|content| LocalResult {
-                    version: request.target.version.clone(),
-                    params_sha256: identity.compute_params_sha256(),
-                    content: match content {
-                        ResultContent::Inline(bytes) => Bytes::copy_from_slice(bytes),
-                        ResultContent::Large(_, bytes) => bytes.clone(),
-                    },
-                });
-                self.local_events.push_back(LocalEvent::Reply {
-                    token: waiter.get_numeric_token(),
-                    reply,
-                });
-            }
+        if let Some(face) = waiter.face.id {
+            self.send_packet(face, &waiter, request, reply, out);
+            return self.backlog.record_send(&waiter.face, out);
         }
+        let reply = reply.map_err(Failure::clone).map(|(content, trace)| {
+            let (content, large_content_sha256) = match content {
+                ResultContent::Inline(bytes) => (Bytes::copy_from_slice(bytes), None),
+                ResultContent::Large(sha256, bytes) => (bytes.clone(), Some(*sha256)),
+            };
+            LocalResult {
+                version: request.target.version.clone(),
+                params_sha256: identity.compute_params_sha256(),
+                content,
+                large_content_sha256,
+                trace: LocalTrace::new(trace),
+            }
+        });
+        self.local_events
+            .push_back(LocalEvent::Reply { token, reply });
     }
 
     #[inline]
@@ -209,9 +252,14 @@ impl<O: Observer> Replier<O> {
         face: FaceId,
         waiter: &Waiter,
         request: Request<'_>,
-        reply: Reply<'_>,
+        reply: Result<(ResultContent<'_>, Trace<'_>), &Failure>,
         out: &mut impl Outbox,
     ) {
+        let trace = reply
+            .ok()
+            .map(|(_, trace)| trace)
+            .filter(|_| !waiter.is_stock_client());
+        let reply = reply.map(|(content, _)| content);
         let identity = request.get_identity();
         let digest = waiter
             .get_name_digest()
@@ -263,7 +311,7 @@ impl<O: Observer> Replier<O> {
         let data = Data {
             token,
             load,
-            trace: None,
+            trace,
             name,
             identity,
             content,

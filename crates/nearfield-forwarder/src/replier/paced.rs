@@ -9,9 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{FaceId, Failure, Outbox, Sha256Digest, Time};
+use nearfield_wire::{FaceId, Failure, Outbox, Sha256Digest, Time, Trace};
 
-use super::{Replier, Request};
+use super::{Replier, Reply, Request};
 use crate::Observer;
 use crate::table::content_store::ResultContent;
 use crate::table::target::Target;
@@ -144,7 +144,13 @@ impl<O: Observer> Replier<O> {
                     self.paced.readers.push((face, now));
                     waiter.face.large_reply_bytes.set(result.content.len());
                     let content = ResultContent::Large(&result.sha256, &result.content);
-                    self.write_reply(now, waiter, result.get_request(), Ok(content), out);
+                    self.write_reply(
+                        now,
+                        waiter,
+                        result.get_request(),
+                        Reply::Result(content, Trace::default()),
+                        out,
+                    );
                 } else if waiter.deadline <= now {
                     self.send_deadline_failure(now, waiter, result.get_request(), out);
                 } else {
@@ -169,7 +175,13 @@ impl<O: Observer> Replier<O> {
         let empty = PacedReplies::new(self.paced.capacity_bytes);
         for (result, waiters) in std::mem::replace(&mut self.paced, empty).queue {
             for waiter in waiters {
-                self.write_reply(now, waiter, result.get_request(), Err(failure), out);
+                self.write_reply(
+                    now,
+                    waiter,
+                    result.get_request(),
+                    Reply::Failure(failure),
+                    out,
+                );
             }
         }
     }

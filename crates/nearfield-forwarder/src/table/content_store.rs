@@ -17,8 +17,8 @@ const POSITION_BITS: u32 = 48;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 /// The log bytes per index bucket: eight slots for about four typical records.
 const LOG_BYTES_PER_BUCKET: usize = 2048;
-/// The expiry time, four field lengths and the flag for a large result.
-const HEADER_BYTES: usize = 8 + 4 * 2 + 1;
+/// The expiry time, five field lengths and the flag for a large result.
+const HEADER_BYTES: usize = 8 + 5 * 2 + 1;
 
 /// The bytes of a result.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +37,8 @@ struct Record<'a> {
     identity: IdentityRef<'a>,
     /// The result, or its SHA-256 if `is_large`.
     content: &'a [u8],
+    /// The node that ran the function or read the stored result.
+    node: &'a str,
     is_large: bool,
     length: usize,
 }
@@ -80,14 +82,15 @@ impl ContentStore {
         prefetch_value(&self.buckets[self.split_hash(short_hash).0]);
     }
 
-    /// The short hash only locates candidates; every byte of the identity decides.
+    /// Returns the result and the node that it came from. The short hash only locates candidates;
+    /// every byte of the identity decides.
     #[inline]
     pub fn find(
         &mut self,
         now: Time,
         short_hash: u32,
         identity: IdentityRef<'_>,
-    ) -> Option<ResultContent<'_>> {
+    ) -> Option<(ResultContent<'_>, &str)> {
         let (bucket_index, tag) = self.split_hash(short_hash);
         let slots = &self.buckets[bucket_index].0;
         let (way, age, length) = slots.iter().enumerate().find_map(|(way, &slot)| {
@@ -113,7 +116,7 @@ impl ContentStore {
         }
         let record = read_record(&self.log, offset);
         if !record.is_large {
-            return Some(ResultContent::Inline(record.content));
+            return Some((ResultContent::Inline(record.content), record.node));
         }
         let index = self
             .large_results
@@ -123,7 +126,7 @@ impl ContentStore {
         self.large_results.push_back(large_result);
         self.large_results
             .back()
-            .map(|(digest, bytes)| ResultContent::Large(digest, bytes))
+            .map(|(digest, bytes)| (ResultContent::Large(digest, bytes), record.node))
     }
 
     /// Caches a result until `expiry`, unless it is too large for the store.
@@ -133,6 +136,7 @@ impl ContentStore {
         short_hash: u32,
         identity: IdentityRef<'_>,
         content: ResultContent<'_>,
+        node: &str,
         expiry: Time,
     ) {
         let (content, is_large) = match content {
@@ -148,6 +152,7 @@ impl ContentStore {
             identity.version,
             identity.params,
             content,
+            node.as_bytes(),
         ];
         let length = HEADER_BYTES + fields.iter().map(|field| field.len()).sum::<usize>();
         if length > (self.log.len() / 4).min(usize::from(u16::MAX)) {
@@ -231,7 +236,7 @@ fn read_record(log: &[u8], offset: usize) -> Record<'_> {
         .split_first_chunk::<HEADER_BYTES>()
         .expect("a record has a header");
     let mut end = 0;
-    let [function, version, params, content] = [8, 10, 12, 14].map(|index| {
+    let [function, version, params, content, node] = [8, 10, 12, 14, 16].map(|index| {
         let start = end;
         end += usize::from(u16::from_le_bytes([header[index], header[index + 1]]));
         &body[start..end]
@@ -246,6 +251,7 @@ fn read_record(log: &[u8], offset: usize) -> Record<'_> {
             params,
         },
         content,
+        node: str::from_utf8(node).unwrap_or_default(),
         is_large: header[HEADER_BYTES - 1] != 0,
         length: HEADER_BYTES + end,
     }

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use nearfield_transfer::PartialSource;
-use nearfield_wire::{FaceId, Failure, IdentityRef, Sha256Digest, Time, compute_parameters_digest};
+use nearfield_wire::{
+    FaceId, Failure, IdentityRef, Method, Sha256Digest, Time, compute_parameters_digest,
+};
 
+use super::demand::Demand;
 use super::face::{Face, Usage};
 use super::next_hop::Locality;
 use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
+use crate::LocalTrace;
 
 /// What each merged waiter is charged.
 pub const WAITER_USAGE: Usage = Usage {
@@ -52,7 +55,7 @@ pub struct Entry {
 }
 
 // With its list links, index slot and allocator rounding, an entry must fit in 256 bytes.
-const _: () = assert!(size_of::<Entry>() <= 136);
+const _: () = assert!(size_of::<Entry>() <= 144);
 
 /// State that an entry with one waiter and one attempt does not need.
 #[derive(Debug, Default)]
@@ -66,15 +69,25 @@ pub struct Extension {
     pub last_refusal: Option<Failure>,
     /// Large parameters and blobs that the router serves for requesters that cannot.
     pub uploads: BTreeMap<Sha256Digest, Upload>,
-    /// A blob that the entry's creator is still receiving.
-    pub partial_upload: Option<Box<PartialSource<FaceId>>>,
-    /// The entry was created for a partial upload, so its next waiter does not count as merged.
-    pub awaits_first_waiter: bool,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
-    pub is_fetching_result: bool,
+    /// The trace of the large result that is being fetched.
+    pub fetched_result_trace: Option<LocalTrace>,
+    /// Its result may have been deleted, so it is not cached, and no request merges into the entry.
+    pub is_invalidated: bool,
+    /// `None` while the first waiter alone determines the demand.
+    demands: Option<Demands>,
+    /// The first waiter's method, once it has left.
+    method: Method,
     /// The digest in the entry's Interests, if the first waiter stated a wrong one and has left.
     stated_digest: Option<Sha256Digest>,
+}
+
+#[derive(Debug)]
+pub struct Demands {
+    pub current: Demand,
+    /// What the next hops were last told.
+    pub sent: Demand,
 }
 
 /// An earlier Interest of an entry.
@@ -150,13 +163,59 @@ impl Entry {
 
     /// Removes the first waiter if its deadline has passed.
     pub fn expire_first_waiter(&mut self, now: Time) -> Option<Waiter> {
-        let waiter = self.first_waiter.take_if(|waiter| waiter.deadline <= now)?;
+        self.ensure_demands();
+        let waiter = self
+            .first_waiter
+            .take_if(|waiter| waiter.get_expiry() <= now)?;
+        self.ensure_extension().method = waiter.method;
         if let NameDigest::Canonical(digest) = waiter.name_digest
             && digest != self.compute_digest()
         {
             self.ensure_extension().stated_digest = Some(digest);
         }
         Some(waiter)
+    }
+
+    /// A lookup or a cancellation has its own entry, which nothing merges into.
+    #[inline]
+    pub fn get_method(&self) -> Method {
+        match (&self.first_waiter, &self.extension) {
+            (Some(waiter), _) => waiter.method,
+            (None, extension) => extension
+                .as_ref()
+                .map_or(Method::Call, |state| state.method),
+        }
+    }
+
+    #[inline]
+    pub fn is_invalidated(&self) -> bool {
+        self.extension
+            .as_ref()
+            .is_some_and(|state| state.is_invalidated)
+    }
+
+    #[inline]
+    pub fn get_demand(&self) -> Demand {
+        let demands = self
+            .extension
+            .as_ref()
+            .and_then(|state| state.demands.as_ref());
+        (demands.map(|demands| demands.current))
+            .or_else(|| self.first_waiter.as_ref().map(Waiter::get_demand))
+            .expect("the demand is recorded before the first waiter leaves")
+    }
+
+    pub fn ensure_demands(&mut self) -> &mut Demands {
+        let current = self.get_demand();
+        self.ensure_extension().demands.get_or_insert(Demands {
+            current,
+            sent: current,
+        })
+    }
+
+    pub fn raise_demand(&mut self, demand: Demand) {
+        let current = &mut self.ensure_demands().current;
+        *current = current.merge(demand);
     }
 
     #[inline]
@@ -198,11 +257,21 @@ impl Entry {
         self.first_waiter.iter().chain(self.get_merged_waiters())
     }
 
-    pub fn merge_waiter(&mut self, waiter: Waiter) {
+    pub fn iter_waiters_mut(&mut self) -> impl Iterator<Item = &mut Waiter> {
+        let merged = self
+            .extension
+            .iter_mut()
+            .flat_map(|state| &mut state.merged_waiters);
+        self.first_waiter.iter_mut().chain(merged)
+    }
+
+    pub fn merge_waiter(&mut self, mut waiter: Waiter) {
+        waiter.is_merged = true;
+        self.raise_demand(waiter.get_demand());
         let extension = self.ensure_extension();
         extension.earliest_deadline = Some(
             waiter
-                .deadline
+                .get_expiry()
                 .min(extension.earliest_deadline.unwrap_or(Time::MAX)),
         );
         extension.merged_waiters.push(waiter);
@@ -213,7 +282,7 @@ impl Entry {
         let first = self
             .first_waiter
             .as_ref()
-            .map_or(Time::MAX, |waiter| waiter.deadline);
+            .map_or(Time::MAX, Waiter::get_expiry);
         let merged = self
             .extension
             .as_ref()

@@ -1,14 +1,19 @@
 //! Faces, and the usage that each peer is charged for.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 
 use hashbrown::HashMap;
-use nearfield_wire::{FaceId, Peer, Role};
+use nearfield_wire::{FaceId, Peer, Role, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
 
 use super::next_hop::HopIndex;
+use super::pit::EntryId;
 use crate::LocalFace;
+
+/// A face whose request index has grown beyond this returns the memory when the index empties.
+const RETAINED_REQUEST_COUNT: usize = 1024;
 
 /// Pending requests and the bytes that they hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +35,10 @@ pub struct Face {
     pub is_native: Cell<bool>,
     /// The length of the last large result that was queued whole.
     pub large_reply_bytes: Cell<usize>,
+    /// The identifier under which compute nodes share capacity among devices.
+    pub caller: u64,
+    /// The entries in which the peer waits, by [`Waiter::get_key`](super::waiter::Waiter::get_key).
+    requests: RefCell<HashMap<u64, EntryId>>,
     /// Shared by all faces of one peer name, so that reconnecting does not reset it.
     usage: Rc<Cell<Usage>>,
 }
@@ -41,6 +50,29 @@ impl Face {
 
     pub fn get_usage(&self) -> Usage {
         self.usage.get()
+    }
+
+    pub fn add_request(&self, key: u64, id: EntryId) {
+        self.requests.borrow_mut().insert(key, id);
+    }
+
+    pub fn remove_request(&self, key: u64) {
+        let mut requests = self.requests.borrow_mut();
+        requests.remove(&key);
+        if requests.is_empty() && requests.capacity() > RETAINED_REQUEST_COUNT {
+            requests.shrink_to_fit();
+        }
+    }
+
+    pub fn find_request(&self, key: u64) -> Option<EntryId> {
+        self.requests.borrow().get(&key).copied()
+    }
+
+    /// The entries are sorted, which keeps simulations repeatable.
+    pub fn take_requests(&self) -> Vec<EntryId> {
+        let mut ids = Vec::from_iter(self.requests.take().into_values());
+        ids.sort_unstable();
+        ids
     }
 }
 
@@ -72,10 +104,10 @@ impl FaceTable {
             .inspect(|face| face.is_open.set(false))
     }
 
-    pub fn close_local(&mut self, id: LocalFace) {
-        if let Some(face) = self.local_faces.remove(id) {
-            face.is_open.set(false);
-        }
+    pub fn close_local(&mut self, id: LocalFace) -> Option<Rc<Face>> {
+        self.local_faces
+            .remove(id)
+            .inspect(|face| face.is_open.set(false))
     }
 
     #[inline]
@@ -116,13 +148,8 @@ impl FaceTable {
         face.usage.update(update);
     }
 
-    /// Returns a face that shares the usage of `peer`, and is not in the table.
-    pub fn create_face(
-        &mut self,
-        id: Option<FaceId>,
-        peer: &Peer,
-        hop: Option<HopIndex>,
-    ) -> Rc<Face> {
+    /// Returns a face that shares the usage of `peer`.
+    fn create_face(&mut self, id: Option<FaceId>, peer: &Peer, hop: Option<HopIndex>) -> Rc<Face> {
         if self.usage_by_name.len() >= self.prune_length {
             self.usage_by_name
                 .retain(|_, usage| usage.strong_count() > 0);
@@ -131,7 +158,14 @@ impl FaceTable {
         let shared = self.usage_by_name.entry_ref(&peer.name).or_default();
         let usage = shared.upgrade().unwrap_or_default();
         *shared = Rc::downgrade(&usage);
+        // A device without a credential is named by its socket address, and is one caller per host.
+        let caller = match peer.name.parse::<SocketAddr>() {
+            Ok(address) => compute_caller_id(&address.ip().to_string()),
+            Err(_) => compute_caller_id(&peer.name),
+        };
         Rc::new(Face {
+            caller,
+            requests: RefCell::default(),
             id,
             peer: peer.clone(),
             hop,

@@ -154,6 +154,15 @@ impl Fib {
         ))
     }
 
+    /// Returns the target of a request that names `version`. No activation supersedes it.
+    pub fn find_deployed_target(&self, function: &[u8], version: &str) -> Option<Rc<Target>> {
+        let route_index = *self.route_indexes.get(function)?;
+        let description = &self.routes[route_index].description;
+        let mut other_versions = description.other_versions.iter();
+        (description.version == version || other_versions.any(|other| other.version == version))
+            .then(|| Target::new(route_index, description, version))
+    }
+
     #[inline]
     pub fn get_replicas(&self, shard: Shard) -> &[HopIndex] {
         self.replicas

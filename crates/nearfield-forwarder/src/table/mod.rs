@@ -2,6 +2,7 @@
 
 mod congestion;
 pub mod content_store;
+pub mod demand;
 pub mod entry;
 pub mod face;
 pub mod fib;

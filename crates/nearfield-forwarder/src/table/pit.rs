@@ -1,7 +1,7 @@
 //! The pending Interest table, indexed by identity, PIT token, next hop and time.
 
 use hashbrown::HashTable;
-use nearfield_wire::{IdentityRef, Time};
+use nearfield_wire::{IdentityRef, Method, Time};
 
 use super::entry::{Entry, Scope};
 use super::lists::Lists;
@@ -81,7 +81,10 @@ impl Pit {
             .find(widen_hash(short_hash), |&(hash, index)| {
                 hash == short_hash
                     && self.slots[index as usize].as_ref().is_some_and(|entry| {
-                        entry.scope == scope && entry.get_identity() == identity
+                        entry.scope == scope
+                            && entry.get_identity() == identity
+                            && entry.get_method() == Method::Call
+                            && !entry.is_invalidated()
                     })
             })?;
         Some(self.get_id(*index))

@@ -4,9 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_wire::limits::MAX_TOKEN_BYTES;
-use nearfield_wire::{FaceId, InterestFlags, Sha256Digest, Time};
+use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time};
 
+use super::demand::{DEMAND_FLAGS, Demand};
 use super::face::Face;
+use super::pit::EntryId;
 use crate::timing::get_deadline_margin;
 
 /// The most waiters of one identity. It bounds the time of a scan for passed deadlines.
@@ -30,8 +32,14 @@ pub struct Waiter {
     pub face: Rc<Face>,
     pub flags: InterestFlags,
     pub arrived_at: Time,
-    /// When to send `deadline-exceeded`. [`Time::MAX`] for a router.
+    /// When a device gets `deadline-exceeded`. A router's waiter outlives it.
     pub deadline: Time,
+    is_device: bool,
+    pub method: Method,
+    pub priority: Priority,
+    pub caller: u64,
+    /// The waiter joined an entry that another request had created.
+    pub is_merged: bool,
     pub name_digest: NameDigest,
     token: [u8; 8],
     token_length: u8,
@@ -54,6 +62,11 @@ impl Waiter {
             Err(_) => ([0; 8], Some(Box::new(pad_token(token)))),
         };
         Self {
+            is_device: face.is_device(),
+            caller: face.caller,
+            method: Method::Call,
+            priority: Priority::Normal,
+            is_merged: false,
             face,
             flags,
             arrived_at: now,
@@ -70,6 +83,42 @@ impl Waiter {
         Self {
             deadline: self.arrived_at + timeout - get_deadline_margin(timeout),
             ..self
+        }
+    }
+
+    /// Returns when to send `deadline-exceeded`.
+    #[inline]
+    pub fn get_expiry(&self) -> Time {
+        if self.is_device {
+            self.deadline
+        } else {
+            Time::MAX
+        }
+    }
+
+    #[inline]
+    pub fn get_demand(&self) -> Demand {
+        Demand {
+            deadline: self.deadline,
+            priority: self.priority,
+            flags: self.flags & DEMAND_FLAGS,
+            caller: self.caller,
+        }
+    }
+
+    /// Whether the requester has neither disconnected nor withdrawn.
+    pub fn is_interested(&self) -> bool {
+        self.face.is_open.get() && !self.flags.contains(InterestFlags::ABANDONED)
+    }
+
+    /// Returns the key of the waiter in its face's index of requests. An unmodified client's tokens
+    /// need not be unique, so its key is the token of its entry, `id`.
+    #[inline]
+    pub fn get_key(&self, id: EntryId) -> u64 {
+        if self.is_stock_client() {
+            id.to_token()
+        } else {
+            self.get_numeric_token()
         }
     }
 

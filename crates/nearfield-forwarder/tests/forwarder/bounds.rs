@@ -95,3 +95,27 @@ fn full_send_queue_to_the_next_hop_answers_busy() {
     network.assert_failure(zone.devices[0], ErrorCode::Busy);
     network.assert_tables_empty();
 }
+
+#[test]
+fn unread_replies_of_all_devices_are_bounded_together() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_transfer_bytes = 1 << 20);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.send_content(&job, nearfield_wire::Content::Inline(&[0; 30_000]));
+    for index in 0..20 {
+        let peer = nearfield_wire::Peer::new_device(format!("slow-{index}"));
+        let device = network.add_peer(peer, &[zone.edges[0]]);
+        network.set_paused(device, true);
+        (0..10).for_each(|_| network.send_call(device, &Call::new(1)));
+    }
+    let queued_bytes: usize = network
+        .out
+        .frames
+        .iter()
+        .map(|(_, frame)| frame.len())
+        .sum();
+    assert!(
+        (600_000..=1 << 20).contains(&queued_bytes),
+        "{queued_bytes} bytes"
+    );
+}

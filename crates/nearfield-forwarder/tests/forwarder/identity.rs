@@ -25,11 +25,12 @@ fn fifty_spellings_through_two_edges_merge() {
     for device in devices.into_iter().chain([zone.devices[0]]) {
         network.assert_result(device, 7);
     }
-    let cached = network
+    let mut cached = network
         .submit_local(zone.edges[0], &encode_params(7), &[])
         .unwrap()
         .unwrap();
     assert_eq!(cached.params_sha256, compute_sha256(&encode_params(7)));
+    cached.trace.source = nearfield_wire::Source::Merged;
     assert_eq!(
         network.take_local_events(zone.edges[0]),
         [LocalEvent::Reply {

@@ -57,10 +57,11 @@ fn one_transfer_serves_native_stock_and_local_waiters() {
     for device in stock_devices {
         assert!(network.take_replies(device) == [Ok(content.to_vec())]);
     }
-    let cached = network
+    let mut cached = network
         .submit_local(zone.edges[1], &encode_params(1), &[])
         .unwrap();
     assert!(cached.as_ref().unwrap().content == content);
+    cached.as_mut().unwrap().trace.source = nearfield_wire::Source::Merged;
     assert!(
         network.take_local_events(zone.edges[1])
             == [LocalEvent::Reply {

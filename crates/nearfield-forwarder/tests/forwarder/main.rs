@@ -9,7 +9,7 @@ mod large_results;
 mod lifetime;
 mod missing_routes;
 mod network;
-mod partial_uploads;
+mod options;
 mod peers;
 mod placement;
 mod random_events;

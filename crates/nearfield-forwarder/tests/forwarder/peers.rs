@@ -10,8 +10,8 @@ use nearfield_wire::link::{
 };
 use nearfield_wire::{
     Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity, IdentityRef, InterestFlags,
-    Nack, Outbox, OutgoingInterest, Packet, Peer, Role, Signature, compute_parameters_digest,
-    compute_sha256,
+    InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet, Peer, Priority, Role,
+    Signature, compute_parameters_digest, compute_sha256,
 };
 
 use crate::network::{Network, NodeId};
@@ -84,6 +84,7 @@ pub struct Call {
     pub token: Vec<u8>,
     pub flags: InterestFlags,
     pub lifetime_ms: u64,
+    pub options: InterestOptions<'static>,
 }
 
 impl Call {
@@ -94,6 +95,7 @@ impl Call {
             token: (id as u64).to_be_bytes().into(),
             flags: InterestFlags::NATIVE,
             lifetime_ms: 120_000,
+            options: InterestOptions::default(),
         }
     }
 
@@ -112,7 +114,7 @@ impl Call {
         OutgoingInterest {
             token: &self.token,
             flags: self.flags,
-            options: Default::default(),
+            options: self.options,
             identity: IdentityRef {
                 function: function.as_bytes(),
                 version: &[],
@@ -136,6 +138,10 @@ pub struct Job {
     pub name: Vec<u8>,
     pub has_valid_digest: bool,
     pub identity: Identity,
+    pub method: Method,
+    pub priority: Priority,
+    pub caller: u64,
+    pub lifetime_ms: u64,
 }
 
 impl Network {
@@ -216,6 +222,7 @@ impl Network {
                 .collect(),
             timeout: Duration::from_secs(10),
             wants_progress: true,
+            options: Default::default(),
         };
         self.run_handler(edge, |forwarder, now, out| {
             let face = forwarder.open_local(&Peer::new_device("tablet"));
@@ -242,6 +249,10 @@ impl Network {
                     name: interest.name.into(),
                     has_valid_digest: interest.has_valid_digest(),
                     identity: interest.get_identity().unwrap().to_identity(),
+                    method: interest.options.method,
+                    priority: interest.options.priority,
+                    caller: interest.options.caller,
+                    lifetime_ms: interest.lifetime_ms,
                 }),
                 _ => None,
             })

@@ -117,3 +117,26 @@ fn unknown_and_unreachable_functions_have_different_codes() {
         network.assert_failure(zone.devices[0], code);
     }
 }
+
+#[test]
+fn cleared_results_are_neither_cached_nor_merged() {
+    let (mut network, zone) = create_zone(1, 1);
+    let cached_job = network.start_job(&zone, &Call::new(1));
+    network.send_result(&cached_job);
+    let pending_jobs = [2, 3].map(|id| network.start_job(&zone, &Call::new(id)));
+    for router in [zone.routers[0], zone.edges[0]] {
+        network.run_handler(router, |forwarder, _, _| {
+            forwarder.clear_cached_results(&OCR.parse().unwrap())
+        });
+    }
+    network.send_result(&pending_jobs[0]);
+    for id in 1..=3 {
+        network.start_job(
+            &zone,
+            &Call {
+                token: vec![id as u8; 8],
+                ..Call::new(id)
+            },
+        );
+    }
+}

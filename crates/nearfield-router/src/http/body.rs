@@ -6,79 +6,24 @@ use hyper::body::{Body, Incoming};
 use nearfield_server::grow_buffer;
 use nearfield_wire::{ErrorCode, Failure};
 
-use super::append_buffer::AppendBuffer;
 use super::budget::Reservation;
 
-/// Every batch but the last is larger.
-const BATCH_BYTES: usize = 1 << 20;
-
-pub(super) struct BodyReader<'a, 'b> {
-    body: &'a mut Incoming,
-    reservation: &'a mut Reservation<'b>,
-    max_bytes: usize,
-    /// The `Content-Length`.
-    pub declared_bytes: Option<usize>,
-    pub received_bytes: usize,
-    pub is_complete: bool,
-}
-
-impl<'a, 'b> BodyReader<'a, 'b> {
-    /// Refuses a `Content-Length` above the limits before anything is read.
-    pub fn new(
-        body: &'a mut Incoming,
-        reservation: &'a mut Reservation<'b>,
-        mut max_bytes: usize,
-    ) -> Result<Self, Failure> {
-        let declared_bytes =
-            (body.size_hint().exact()).map(|length| length.try_into().unwrap_or(usize::MAX));
-        if let Some(declared_bytes) = declared_bytes {
-            check_size("the request body", declared_bytes, max_bytes)?;
-            reservation.grow_to(declared_bytes)?;
-            max_bytes = declared_bytes;
-        }
-        Ok(Self {
-            body,
-            reservation,
-            max_bytes,
-            declared_bytes,
-            received_bytes: 0,
-            is_complete: false,
-        })
+/// Refuses a `Content-Length` above the limits before anything is read.
+pub(super) async fn read_body(
+    body: &mut Incoming,
+    reservation: &mut Reservation<'_>,
+    mut max_bytes: usize,
+) -> Result<Bytes, Failure> {
+    if let Some(declared_bytes) = body.size_hint().exact() {
+        let declared_bytes = declared_bytes.try_into().unwrap_or(usize::MAX);
+        check_size("the request body", declared_bytes, max_bytes)?;
+        reservation.grow_to(declared_bytes)?;
+        max_bytes = declared_bytes;
     }
-
-    pub async fn read_to_end(&mut self) -> Result<Bytes, Failure> {
-        let mut buffer = Vec::new();
-        while let Some(chunk) = self.read_chunk().await? {
-            if buffer.is_empty() && self.body.is_end_stream() {
-                return Ok(chunk);
-            }
-            grow_buffer(&mut buffer, chunk.len(), self.max_bytes);
-            buffer.extend_from_slice(&chunk);
-        }
-        Ok(buffer.into())
-    }
-
-    /// Appends the next batch to `buffer`, and returns the whole body so far.
-    pub async fn read_batch(&mut self, buffer: &mut AppendBuffer) -> Result<Bytes, Failure> {
-        let batch_end = self.received_bytes + BATCH_BYTES;
-        while self.received_bytes <= batch_end
-            && let Some(chunk) = self.read_chunk().await?
-        {
-            buffer.append_chunk(&chunk, self.max_bytes);
-        }
-        Ok(buffer.share_content())
-    }
-
-    async fn read_chunk(&mut self) -> Result<Option<Bytes>, Failure> {
-        let frame = if self.body.is_end_stream() {
-            None
-        } else {
-            self.body.frame().await
-        };
-        let Some(frame) = frame else {
-            self.is_complete = true;
-            return Ok(None);
-        };
+    let mut buffer = Vec::new();
+    while !body.is_end_stream()
+        && let Some(frame) = body.frame().await
+    {
         let frame = frame.map_err(|error| {
             Failure::new(
                 ErrorCode::InvalidParams,
@@ -86,11 +31,16 @@ impl<'a, 'b> BodyReader<'a, 'b> {
             )
         })?;
         let chunk = frame.into_data().unwrap_or_default();
-        self.received_bytes += chunk.len();
-        check_size("the request body", self.received_bytes, self.max_bytes)?;
-        self.reservation.grow_to(self.received_bytes)?;
-        Ok(Some(chunk))
+        let received_bytes = buffer.len() + chunk.len();
+        check_size("the request body", received_bytes, max_bytes)?;
+        reservation.grow_to(received_bytes)?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        grow_buffer(&mut buffer, chunk.len(), max_bytes);
+        buffer.extend_from_slice(&chunk);
     }
+    Ok(buffer.into())
 }
 
 pub(super) fn check_size(

@@ -1,67 +1,115 @@
-//! `POST /v1/call/NAME`.
+//! `POST /v1/call/NAME`, `/v1/lookup/NAME` and `/v1/cancel/NAME`.
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use hyper::HeaderMap;
 use hyper::body::Incoming;
-use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, StatusCode};
-use nearfield_forwarder::{LocalReply, LocalRequest, LocalResult};
-use nearfield_server::http::{
-    Request, Response, create_failure_response, create_response, discard_body,
-};
+use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, LocalResult};
+use nearfield_server::http::{Request, Response, create_failure_response, discard_body};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_wire::{ErrorCode, Failure, Peer};
+use nearfield_wire::{ErrorCode, Failure, Method, Peer, Priority};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, timeout_at};
 
+use super::downloads::Download;
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
 use super::input::{Input, read_input};
-use super::partial_upload::PartialUpload;
-use super::{CALL_PATH, parse_query};
+use super::response::{create_result_response, create_status_response};
+use super::{parse_call_path, parse_query};
 use crate::call::Call;
 use crate::router::Router;
 
-const FUNCTION_HEADER: HeaderName = HeaderName::from_static("nearfield-function");
-const VERSION_HEADER: HeaderName = HeaderName::from_static("nearfield-version");
-const PARAMS_SHA256_HEADER: HeaderName = HeaderName::from_static("nearfield-params-sha256");
 /// A draining router accepts calls for this long, in which a load balancer sees `/readyz` fail.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// A response above this size can outlast its first write.
-const SOCKET_BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CallQuery {
     deadline_ms: Option<String>,
+    priority: Option<String>,
+    detach: Option<String>,
+    version: Option<String>,
     #[serde(rename = "access_token")]
     _access_token: Option<IgnoredAny>,
 }
 
-pub(super) async fn serve_call(router: &Router, request: Request, peer: &Peer) -> Response {
-    let drain_guard = router.drain_guard.clone();
-    let (head, mut body) = request.into_parts();
-    let function = &head.uri.path()[CALL_PATH.len()..];
-    let is_streamed = accepts_event_stream(&head.headers);
-    let mut response = match start_call(router, peer, function, &head, &mut body, is_streamed).await
-    {
-        Ok((call, reply)) if is_streamed && !matches!(reply, Some(Err(_))) => {
-            create_event_stream(function, call, reply, drain_guard)
-        }
-        Ok((_, Some(reply))) => create_reply_response(function, reply, drain_guard),
-        Ok((call, None)) => {
-            create_reply_response(function, call.receive_reply().await, drain_guard)
-        }
-        Err(failure) => {
-            let failure = failure.with_node(&router.context.node.name);
-            router.record_early_refusal(&peer.name, function, &failure);
-            create_failure_response(&failure)
-        }
+impl CallQuery {
+    fn parse_timeout(&self) -> Result<Duration, Failure> {
+        let expectation = "an integer from 1 to 4294967295";
+        let milliseconds = parse_option("deadline_ms", &self.deadline_ms, expectation)?;
+        Ok(milliseconds.map_or(DEFAULT_DEADLINE, |value: NonZeroU32| {
+            Duration::from_millis(value.get().into())
+        }))
+    }
+
+    fn parse_options(&self, method: Method) -> Result<CallOptions<'_>, Failure> {
+        let priority = parse_option::<Priority>("priority", &self.priority, "high, normal or low")?;
+        Ok(CallOptions {
+            method,
+            priority: priority.unwrap_or_default(),
+            is_detached: parse_option("detach", &self.detach, "true or false")?.unwrap_or(false),
+            version: self.version.as_deref(),
+        })
+    }
+}
+
+fn parse_option<T: std::str::FromStr>(
+    name: &str,
+    text: &Option<String>,
+    expectation: &str,
+) -> Result<Option<T>, Failure> {
+    let parse_text = |text: &str| {
+        text.parse().map_err(|_| {
+            let message = format!("{name} is {text:?}; it must be {expectation}");
+            Failure::new(ErrorCode::InvalidParams, message)
+        })
     };
+    text.as_deref().map(parse_text).transpose()
+}
+
+/// One HTTP request for a function.
+pub(super) struct Exchange {
+    router: Rc<Router>,
+    device: String,
+    pub function: String,
+}
+
+impl Exchange {
+    pub fn start_download(&self, result: &mut LocalResult) -> Result<Download, Failure> {
+        let Router {
+            downloads,
+            drain_guard,
+            ..
+        } = &*self.router;
+        downloads
+            .start_download(
+                std::time::Instant::now(),
+                &self.device,
+                result,
+                drain_guard.clone(),
+            )
+            .map_err(|failure| self.record_refusal(failure))
+    }
+
+    /// Counts and logs a failure that the forwarder has not seen.
+    fn record_refusal(&self, failure: Failure) -> Failure {
+        let failure = failure.with_node(&self.router.context.node.name);
+        self.router
+            .record_early_refusal(&self.device, &self.function, &failure);
+        failure
+    }
+}
+
+pub(super) async fn serve_call(router: Rc<Router>, request: Request, peer: &Peer) -> Response {
+    let _drain_guard = router.drain_guard.clone();
+    let (head, mut body) = request.into_parts();
+    let mut response = (respond(router.clone(), peer, &head, &mut body).await)
+        .unwrap_or_else(|failure| create_failure_response(&failure));
     discard_body(body);
     if router.drain_start_time.get().is_some() {
         response
@@ -71,15 +119,51 @@ pub(super) async fn serve_call(router: &Router, request: Request, peer: &Peer) -
     response
 }
 
-/// Returns an error if the request is refused before it reaches the forwarder.
-async fn start_call(
-    router: &Router,
+async fn respond(
+    router: Rc<Router>,
     peer: &Peer,
-    function: &str,
+    head: &Parts,
+    body: &mut Incoming,
+) -> Result<Response, Failure> {
+    let started_at = Instant::now();
+    let (method, function) = parse_call_path(head.uri.path()).expect("the route has matched");
+    let exchange = Exchange {
+        router,
+        device: peer.name.clone(),
+        function: function.into(),
+    };
+    let is_streamed = method == Method::Call && accepts_event_stream(&head.headers);
+    let call = start_call(&exchange, peer, method, head, body, is_streamed).await;
+    let call = call.map_err(|failure| exchange.record_refusal(failure))??;
+    if is_streamed {
+        let drain_guard = exchange.router.drain_guard.clone();
+        return Ok(create_event_stream(exchange, call, drain_guard));
+    }
+    loop {
+        match call.receive_event().await {
+            LocalEvent::Progress { .. } => {}
+            LocalEvent::Status {
+                state, fraction, ..
+            } => return Ok(create_status_response(state, fraction)),
+            LocalEvent::Reply { reply, .. } => {
+                let mut result = reply?;
+                let download = exchange.start_download(&mut result)?;
+                return create_result_response(function, &result, download, started_at.elapsed());
+            }
+        }
+    }
+}
+
+/// The outer error is a refusal before the forwarder, and the inner one its immediate reply.
+async fn start_call(
+    exchange: &Exchange,
+    peer: &Peer,
+    method: Method,
     head: &Parts,
     body: &mut Incoming,
     is_streamed: bool,
-) -> Result<(Call, Option<LocalReply>), Failure> {
+) -> Result<Result<Call, Failure>, Failure> {
+    let router = &exchange.router;
     if router
         .drain_start_time
         .get()
@@ -90,10 +174,11 @@ async fn start_call(
             "this edge router is shutting down; use another",
         ));
     }
-    let deadline = Instant::now() + parse_timeout(parse_query(&head.uri)?)?;
+    let query: CallQuery = parse_query(&head.uri)?;
+    let deadline = Instant::now() + query.parse_timeout()?;
+    let options = query.parse_options(method)?;
     let mut reservation = router.upload_budget.create_reservation(&peer.name);
-    let mut upload = PartialUpload::new(&router.reactor, peer, function);
-    let input = read_input(&head.headers, body, &mut reservation, &mut upload);
+    let input = read_input(&head.headers, body, &mut reservation);
     let Input { params, blobs } = timeout_at(deadline, input).await.map_err(|_| {
         Failure::new(
             ErrorCode::DeadlineExceeded,
@@ -102,29 +187,14 @@ async fn start_call(
     })??;
     let request = LocalRequest {
         token: 0,
-        function,
+        function: &exchange.function,
         params: params.as_params(),
         blobs,
         timeout: deadline - Instant::now(),
         wants_progress: is_streamed,
+        options,
     };
     Ok(Call::start(&router.reactor, peer, request))
-}
-
-fn parse_timeout(query: CallQuery) -> Result<Duration, Failure> {
-    let Some(text) = query.deadline_ms else {
-        return Ok(DEFAULT_DEADLINE);
-    };
-    let milliseconds: NonZeroU32 = text.parse().map_err(|_| {
-        Failure::new(
-            ErrorCode::InvalidParams,
-            format!(
-                "deadline_ms is {text:?}; it must be an integer from 1 to {}",
-                u32::MAX
-            ),
-        )
-    })?;
-    Ok(Duration::from_millis(milliseconds.get().into()))
 }
 
 fn accepts_event_stream(headers: &HeaderMap) -> bool {
@@ -134,50 +204,4 @@ fn accepts_event_stream(headers: &HeaderMap) -> bool {
             .to_str()
             .is_ok_and(|text| text.contains(EVENT_STREAM_TYPE))
     })
-}
-
-fn create_reply_response(function: &str, reply: LocalReply, drain_guard: Arc<()>) -> Response {
-    let LocalResult {
-        version,
-        params_sha256,
-        mut content,
-    } = match reply {
-        Ok(result) => result,
-        Err(failure) => return create_failure_response(&failure),
-    };
-    if content.len() > SOCKET_BUFFER_BYTES {
-        content = Bytes::from_owner(GuardedContent {
-            content,
-            _drain_guard: drain_guard,
-        });
-    }
-    let mut hex_digest = [0; 64];
-    hex::encode_to_slice(params_sha256, &mut hex_digest).expect("a digest has 64 hex digits");
-    let mut response = create_response(StatusCode::OK, "application/octet-stream", content);
-    for (name, value) in [
-        (FUNCTION_HEADER, function.as_bytes()),
-        (VERSION_HEADER, version.as_bytes()),
-        (PARAMS_SHA256_HEADER, &hex_digest),
-    ] {
-        let Ok(value) = HeaderValue::from_bytes(value) else {
-            return create_failure_response(&Failure::new(
-                ErrorCode::Unavailable,
-                format!("the result's {name} contains a control character"),
-            ));
-        };
-        response.headers_mut().insert(name, value);
-    }
-    response
-}
-
-/// Delays the router's exit until hyper has written `content` and dropped it.
-struct GuardedContent {
-    content: Bytes,
-    _drain_guard: Arc<()>,
-}
-
-impl AsRef<[u8]> for GuardedContent {
-    fn as_ref(&self) -> &[u8] {
-        &self.content
-    }
 }

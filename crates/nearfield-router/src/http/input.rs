@@ -1,19 +1,16 @@
 //! Reads the parameters and blobs of a call from a plain or multipart body.
 
 use bytes::Bytes;
-use futures_util::future::try_join;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, header};
 use nearfield_forwarder::Params;
-use nearfield_server::{MAX_EVENT_LOOP_BYTES, offload_if_large, offload_work};
+use nearfield_server::{MAX_EVENT_LOOP_BYTES, offload_if_large};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
-use super::append_buffer::AppendBuffer;
-use super::body::{BodyReader, check_size};
+use super::body::{check_size, read_body};
 use super::budget::Reservation;
-use super::multipart::{Blobs, MultipartParser, convert_error};
-use super::partial_upload::PartialUpload;
+use super::multipart::{Blobs, convert_error, parse_multipart};
 
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
@@ -53,46 +50,21 @@ pub(super) async fn read_input(
     headers: &HeaderMap,
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
-    upload: &mut PartialUpload<'_>,
 ) -> Result<Input, Failure> {
-    if let Some(boundary) = find_boundary(headers)? {
-        let reader = BodyReader::new(body, reservation, MAX_MULTIPART_BYTES)?;
-        // The box keeps the future of a plain call small.
-        return Box::pin(read_multipart(reader, boundary, upload)).await;
-    }
-    let mut reader = BodyReader::new(body, reservation, MAX_PARAMS_BYTES)?;
-    let content = reader.read_to_end().await?;
-    Ok(Input {
-        params: offload_if_large(content.len(), || InputParams::new(content)).await?,
-        blobs: Vec::new(),
-    })
-}
-
-/// Parses each batch while the next arrives. No thread or permit waits for the client.
-async fn read_multipart(
-    mut reader: BodyReader<'_, '_>,
-    boundary: String,
-    upload: &mut PartialUpload<'_>,
-) -> Result<Input, Failure> {
-    let (mut parser, mut buffer) = (MultipartParser::new(boundary), AppendBuffer::default());
-    let mut prefix = reader.read_batch(&mut buffer).await?;
-    while !reader.is_complete {
-        let parsing = offload_work(reader.received_bytes, move || {
-            parser.parse_prefix(prefix).map(|()| parser)
-        });
-        (parser, prefix) = try_join(parsing, reader.read_batch(&mut buffer)).await?;
-        if let Some(body_length) = reader.declared_bytes
-            && !reader.is_complete
-            && let Some(blob) = parser.find_partial_blob(body_length)
-        {
-            upload.offer_blob(blob);
-        }
-    }
-    offload_if_large(reader.received_bytes, move || {
-        parser.parse_prefix(prefix)?;
-        let (params, blobs) = parser.into_parts(buffer.get_capacity())?;
-        let params = InputParams::new(params)?;
-        Ok(Input { params, blobs })
+    let boundary = find_boundary(headers)?;
+    let max_bytes = boundary
+        .as_ref()
+        .map_or(MAX_PARAMS_BYTES, |_| MAX_MULTIPART_BYTES);
+    let content = read_body(body, reservation, max_bytes).await?;
+    offload_if_large(content.len(), move || {
+        let (params, blobs) = match boundary {
+            Some(boundary) => parse_multipart(content, boundary)?,
+            None => (content, Vec::new()),
+        };
+        Ok(Input {
+            params: InputParams::new(params)?,
+            blobs,
+        })
     })
     .await
 }

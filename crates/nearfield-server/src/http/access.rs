@@ -14,7 +14,10 @@ use super::{Request, Response, create_response};
 use crate::{Caller, NodeContext};
 
 pub(super) fn is_device_path(path: &str) -> bool {
-    path.starts_with("/v1/call/") || path == "/v1/ndn"
+    ["/v1/call/", "/v1/lookup/", "/v1/cancel/"]
+        .iter()
+        .any(|prefix| path.starts_with(prefix))
+        || path == "/v1/ndn"
 }
 
 /// Refuses a request from a foreign web page. Returns the origin if `cors_origins` admits it.

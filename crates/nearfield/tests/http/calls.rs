@@ -245,3 +245,21 @@ fn only_a_configured_origin_can_call() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn headers_name_the_executor_the_source_and_the_stages() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for expected_prefix in [
+        r#"source;desc="run", upload;dur="#,
+        r#"source;desc="cached", total;dur="#,
+    ] {
+        let reply = read_reply(send_call(&cluster, FAULT_FUNCTION, &[], "{}")?)?;
+        let timing = reply.get_header("Server-Timing").unwrap_or_default();
+        assert!(timing.starts_with(expected_prefix), "{timing}");
+        assert_eq!(
+            reply.get_header("Nearfield-Node"),
+            reply.clone().into_result()?["node"].as_str()
+        );
+    }
+    Ok(())
+}

@@ -180,25 +180,6 @@ fn large_chunked_bodies_arrive_intact_while_other_uploads_are_stalled() -> Resul
 }
 
 #[test]
-fn request_is_forwarded_before_its_blob_has_arrived() -> Result<()> {
-    let cluster = start_cluster(&[])?;
-    let (params, blob) = create_input(5_000_000);
-    let body = encode_parts(&[("params", &params), ("blob", &blob)]);
-    let (prefix, suffix) = body.split_at(4_000_000);
-    let mut stream = send_head(&cluster, FAULT_FUNCTION, &[CONTENT_TYPE], body.len())?;
-    stream.write_all(prefix)?;
-    // This function declares no blob field, so it starts without the blob.
-    let count_executions = || anyhow::Ok(cluster.find_executions(str::from_utf8(&params)?)?.len());
-    wait_until("the function starts", TIMEOUT, || {
-        Ok(count_executions()? == 1)
-    })?;
-    stream.write_all(suffix)?;
-    assert_eq!(read_reply(stream)?.status, 200);
-    assert_eq!(count_executions()?, 1);
-    Ok(())
-}
-
-#[test]
 fn reply_does_not_depend_on_whether_the_first_blob_is_the_named_one() -> Result<()> {
     let cluster = start_cluster(&[])?;
     let other = &vec![7; 4_000_000][..];

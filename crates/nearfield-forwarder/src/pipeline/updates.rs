@@ -1,0 +1,99 @@
+//! Tells next hops when an entry's waiters raise its deadline or priority, or have all left.
+
+use std::time::Duration;
+
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::{InterestFlags, Outbox, Time};
+
+use super::Forwarder;
+use crate::Observer;
+use crate::table::demand::DEMAND_FLAGS;
+use crate::table::entry::AttemptState;
+use crate::table::face::Face;
+use crate::table::pit::EntryId;
+use crate::table::waiter::Waiter;
+
+/// A link that closes with many entries pending must not delay other traffic.
+const MAX_CHECKS_PER_BATCH: usize = 256;
+
+impl<O: Observer> Forwarder<O> {
+    /// Applies an update from downstream. A device may only withdraw from its request.
+    pub(super) fn handle_update(
+        &mut self,
+        now: Time,
+        face: &Face,
+        update: InterestUpdate,
+        out: &mut impl Outbox,
+    ) {
+        let Some(id) = face.find_request(update.token) else {
+            return;
+        };
+        let entry = self.pit.get_mut(id);
+        entry.ensure_demands();
+        let link = face.id.map(|id| (id, update.token));
+        let Some(waiter) = entry
+            .iter_waiters_mut()
+            .find(|waiter| waiter.get_link() == link)
+        else {
+            return;
+        };
+        if face.is_device() {
+            waiter.flags |= update.flags & InterestFlags::ABANDONED;
+        } else {
+            waiter.flags =
+                (waiter.flags - InterestFlags::ABANDONED) | (update.flags & DEMAND_FLAGS);
+            waiter.priority = update.priority;
+            waiter.deadline = now + Duration::from_millis(update.lifetime_ms);
+        }
+        let demand = waiter.get_demand();
+        entry.raise_demand(demand);
+        self.check_abandonment(now, id, out);
+    }
+
+    /// Marks the entry as abandoned if no waiter is interested in its reply.
+    pub(super) fn check_abandonment(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let entry = self.pit.get_mut(id);
+        let is_abandoned = !entry.iter_waiters().any(Waiter::is_interested);
+        let flags = &mut entry.ensure_demands().current.flags;
+        let is_detached = flags.contains(InterestFlags::DETACH);
+        flags.set(InterestFlags::ABANDONED, is_abandoned && !is_detached);
+        self.send_update(now, id, out);
+    }
+
+    /// Checks some entries of the faces that have closed, and schedules the rest.
+    pub(super) fn check_orphaned_entries(&mut self, now: Time, out: &mut impl Outbox) {
+        let remaining_count = self
+            .orphaned_entries
+            .len()
+            .saturating_sub(MAX_CHECKS_PER_BATCH);
+        self.next_orphan_check = if remaining_count > 0 { now } else { Time::MAX };
+        for id in self.orphaned_entries.split_off(remaining_count) {
+            if self.pit.find_token(id.to_token()).is_some() {
+                self.check_abandonment(now, id, out);
+            }
+        }
+    }
+
+    /// Sends the entry's demand, if it has changed, to each next hop that owes the entry a reply.
+    pub(super) fn send_update(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let demands = self.pit.get_mut(id).ensure_demands();
+        let demand = demands.current;
+        let is_urgent = demand.changes_schedule(&demands.sent);
+        if !is_urgent && demand.flags == demands.sent.flags {
+            return;
+        }
+        demands.sent = demand;
+        let message = LinkMessage::Update(demand.to_update(now, id.to_token()));
+        let attempts = self.pit.get(id).get_attempts().iter();
+        let outstanding_faces = attempts
+            .filter(|attempt| attempt.state == AttemptState::Outstanding)
+            .map(|attempt| attempt.face);
+        let current_face = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop).face);
+        for face in outstanding_faces.chain(current_face) {
+            match is_urgent {
+                true => message.send(face, out),
+                false => out.send_lazy(face, |buffer| message.encode(buffer)),
+            }
+        }
+    }
+}

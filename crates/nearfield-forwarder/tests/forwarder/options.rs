@@ -1,0 +1,241 @@
+//! Deadlines, priorities, withdrawal, lookups and cancellations.
+
+use nearfield_wire::link::{InterestUpdate, LinkMessage, RequestState, StatusReply};
+use nearfield_wire::{
+    ErrorCode, InterestFlags, InterestOptions, Method, Packet, Peer, Priority, Source,
+};
+
+use crate::network::{Network, NodeId, parse_link_message};
+use crate::peers::*;
+
+fn take_updates(network: &mut Network, node: NodeId) -> Vec<InterestUpdate> {
+    network.take_frames(node, |_, frame| match parse_link_message(frame)? {
+        LinkMessage::Update(update) => Some(update),
+        _ => None,
+    })
+}
+
+fn create_call(options: InterestOptions<'static>) -> Call {
+    Call {
+        options,
+        ..Call::new(1)
+    }
+}
+
+fn create_query(method: Method) -> Call {
+    Call {
+        token: vec![9; 8],
+        ..create_call(InterestOptions {
+            method,
+            ..Default::default()
+        })
+    }
+}
+
+#[test]
+fn merged_entry_takes_the_latest_deadline_and_the_highest_priority() {
+    let (mut network, zone) = create_zone(1, 1);
+    let low = create_call(InterestOptions {
+        priority: Priority::Low,
+        ..Default::default()
+    });
+    let job = network.start_job(
+        &zone,
+        &Call {
+            lifetime_ms: 2000,
+            ..low.clone()
+        },
+    );
+    assert_eq!((job.priority, job.lifetime_ms), (Priority::Low, 1950));
+
+    network.send_call(
+        zone.devices[1],
+        &Call {
+            lifetime_ms: 9000,
+            ..Call::new(1)
+        },
+    );
+    let update = expect_one(take_updates(&mut network, job.node));
+    let expected = InterestUpdate {
+        token: job.token,
+        lifetime_ms: 8950,
+        priority: Priority::Normal,
+        flags: InterestFlags::SHARED,
+    };
+    assert_eq!(update, expected);
+
+    network.send_call(
+        zone.devices[1],
+        &Call {
+            lifetime_ms: 500,
+            token: vec![2; 8],
+            ..low
+        },
+    );
+    assert_eq!(take_updates(&mut network, job.node), []);
+}
+
+#[test]
+fn device_cannot_claim_rights_that_its_credential_lacks() {
+    let (mut network, zone) = create_zone(1, 1);
+    let high = create_call(InterestOptions {
+        priority: Priority::High,
+        caller: 7,
+        ..Default::default()
+    });
+    network.send_call(zone.devices[0], &high);
+    network.assert_failure(zone.devices[0], ErrorCode::Forbidden);
+
+    let forged_flags = InterestFlags::CHILD | InterestFlags::MAY_CANCEL_RUNNING;
+    let crane = Peer {
+        may_use_high_priority: true,
+        ..Peer::new_device("crane")
+    };
+    let crane = network.add_peer(crane, &[zone.edges[0]]);
+    network.send_call(
+        crane,
+        &Call {
+            flags: high.flags | forged_flags,
+            ..high
+        },
+    );
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert_eq!(
+        (job.priority, job.caller),
+        (Priority::High, nearfield_wire::compute_caller_id("crane"))
+    );
+    assert!(!job.flags.intersects(forged_flags));
+}
+
+#[test]
+fn executor_learns_when_the_last_waiter_leaves_unless_the_call_is_detached() {
+    for (flags, expected_count) in [(InterestFlags::empty(), 1), (InterestFlags::DETACH, 0)] {
+        let (mut network, zone) = create_zone(1, 1);
+        let call = Call {
+            flags: InterestFlags::NATIVE | flags,
+            lifetime_ms: 1000,
+            ..Call::new(1)
+        };
+        let job = network.start_job(&zone, &call);
+        network.send_call(zone.devices[1], &Call::new(1));
+        let count_abandonments = |network: &mut Network| {
+            let updates = take_updates(network, job.node).into_iter();
+            updates
+                .filter(|update| update.flags.contains(InterestFlags::ABANDONED))
+                .count()
+        };
+        network.advance_ms(1000);
+        assert_eq!(count_abandonments(&mut network), 0);
+        network.disconnect_node(zone.devices[1]);
+        assert_eq!(count_abandonments(&mut network), expected_count);
+    }
+}
+
+#[test]
+fn retry_that_races_with_the_drop_of_abandoned_work_is_sent_again() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(
+        &zone,
+        &Call {
+            lifetime_ms: 100,
+            ..Call::new(1)
+        },
+    );
+    network.advance_ms(100);
+    network.assert_failure(zone.devices[0], ErrorCode::DeadlineExceeded);
+    network.send_call(zone.devices[0], &Call::new(1));
+    network.send_failure(&job, ErrorCode::DeadlineExceeded);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert!(!job.flags.contains(InterestFlags::ABANDONED));
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn lookup_and_call_never_share_an_entry() {
+    let (mut network, zone) = create_zone(1, 1);
+    let lookup = network.start_job(&zone, &create_query(Method::Lookup));
+    let call = network.start_job(&zone, &Call::new(1));
+    assert_eq!((lookup.method, call.method), (Method::Lookup, Method::Call));
+    let status = StatusReply {
+        token: lookup.token,
+        state: RequestState::Running,
+        fraction: Some(0.5),
+    };
+    network.send_frame(lookup.face, |buffer| {
+        LinkMessage::Status(status).encode(buffer)
+    });
+    let received = network.take_frames(zone.devices[0], |_, frame| {
+        match parse_link_message(frame)? {
+            LinkMessage::Status(status) => Some(status),
+            _ => None,
+        }
+    });
+    assert_eq!(
+        received,
+        [StatusReply {
+            token: u64::from_be_bytes([9; 8]),
+            ..status
+        }]
+    );
+    network.send_result(&call);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn device_may_cancel_only_what_it_alone_requested() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.start_job(&zone, &Call::new(1));
+    assert_eq!(
+        network
+            .start_job(&zone, &create_query(Method::Cancel))
+            .method,
+        Method::Cancel
+    );
+    let other_device = network.add_devices(&zone, 1)[0];
+    network.send_call(other_device, &create_query(Method::Cancel));
+    network.assert_failure(other_device, ErrorCode::Forbidden);
+    assert!(network.take_jobs(&zone.computes).is_empty());
+}
+
+#[test]
+fn named_version_must_be_deployed() {
+    let (mut network, zone) = create_zone(1, 1);
+    let call_version = |version| {
+        create_call(InterestOptions {
+            version,
+            ..Default::default()
+        })
+    };
+    assert_eq!(
+        network
+            .start_job(&zone, &call_version(b"1"))
+            .identity
+            .as_ref()
+            .version,
+        b"1"
+    );
+    network.send_call(zone.devices[1], &call_version(b"2"));
+    network.assert_failure(zone.devices[1], ErrorCode::UnknownFunction);
+}
+
+#[test]
+fn trace_tells_each_waiter_how_it_got_the_result() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.send_call(zone.devices[1], &Call::new(1));
+    network.send_result(&job);
+    network.send_call(zone.devices[0], &Call::new(1));
+    let sources = zone.devices.map(|device| {
+        network.take_frames(device, |_, frame| match Packet::parse(frame).unwrap() {
+            Packet::Data(data) => data.trace.map(|trace| trace.source),
+            _ => None,
+        })
+    });
+    assert_eq!(
+        sources,
+        [vec![Source::Run, Source::Cached], vec![Source::Merged]]
+    );
+}
