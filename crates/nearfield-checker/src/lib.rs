@@ -1,4 +1,4 @@
-//! Checks a recorded [`History`] against Nearfield's five promises.
+//! Checks a recorded [`History`] against Nearfield's five promises, and against its goals under overload.
 //!
 //! The load generator, the fault tests and the simulator record what devices sent and received,
 //! which executions started and which processes exited. Each promise has one pure checker over the
@@ -8,6 +8,7 @@
 
 mod history;
 mod promises;
+mod service;
 mod verdict;
 
 pub use history::{
@@ -15,4 +16,7 @@ pub use history::{
     ReplyRecord, RequestRecord, ResultRecord, hash_bytes,
 };
 pub use promises::Tolerances;
+pub use service::{
+    ServiceViolation, check_fairness, check_goodput, check_refusals, compute_p99_us,
+};
 pub use verdict::{Verdict, Violation, ViolationKind, check_history};

@@ -140,9 +140,9 @@ impl Simulation {
         }
         if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
             let delay = extra_delay
-                + self
-                    .timeline
-                    .draw_duration(0.000_1..=self.scenario.max_sync_seconds);
+                + self.timeline.draw_duration(
+                    self.scenario.max_sync_seconds.min(0.000_1)..=self.scenario.max_sync_seconds,
+                );
             self.schedule_for_process(host, delay, move |simulation| {
                 simulation.finish_sync(host, id)
             });

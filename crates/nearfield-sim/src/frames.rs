@@ -63,6 +63,9 @@ impl Simulation {
             .uploads
             .record_frame(link.sender, link.receiver, roles, frame);
         self.recorder.replies.record_frame(link, roles, frame);
+        if let Some(cost) = &mut self.recorder.path_cost {
+            cost.record_frame(frame);
+        }
         for host in [link.sender, link.receiver] {
             self.hosts[host].traffic.record_frame(frame);
         }

@@ -1,5 +1,6 @@
 //! The simulated functions. Their parameters prescribe their behaviour.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,11 @@ use crate::clock::MAX_WALL_CLOCK_STEP;
 use crate::scenario::choose_value;
 use crate::timeline::Timeline;
 
-pub const FUNCTION_NAMES: [&str; 2] = ["/simulated/short", "/simulated/long"];
+pub const FUNCTION_NAMES: [&str; 3] = ["/simulated/short", "/simulated/long", "/simulated/other"];
+pub const SHORT_FUNCTION_INDEX: u16 = 0;
+pub const LONG_FUNCTION_INDEX: u16 = 1;
+/// Another function of the short class.
+pub const OTHER_FUNCTION_INDEX: u16 = 2;
 pub const FUNCTION_VERSION: &str = "1";
 /// The function that is declared in each of `VERSIONS`.
 pub const VERSIONED_FUNCTION: &str = "/simulated/versioned";
@@ -47,6 +52,7 @@ pub fn list_functions() -> Vec<FunctionConfig> {
     vec![
         declare_function(FUNCTION_NAMES[0], FunctionClass::Short),
         declare_function(FUNCTION_NAMES[1], FunctionClass::Long),
+        declare_function(FUNCTION_NAMES[2], FunctionClass::Short),
         declare_version(VERSIONS[0]),
         declare_version(VERSIONS[1]),
     ]
@@ -77,16 +83,56 @@ pub fn draw_request(
 pub fn draw_small_request(timeline: &mut Timeline, serial_number: usize) -> (Request, u16) {
     let is_long = timeline.rng.random_ratio(1, 4);
     let max_seconds = choose_value(&mut timeline.rng, &[0.04, 0.04, 0.04, 1.0, 25.0]);
-    let params = json!({
+    let runtime = timeline.draw_duration(0.001..=max_seconds);
+    let ending = if timeline.rng.random_ratio(1, 12) {
+        "error"
+    } else {
+        "result"
+    };
+    let function = is_long.into();
+    (
+        build_plain_request(function, serial_number, runtime, ending),
+        function,
+    )
+}
+
+fn build_params(serial_number: usize, runtime: Duration, ending: &str) -> serde_json::Value {
+    json!({
         "serial_number": serial_number,
-        "runtime_us": timeline.draw_duration(0.001..=max_seconds).as_micros() as u64,
+        "runtime_us": runtime.as_micros() as u64,
         "stall_us": 0,
         "result_bytes": 64,
-        "ending": if timeline.rng.random_ratio(1, 12) { "error" } else { "result" },
+        "ending": ending,
         "image": [],
+    })
+}
+
+/// Builds a request without blobs for the function with the index `function`.
+pub fn build_plain_request(
+    function: u16,
+    serial_number: usize,
+    runtime: Duration,
+    ending: &str,
+) -> Request {
+    let params = build_params(serial_number, runtime, ending);
+    Request::new(FUNCTION_NAMES[usize::from(function)], params.to_string())
+        .expect("the request is valid")
+}
+
+/// Builds a request with four chunks of 16 KiB, which no other request names.
+pub fn build_image_request(serial_number: usize, runtime: Duration) -> Request {
+    let chunks = [0, 1, 2, 3].map(|index| {
+        let pattern = (4 * serial_number as u64 + index).to_le_bytes();
+        Blob::new(pattern.repeat((16 << 10) / pattern.len())).expect("the blob is small")
     });
-    let request = Request::new(FUNCTION_NAMES[usize::from(is_long)], params.to_string());
-    (request.expect("the request is valid"), is_long.into())
+    let mut params = build_params(serial_number, runtime, "result");
+    params["image"] = chunks.iter().map(Blob::to_hex_digest).collect();
+    Request::new(
+        FUNCTION_NAMES[usize::from(SHORT_FUNCTION_INDEX)],
+        params.to_string(),
+    )
+    .and_then(|request| chunks.into_iter().try_fold(request, Request::with_blob))
+    .expect("the request is valid")
 }
 
 /// Sometimes returns one of a few blobs, so that different identities share transfers.
@@ -123,14 +169,7 @@ pub fn draw_request_with_runtime(
 }
 
 pub fn build_versioned_request(serial_number: usize) -> Request {
-    let params = json!({
-        "serial_number": serial_number,
-        "runtime_us": 20_000,
-        "stall_us": 0,
-        "result_bytes": 64,
-        "ending": "result",
-        "image": [],
-    });
+    let params = build_params(serial_number, Duration::from_millis(20), "result");
     Request::new(VERSIONED_FUNCTION, params.to_string()).expect("the request is valid")
 }
 
@@ -188,7 +227,10 @@ impl RunningFunction {
                 .map(|blob| blob.to_hex_digest())
         });
         assert!(
-            digests.eq(expected_blobs.map(|digest| digest.as_str().map(String::from))),
+            BTreeSet::from_iter(digests)
+                == expected_blobs
+                    .map(|digest| digest.as_str().map(String::from))
+                    .collect(),
             "P1: a function received other blobs than its parameters name"
         );
         Self {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::ProgressBar;
+use nearfield_sim::request_path::{PathCost, measure_request_paths};
 use nearfield_sim::scale::measure_control_traffic;
 use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
 use rayon::prelude::*;
@@ -43,6 +44,12 @@ enum Command {
         #[arg(long = "suite", default_values = ["interleavings", "faults"])]
         suites: Vec<Suite>,
     },
+    /// Count the round trips and messages of an image request and of a stored result
+    Path {
+        /// Print every event
+        #[arg(long)]
+        trace: bool,
+    },
     /// Measure control traffic per node, with four routers per compute node
     Scale {
         /// Compute node counts
@@ -71,6 +78,12 @@ fn main() -> ExitCode {
             seed_count,
             suites,
         } => detect_mutations(mutations, &suites, seed_count),
+        Command::Path { trace } => {
+            let report = measure_request_paths(trace);
+            print_path_costs("image request", report.image_requests);
+            print_path_costs("stored result", report.stored_results);
+            true
+        }
         Command::Scale { sizes } => {
             sizes
                 .into_iter()
@@ -148,6 +161,19 @@ fn sweep_seeds(suite: Suite, mutation: Option<Mutation>, first_seed: u64, count:
         start.elapsed()
     );
     failure_count == 0
+}
+
+fn print_path_costs(name: &str, mut costs: Vec<PathCost>) {
+    costs.sort_by_key(|cost| (cost.round_trip_count, cost.count_messages()));
+    for (label, index) in [("median", costs.len() / 2), ("worst", costs.len() - 1)] {
+        let cost = &costs[index];
+        println!(
+            "{name}, {label}: {} round trips, {} messages: {:?}",
+            cost.round_trip_count,
+            cost.count_messages(),
+            cost.message_counts
+        );
+    }
 }
 
 fn print_scale_report(compute_count: usize) {

@@ -11,6 +11,7 @@ use crate::activation::FIRST_VERSIONED_CALL_ID;
 use crate::function::{has_stall, parse_error, parse_result};
 use crate::host::{HostId, Process};
 use crate::replies::Replies;
+use crate::request_path::PathCost;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::uploads::Uploads;
@@ -26,6 +27,8 @@ pub struct Recorder {
     /// time out, so a device can believe that progress is more recent than it is.
     pub max_progress_delay: Duration,
     pub replies: Replies,
+    /// `Some` while the frames of one request are counted.
+    pub path_cost: Option<PathCost>,
     pub uploads: Uploads,
     /// By call ID, the resends to another edge router that have not been answered.
     resend_counts: Vec<u32>,

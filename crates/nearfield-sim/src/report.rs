@@ -10,9 +10,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::mutation::{Mutation, with_removed_rule};
-use crate::planned;
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
+use crate::{overload, planned};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -71,6 +71,8 @@ pub enum Suite {
     Interleavings,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
+    /// More load than the workers can run, checked for goodput and fairness
+    Overload,
 }
 
 /// Runs `seed` of [`Suite::Faults`].
@@ -96,6 +98,7 @@ pub fn run_mutated_seed(
         Suite::Attempts => Scenario::generate_with_grantor_losses(&mut rng),
         Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
         Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
+        Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
     };
     scenario.drops_replies = mutation == Some(Mutation::DropReplies);
@@ -108,6 +111,7 @@ pub fn run_mutated_seed(
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();
         }
+        Suite::Overload => simulation.run_overload(),
         Suite::Planned => simulation.run_planned_operations(),
     };
     let failure = with_removed_rule(mutation, || catch_unwind(AssertUnwindSafe(run_suite)))

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub topology: Topology,
     pub network: NetworkModel,
     pub max_sync_seconds: f64,
+    /// The longest time from an event to the batch that handles it.
+    pub max_wake_up_seconds: f64,
     pub compute: ComputeSettings,
     pub control: ControlSettings,
     pub router_limits: Limits,
@@ -64,6 +66,7 @@ impl Scenario {
             topology,
             network: NetworkModel::default(),
             max_sync_seconds: 0.002,
+            max_wake_up_seconds: 0.000_3,
             compute: ComputeSettings::default(),
             control: ControlSettings::default(),
             router_limits: Limits {

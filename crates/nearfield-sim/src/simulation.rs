@@ -22,8 +22,8 @@ use crate::timeline::{Event, Timeline};
 use crate::trace::trace;
 use crate::workload::Workload;
 
-/// The time from an event to the batch that handles it. Events within it share the batch.
-const WAKE_UP_SECONDS: std::ops::RangeInclusive<f64> = 0.000_005..=0.000_3;
+/// The least time from an event to the batch that handles it. Events within it share the batch.
+const MIN_WAKE_UP_SECONDS: f64 = 0.000_005;
 /// More batches than this in a row with a timer that is already due are a busy loop.
 const MAX_IMMEDIATE_TIMEOUTS: u32 = 2_000;
 
@@ -114,7 +114,9 @@ impl Simulation {
     }
 
     pub fn schedule_batch(&mut self, host: HostId, earliest: Time) {
-        let time = earliest.max(self.timeline.now) + self.timeline.draw_duration(WAKE_UP_SECONDS);
+        let seconds =
+            MIN_WAKE_UP_SECONDS..=self.scenario.max_wake_up_seconds.max(MIN_WAKE_UP_SECONDS);
+        let time = earliest.max(self.timeline.now) + self.timeline.draw_duration(seconds);
         if time < self.hosts[host].next_batch_time {
             self.hosts[host].next_batch_time = time;
             self.timeline.schedule_event(time, Event::RunBatch(host));

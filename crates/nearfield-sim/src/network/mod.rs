@@ -19,14 +19,16 @@ pub use self::outbox::HostOutbox;
 use crate::host::{HostId, Input};
 use crate::timeline::{Event, Timeline};
 
-const MIN_LATENCY_SECONDS: f64 = 0.000_02;
 const RETRANSMISSION_SECONDS: RangeInclusive<f64> = 0.02..=0.4;
 const REDIAL_SECONDS: RangeInclusive<f64> = 0.01..=0.75;
 const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct NetworkModel {
+    pub min_latency_seconds: f64,
     pub max_latency_seconds: f64,
+    /// Lets later frames of normal priority overtake bulk frames.
+    pub bulk_delay: Duration,
     /// A connection between nodes closes after this long, or up to twice it, without a TCP reply.
     pub node_silence_timeout: Duration,
 }
@@ -34,8 +36,9 @@ pub struct NetworkModel {
 impl Default for NetworkModel {
     fn default() -> Self {
         Self {
+            min_latency_seconds: 0.000_02,
             max_latency_seconds: 0.001,
-            node_silence_timeout: Duration::from_secs(2),
+bulk_delay: Duration::from_micros(500),node_silence_timeout: Duration::from_secs(2),
         }
     }
 }
@@ -252,7 +255,7 @@ impl Network {
         let latency = if is_lost {
             RETRANSMISSION_SECONDS
         } else {
-            MIN_LATENCY_SECONDS..=self.model.max_latency_seconds
+            self.model.min_latency_seconds..=self.model.max_latency_seconds
         };
         let arrival = timeline.now + timeline.draw_duration(latency);
         self.get_socket(id).in_flight.push_back((arrival, segment));

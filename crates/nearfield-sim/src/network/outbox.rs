@@ -9,8 +9,6 @@ use crate::host::HostId;
 use crate::timeline::{Event, Timeline};
 
 const LAZY_DELAY: Duration = Duration::from_millis(50);
-/// Lets later frames of normal priority overtake bulk frames.
-const BULK_DELAY: Duration = Duration::from_micros(500);
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct HostOutbox<'a> {
@@ -84,7 +82,7 @@ impl Outbox for HostOutbox<'_> {
     }
 
     fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
-        self.buffer_frames(face, Priority::Bulk, BULK_DELAY, write);
+        self.buffer_frames(face, Priority::Bulk, self.network.model.bulk_delay, write);
     }
 
     fn get_queued_bytes(&self, face: FaceId) -> usize {

@@ -1,0 +1,141 @@
+//! Counts the sequential round trips and the messages of one request on an idle cluster.
+//!
+//! Every link has the same latency, and nothing else takes time. The wait beyond the function's
+//! runtime is therefore a number of round trips.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_claims::classify_message;
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{Channel, Packet, Role};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::function::{SHORT_FUNCTION_INDEX, build_image_request};
+use crate::scenario::{Scenario, Topology};
+use crate::simulation::Simulation;
+use crate::workload::Call;
+
+/// A round trip stays well below the hedge delay.
+const LATENCY: Duration = Duration::from_micros(500);
+const RUNTIME: Duration = Duration::from_millis(20);
+const SAMPLE_COUNT: usize = 40;
+/// Long enough for the messages that follow the reply, such as the third copy.
+const SAMPLE_DURATION: Duration = Duration::from_millis(200);
+
+/// The cost of one request.
+#[derive(Clone, Debug, Default)]
+pub struct PathCost {
+    pub round_trip_count: u32,
+    /// The frames that the request has caused, by kind.
+    pub message_counts: BTreeMap<String, u32>,
+}
+
+impl PathCost {
+    pub fn count_messages(&self) -> u32 {
+        self.message_counts.values().sum()
+    }
+
+    /// Ignores the traffic that an idle cluster has too.
+    pub(crate) fn record_frame(&mut self, frame: &[u8]) {
+        let kind = match Packet::parse(frame) {
+            Ok(Packet::Interest(_)) => "Interest".into(),
+            Ok(Packet::Data(_)) => "Data".into(),
+            Ok(Packet::Message(Channel::Control, _)) => return,
+            Ok(Packet::Message(Channel::Replica, payload)) => match classify_message(payload) {
+                (kind, Some(_)) => format!("{kind:?}"),
+                (nearfield_claims::MessageKind::CatchUp, None) => return,
+                _ => "other replica message".into(),
+            },
+            Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
+                Ok(LinkMessage::Transfer(_)) => "transfer".into(),
+                _ => "other link message".into(),
+            },
+            _ => "other".into(),
+        };
+        *self.message_counts.entry(kind).or_default() += 1;
+    }
+}
+
+#[derive(Debug)]
+pub struct PathReport {
+    /// Requests with four new chunks of 16 KiB.
+    pub image_requests: Vec<PathCost>,
+    /// The same requests later, from another zone, where no router has their results.
+    pub stored_results: Vec<PathCost>,
+}
+
+/// Measures single requests on three zones of three compute nodes, with default settings.
+///
+/// # Panics
+///
+/// Panics if a request gets no result.
+pub fn measure_request_paths(is_tracing: bool) -> PathReport {
+    let mut scenario = Scenario::new(Topology {
+        zone_count: 3,
+        zone_routers_per_zone: 2,
+        edge_count: 3,
+        compute_count: 9,
+        spare_count: 0,
+        controller_count: 3,
+        device_count: 3,
+    });
+    scenario.network.min_latency_seconds = LATENCY.as_secs_f64();
+    scenario.network.max_latency_seconds = LATENCY.as_secs_f64();
+    (scenario.max_sync_seconds, scenario.max_wake_up_seconds) = (0.0, 0.0);
+scenario.network.bulk_delay = Duration::ZERO;    scenario.allows_failures = false;
+    let mut simulation = Simulation::new(scenario, SmallRng::seed_from_u64(0), is_tracing);
+    simulation.start_cluster();
+    simulation.wait_for_recovery();
+
+    let mut measure_calls = |device_index| {
+        Vec::from_iter((0..SAMPLE_COUNT).map(|index| simulation.measure_call(index, device_index)))
+    };
+    let (image_requests, stored_results) = (measure_calls(0), measure_calls(1));
+    simulation.check_promises();
+    PathReport {
+        image_requests,
+        stored_results,
+    }
+}
+
+impl Simulation {
+    fn measure_call(&mut self, subject_index: usize, device_index: usize) -> PathCost {
+        let is_new = subject_index == self.workload.subjects.len();
+        if is_new {
+            self.add_subject(
+                build_image_request(subject_index, RUNTIME),
+                SHORT_FUNCTION_INDEX,
+            );
+        }
+        let call = Call {
+            subject_index,
+            device: Some(self.list_hosts(Role::Device).start + device_index),
+            deadline: Duration::from_secs(2),
+            remaining_retries: 0,
+            is_final: false,
+        };
+        self.recorder.path_cost = Some(PathCost::default());
+        self.schedule_call(call, Duration::ZERO);
+        self.run_for(SAMPLE_DURATION);
+
+        let request = self
+            .recorder
+            .history
+            .requests
+            .last()
+            .expect("the call has started");
+        let (_, received_us) = request.get_result().expect("the call has a result");
+        let wait =
+            Duration::from_micros(received_us - request.sent_us) - RUNTIME * u32::from(is_new);
+        PathCost {
+            round_trip_count: wait.div_duration_f64(2 * LATENCY).round() as u32,
+            ..self
+                .recorder
+                .path_cost
+                .take()
+                .expect("the frames were counted")
+        }
+    }
+}
