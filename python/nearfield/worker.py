@@ -27,18 +27,26 @@ import stat
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
+from functools import cache, partial
 from typing import Any, Generic, TypeVar
 
-__all__ = ["Function", "Request", "function"]
+__all__ = ["BatchFunction", "Function", "Request", "TransientError", "batch_function", "function"]
 
 _PROTOCOL_VERSION = 1
 _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
+_READ_BUFFER_BYTES = 128 << 10
+# A compute node sets this variable for its functions.
+_IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
 _Result = TypeVar("_Result")
+
+
+class TransientError(Exception):
+    """Raise this for a failure that a later attempt may not have. It is not saved."""
 
 
 @dataclass
@@ -47,13 +55,15 @@ class Request:
 
     Attributes:
         params: The request's parameters.
-        blobs: The content of each blob that the parameters name, by lowercase hex SHA-256.
+        blobs: The content of each blob that the parameters name, by hexadecimal SHA-256.
         on_progress: Receives each call of ``report_progress``.
+        heartbeat_timeout: The seconds for which each report counts as progress.
     """
 
     params: dict[str, Any]
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     on_progress: Callable[[float | None], None] | None = field(default=None, repr=False)
+    heartbeat_timeout: float = field(default=0.0, init=False, repr=False)
 
     def report_progress(self, fraction: float | None = None) -> None:
         """Reports that the execution advances. Callers see ``fraction``, from 0 to 1."""
@@ -62,41 +72,119 @@ class Request:
         if self.on_progress is not None:
             self.on_progress(None if fraction is None else float(fraction))
 
+    def start_heartbeat(self, timeout: float) -> None:
+        """Has the node repeat each report, from now on, for up to ``timeout`` seconds.
+
+        Use it with ``progress = "reported"`` for a solver whose callbacks are more than 3 s apart.
+        It needs no thread, so it works while native code holds the interpreter's lock.
+        """
+        if not 0 <= timeout <= 1e9:
+            raise ValueError(f"timeout must be from 0 to 1e9 seconds, got {timeout}")
+        self.heartbeat_timeout = timeout
+        self.report_progress()
+
 
 class Function(Generic[_Result]):
     """A function that can serve a compute node. Calling it calls the wrapped handler."""
 
     def __init__(self, handler: Callable[[Request], _Result]) -> None:
         self.__doc__ = handler.__doc__
-        self.__wrapped__ = handler
+        self.__wrapped__ = _refuse_coroutine(handler)
 
     def __call__(self, request: Request) -> _Result:
         return self.__wrapped__(request)
 
     def serve(self) -> None:
         """Answers requests, one at a time, until the compute node closes the connection."""
-        connection = _Connection(_take_socket())
-        connection.send_ready()
-        while (request := connection.receive_request()) is not None:
-            try:
-                result = _encode_result(self(request))
-            except Exception as error:
-                traceback.print_exc()
-                connection.send_error(f"{type(error).__name__}: {error}")
-            else:
-                connection.send_result(result)
+        _serve(lambda requests: [self.__wrapped__(requests[0])], accepts_batches=False)
+
+
+class BatchFunction(Generic[_Result]):
+    """Like `Function`, for a handler that takes a list of requests."""
+
+    def __init__(self, handler: Callable[[list[Request]], Iterable[_Result]]) -> None:
+        self.__doc__ = handler.__doc__
+        self.__wrapped__ = _refuse_coroutine(handler)
+
+    def __call__(self, requests: list[Request]) -> list[_Result]:
+        results = self.__wrapped__(list(requests))
+        if isinstance(results, (str, bytes, Mapping, set)):
+            raise TypeError(f"the handler must return a list, not {type(results).__name__}")
+        results = list(results)
+        if len(results) != len(requests):
+            raise ValueError(f"the handler has {len(results)} results for {len(requests)} requests")
+        return results
+
+    def serve(self) -> None:
+        """Answers batches, one at a time, until the compute node closes the connection."""
+        _serve(self, accepts_batches=True)
 
 
 def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
     """Decorates the handler of a worker.
 
     The handler returns ``bytes`` (sent unchanged), ``str`` (sent as UTF-8) or any other value that
-    ``json.dumps`` accepts, ``Decimal`` included. An exception becomes the request's saved
-    ``function-error``.
+    ``json.dumps`` accepts, with ``Decimal`` and NumPy values. An exception becomes the request's
+    saved ``function-error``, unless it is a `TransientError`, a ``ConnectionError`` or a retryable
+    ``CallError``.
     """
+    return Function(handler)
+
+
+def batch_function(handler: Callable[[list[Request]], Iterable[_Result]]) -> BatchFunction[_Result]:
+    """Decorates a handler that takes up to ``max_batch_size`` requests at once.
+
+    The handler returns one result for each request, in order. An exception in that list is the
+    error of its request. If the handler raises an error that would be saved, it is called again
+    with each request alone, so that only the request at fault gets the error.
+    """
+    return BatchFunction(handler)
+
+
+def _refuse_coroutine(handler: _Result) -> _Result:
     if inspect.iscoroutinefunction(handler):
         raise TypeError("the handler must not be `async def`; call asyncio.run in a plain function")
-    return Function(handler)
+    return handler
+
+
+_Handler = Callable[[list[Request]], Sequence[object]]
+
+
+def _serve(handler: _Handler, accepts_batches: bool) -> None:
+    connection = _Connection(_take_socket(), accepts_batches)
+    while requests := connection.receive_batch():
+        connection.send_replies([_encode_outcome(item) for item in _run_batch(handler, requests)])
+
+
+def _run_batch(handler: _Handler, requests: list[Request]) -> Sequence[object]:
+    try:
+        return handler(requests)
+    except Exception as error:
+        if len(requests) == 1 or _is_transient(error):
+            return [error] * len(requests)
+        print(f"running each request alone after {error!r:.200}", file=sys.stderr)
+    return [_run_batch(handler, [request])[0] for request in requests]
+
+
+def _is_transient(error: Exception) -> bool:
+    # A handler that has not imported the client cannot have raised its error.
+    replies = sys.modules.get("nearfield._replies")
+    if replies is not None and isinstance(error, replies.CallError):
+        return bool(error.retryable)
+    # urllib wraps the error of its socket.
+    return isinstance(error, TransientError) or any(
+        isinstance(cause, ConnectionError) for cause in (error, getattr(error, "reason", None))
+    )
+
+
+def _encode_outcome(outcome: object) -> bytes | Exception:
+    if not isinstance(outcome, Exception):
+        try:
+            return _encode_result(outcome)
+        except Exception as error:
+            outcome = error
+    traceback.print_exception(outcome)
+    return outcome
 
 
 def _encode_result(result: object) -> bytes:
@@ -104,14 +192,31 @@ def _encode_result(result: object) -> bytes:
         return bytes(result)
     if isinstance(result, str):
         return result.encode()
-    return _MARKED_DECIMAL.sub(r"\1", _encode_json(result)).encode()
+    try:
+        text = _encode_json(result)
+    except TypeError:
+        text = _encode_json(_convert_keys(result))
+    return (_MARKED_DECIMAL.sub(r"\1", text) if _DECIMAL_MARKER in text else text).encode()
 
 
 def _convert_value(value: object) -> object:
     """Converts what ``json`` cannot encode. It has no way to emit digits, so they pass as text."""
     if isinstance(value, Decimal) and value.is_finite():
         return f"{_DECIMAL_MARKER}{value}"
+    # The arrays and scalars of NumPy, and the tensors of most frameworks.
+    if hasattr(value, "tolist") and type(converted := value.tolist()) is not type(value):
+        return converted
     raise TypeError(f"{value!r:.100} of type {type(value).__name__} is not JSON serializable")
+
+
+def _convert_keys(value: object) -> object:
+    """Converts NumPy keys, for which ``json`` has no hook."""
+    if isinstance(value, dict):
+        return {
+            key.tolist() if hasattr(key, "tolist") else key: _convert_keys(item)
+            for key, item in value.items()
+        }
+    return [_convert_keys(item) for item in value] if isinstance(value, (list, tuple)) else value
 
 
 def _parse_fraction(text: str) -> float | Decimal:
@@ -130,63 +235,121 @@ _encode_json = json.JSONEncoder(
 _decode_json = json.JSONDecoder(parse_float=_parse_fraction).decode
 
 
+class _Blobs(dict[str, bytes]):
+    """Finds a blob by any spelling of its digest that the node accepts."""
+
+    def __missing__(self, digest: str) -> bytes:
+        if not isinstance(digest, str) or digest == digest.lower():
+            raise KeyError(digest)
+        return self[digest.lower()]
+
+    # Unlike those of `dict`, these go through `__missing__`.
+    __contains__ = Mapping.__contains__
+    get = Mapping.get  # type: ignore[assignment]
+
+
+def _is_stdin_a_socket() -> bool:
+    try:
+        return stat.S_ISSOCK(os.fstat(_SOCKET_DESCRIPTOR).st_mode)
+    except OSError:
+        return False
+
+
+@cache
 def _take_socket() -> socket.socket:
     """Moves the node's socket away from stdin, where a subprocess would inherit and read it."""
-    if not stat.S_ISSOCK(os.fstat(_SOCKET_DESCRIPTOR).st_mode):
+    if not _is_stdin_a_socket():
         raise SystemExit(
             "stdin is not a compute node's socket: declare this script in a functions file with "
             'kind = "worker", and pass that file to `nearfield up --functions`'
         )
     node_socket = socket.socket(fileno=os.dup(_SOCKET_DESCRIPTOR))
-    # A library may have called socket.setdefaulttimeout, and an idle worker waits indefinitely.
-    node_socket.settimeout(None)
     with open(os.devnull, "rb") as null_file:
         os.dup2(null_file.fileno(), _SOCKET_DESCRIPTOR)
     return node_socket
 
 
+def _replace_socket(node_socket: socket.socket) -> socket.socket:
+    """Gives the node a new socket, since a subprocess may predate this module and have the old."""
+    own_end, node_end = socket.socketpair()
+    with node_socket, node_end:
+        socket.send_fds(node_socket, [b"\n"], [node_end.fileno(), own_end.fileno()])
+    return own_end
+
+
 class _Connection:
     """The worker's side of the protocol."""
 
-    def __init__(self, node_socket: socket.socket) -> None:
-        self._socket = node_socket
-        self._reader = node_socket.makefile("rb")
+    def __init__(self, node_socket: socket.socket, accepts_batches: bool) -> None:
+        self._socket = _replace_socket(node_socket) if _IS_ON_NODE else node_socket
+        # A library may have called socket.setdefaulttimeout, and an idle worker waits indefinitely.
+        self._socket.settimeout(None)
+        # Unlike `makefile`, this reads without running any Python code.
+        self._reader = open(  # noqa: SIM115
+            self._socket.fileno(), "rb", buffering=_READ_BUFFER_BYTES, closefd=False
+        )
         # Any thread may report progress, even after the handler has returned.
         self._send_lock = threading.Lock()
-        self._request_id: int | None = None
+        self._requests: dict[int, Request] = {}
+        # The log then has a handler's last lines even if it crashes.
+        if reconfigure := getattr(sys.stdout, "reconfigure", None):
+            reconfigure(line_buffering=True)
+        sys.stdout.flush()
+        ready = {"type": "ready", "protocol": _PROTOCOL_VERSION}
+        self._socket.sendall(_encode_line(ready | {"batch": True} if accepts_batches else ready))
 
-    def receive_request(self) -> Request | None:
-        line = self._reader.readline()
-        if not line:
-            return None
-        header = _decode_json(line.decode())
-        blobs = {blob["sha256"]: self._reader.read(blob["length"]) for blob in header["blobs"]}
-        request_id = self._request_id = header["id"]
-        return Request(
-            header["params"], blobs, lambda fraction: self._send_progress(request_id, fraction)
-        )
+    def receive_batch(self) -> list[Request]:
+        """Returns no request at end of file."""
+        requests: dict[int, Request] = {}
+        batch_size = 1
+        while len(requests) < batch_size:
+            line = self._reader.readline()
+            if not line.endswith(b"\n"):
+                return []
+            header = _decode_json(line.decode())
+            batch_size = header.get("batch_size", 1)
+            blobs = _Blobs()
+            for blob in header["blobs"]:
+                content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
+                if len(content) < blob["length"]:
+                    return []
+            on_progress = partial(self._send_progress, header["id"])
+            requests[header["id"]] = Request(header["params"], blobs, on_progress)
+        self._requests = requests
+        return list(requests.values())
 
-    def send_ready(self) -> None:
-        self._send_reply({"type": "ready", "protocol": _PROTOCOL_VERSION})
-
-    def send_result(self, result: bytes) -> None:
-        self._send_reply({"type": "result", "id": self._request_id, "length": len(result)}, result)
-
-    def send_error(self, message: str) -> None:
-        # A message may quote a file name with lone surrogates, which the node's parser refuses.
-        message = message[:_MAX_MESSAGE_LENGTH].encode(errors="replace").decode()
-        self._send_reply({"type": "error", "id": self._request_id, "message": message})
-
-    def _send_reply(self, message: dict[str, object], payload: bytes = b"") -> None:
+    def send_replies(self, outcomes: list[bytes | Exception]) -> None:
+        """Answers the whole batch with one write."""
+        parts: list[bytes] = []
+        for request_id, outcome in zip(self._requests, outcomes, strict=True):
+            if isinstance(outcome, bytes):
+                line = b'{"type":"result","id":%d,"length":%d}\n' % (request_id, len(outcome))
+                parts += (line, outcome)
+            else:
+                parts.append(_encode_error(request_id, outcome))
         sys.stdout.flush()
         with self._send_lock:
-            self._request_id = None
-            self._send_message(message, payload)
+            self._requests = {}
+            self._socket.sendall(b"".join(parts))
 
     def _send_progress(self, request_id: int, fraction: float | None) -> None:
         with self._send_lock:
-            if request_id == self._request_id:
-                self._send_message({"type": "progress", "fraction": fraction})
+            if (request := self._requests.get(request_id)) is not None:
+                message = {"type": "progress", "id": request_id, "fraction": fraction}
+                message["heartbeat_ms"] = round(request.heartbeat_timeout * 1000)
+                self._socket.sendall(_encode_line(message))
 
-    def _send_message(self, message: dict[str, object], payload: bytes = b"") -> None:
-        self._socket.sendall(_encode_json(message).encode() + b"\n" + payload)
+
+def _encode_error(request_id: int, error: Exception) -> bytes:
+    # A message may quote a file name with lone surrogates, which the node's parser refuses.
+    text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
+    message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
+    return _encode_line(message | {"transient": True} if _is_transient(error) else message)
+
+
+def _encode_line(message: Mapping[str, object]) -> bytes:
+    return _encode_json(message).encode() + b"\n"
+
+
+if _IS_ON_NODE and _is_stdin_a_socket():
+    _take_socket()

@@ -68,3 +68,12 @@ def test_oversized_input_is_refused_before_it_is_expanded() -> None:
         canonicalize({"v": [["x" * 1000] * 100_000] * 100_000})
     with pytest.raises(CallError, match=r"^too-large"):
         Blob(bytes(64 * 2**20 + 1))
+
+
+def test_numpy_values_are_their_python_equivalents() -> None:
+    import numpy  # The other tests also run where only the package is installed.
+
+    box = numpy.array([[1, 2], [3, 4]], numpy.uint16)
+    params = {"box": box, "score": numpy.float32(0.25), "id": box[0, 0], "ok": box.any()}
+    expected = {"box": [[1, 2], [3, 4]], "score": 0.25, "id": 1, "ok": True}
+    assert canonicalize(params) == canonicalize(expected)

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import pytest
@@ -12,8 +13,9 @@ import pytest
 from nearfield import worker
 
 _SCRIPT = """
-import subprocess
-from nearfield import worker
+import socket, subprocess, urllib.error
+import numpy
+from nearfield import BusyError, CallError, worker
 
 print("output during import is harmless")
 requests = []
@@ -37,8 +39,28 @@ def handle_request(request):
         case "report_progress":
             for earlier_request in requests:
                 earlier_request.report_progress(0.5)
+        case "start_heartbeat":
+            request.start_heartbeat(30)
+            request.report_progress(0.5)
+        case "evaluate":
+            if isinstance(value := eval(request.params["code"], globals() | locals()), Exception):
+                raise value
+            return value
 
 handle_request.serve()
+"""
+_BATCH_SCRIPT = """
+from nearfield import worker
+
+@worker.batch_function
+def divide_all(requests):
+    values = [request.params["value"] for request in requests]
+    if "unreachable" in values:
+        raise ConnectionError("no database")
+    kept = [value for value in values if value != "omitted"]
+    return [KeyError(1) if value is None else [6 // value, len(values)] for value in kept]
+
+divide_all.serve()
 """
 
 
@@ -47,37 +69,54 @@ class Node:
         self._connection = connection
         self._reader = connection.makefile("rb")
         self._request_id = 0
-        self.fractions: list[float] = []
-        assert json.loads(self._reader.readline()) == {"type": "ready", "protocol": 1}
+        self.progress_messages: list[dict[str, Any]] = []
+        self.ready_message = json.loads(self._reader.readline())
 
     def run_request(self, blobs: dict[str, bytes] | None = None, **params: Any) -> bytes | str:
         """Returns the result, or the message of the error."""
+        self._send_request(blobs or {}, params=params)
+        return self._read_reply(self._request_id)
+
+    def run_batch(self, *values: object) -> list[bytes | str]:
+        first_id = self._request_id + 1
+        for value in values:
+            self._send_request({}, params={"value": value}, batch_size=len(values))
+        return [self._read_reply(first_id + index) for index in range(len(values))]
+
+    def _send_request(self, blobs: dict[str, bytes], **fields: object) -> None:
         self._request_id += 1
-        blobs = blobs or {}
         blob_list = [{"sha256": key, "length": len(content)} for key, content in blobs.items()]
-        header = json.dumps({"id": self._request_id, "blobs": blob_list, "params": params})
+        header = json.dumps({"id": self._request_id, "blobs": blob_list, **fields})
         header = header.replace('"NUMBER ', "").replace(' NUMBER"', "")
         self._connection.sendall(b"".join([header.encode(), b"\n", *blobs.values()]))
+
+    def _read_reply(self, request_id: int) -> bytes | str:
         while (message := json.loads(self._reader.readline()))["type"] == "progress":
-            self.fractions.append(message["fraction"])
-        assert message["id"] == self._request_id
+            self.progress_messages.append(message)
+        assert message["id"] == request_id
         if message["type"] == "error":
-            return str(message["message"])
+            return ("transient " if message.get("transient") else "") + str(message["message"])
         return self._reader.read(message["length"])
 
 
-@pytest.fixture
-def node() -> Iterator[Node]:
+@contextmanager
+def start_worker(script: str) -> Iterator[Node]:
     node_socket, worker_socket = socket.socketpair()
     node_socket.settimeout(60)
     with worker_socket:
-        process = subprocess.Popen(
-            [sys.executable, "-I", "-c", _SCRIPT], stdin=worker_socket.fileno()
-        )
+        command = [sys.executable, "-I", "-c", script]
+        process = subprocess.Popen(command, stdin=worker_socket.fileno())
     with node_socket:
         yield Node(node_socket)
         node_socket.shutdown(socket.SHUT_RDWR)
     assert process.wait(60) == 0
+
+
+@pytest.fixture
+def node() -> Iterator[Node]:
+    with start_worker(_SCRIPT) as node:
+        assert node.ready_message == {"type": "ready", "protocol": 1}
+        yield node
 
 
 def test_results_are_bytes_text_or_json(node: Node) -> None:
@@ -106,7 +145,7 @@ def test_a_subprocess_does_not_inherit_the_socket(node: Node) -> None:
 def test_only_the_current_request_reports_progress(node: Node) -> None:
     node.run_request(action="echo", value=1)
     node.run_request(action="report_progress")
-    assert node.fractions == [0.5]
+    assert [message["fraction"] for message in node.progress_messages] == [0.5]
 
 
 def test_a_percentage_is_refused_as_a_fraction() -> None:
@@ -127,3 +166,53 @@ def test_async_handler_is_refused_before_it_can_save_an_error() -> None:
 
     with pytest.raises(TypeError, match="async def"):
         worker.function(handle_request)
+
+
+def test_a_heartbeat_extends_every_later_report(node: Node) -> None:
+    node.run_request(action="start_heartbeat")
+    assert [message["heartbeat_ms"] for message in node.progress_messages] == [30_000, 30_000]
+
+
+def test_numpy_values_become_json(node: Node) -> None:
+    code = """{"scores": numpy.array([[0.25], [0.75]], numpy.float32), "best": numpy.int64(1),
+        "counts": [{numpy.uint8(7): numpy.bool_(True)}], "half": numpy.float16(0.5)}"""
+    expected = b'{"scores":[[0.25],[0.75]],"best":1,"counts":[{"7":true}],"half":0.5}'
+    assert node.run_request(action="evaluate", code=code) == expected
+    assert "not JSON compliant" in str(node.run_request(action="evaluate", code="numpy.log([0.])"))
+
+
+def test_a_digest_in_any_case_finds_its_blob(node: Node) -> None:
+    code = "[(key in request.blobs, str(request.blobs.get(key))) for key in ('aB', 'CD', 7)]"
+    expected = b"""[[true,"b'x'"],[false,"None"],[false,"None"]]"""
+    assert node.run_request({"ab": b"x"}, action="evaluate", code=code) == expected
+    assert node.run_request({"ab": b"x"}, action="evaluate", code="request.blobs['AB']") == b"x"
+
+
+def test_only_errors_that_a_retry_may_avoid_are_transient(node: Node) -> None:
+    for code, is_transient in {
+        "worker.TransientError()": True,
+        "ConnectionRefusedError()": True,
+        "urllib.error.URLError(ConnectionRefusedError())": True,
+        "BusyError('busy', '', True)": True,
+        "CallError('function-error', '', False)": False,
+        "FileNotFoundError()": False,
+    }.items():
+        message = str(node.run_request(action="evaluate", code=code))
+        assert message.startswith("transient ") == is_transient, message
+
+
+def test_each_request_of_a_batch_has_its_own_outcome() -> None:
+    with start_worker(_BATCH_SCRIPT) as node:
+        assert node.ready_message == {"type": "ready", "protocol": 1, "batch": True}
+        assert node.run_batch(1, None, 3) == [b"[6,3]", "KeyError: 1", b"[2,3]"]
+        first, error, third = node.run_batch(1, 0, 3)
+        assert (first, third) == (b"[6,1]", b"[2,1]")
+        assert str(error).startswith("ZeroDivisionError")
+        missing_result = "ValueError: the handler has 0 results for 1 requests"
+        assert node.run_batch("omitted", 2) == [missing_result, b"[3,1]"]
+        assert node.run_batch(1, "unreachable") == ["transient ConnectionError: no database"] * 2
+
+
+def test_the_worker_module_does_not_load_the_native_module() -> None:
+    code = "import sys, nearfield.worker; sys.exit('nearfield._native' in sys.modules)"
+    subprocess.run([sys.executable, "-I", "-c", code], check=True)

@@ -28,6 +28,9 @@ pub struct ComputeSettings {
     pub result_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,
+    /// Whether functions are kept from the credentials and the stores, and their daemons from
+    /// outliving a killed node.
+    pub sandbox: bool,
     /// Ignored, since every grant is synced before the run. Cluster files of release 0.3.0 may set it.
     #[serde(skip_serializing)]
     pub sync_grants_first: bool,
@@ -48,6 +51,7 @@ impl Default for ComputeSettings {
             input_memory_bytes: 512 << 20,
             result_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
+            sandbox: true,
             sync_grants_first: true,
             hedge_delay: Duration::from_millis(4),
         }

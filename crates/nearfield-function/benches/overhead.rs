@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{Command, Ending, Event, Execution, Runner, RunnerOptions};
+use nearfield_function::{Command, Ending, Event, Execution, Runner, RunnerOptions, Sandbox};
 use nearfield_server::{read_clock, sleep_until};
 use serde_json::json;
 
@@ -64,6 +64,11 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         scratch_directory: directory.path().join("scratch"),
         reaper_executable: "/proc/self/exe".into(),
         slot_count: 1,
+        environment: Vec::new(),
+        sandbox: Some(Sandbox {
+            hidden_directories: vec![directory.path().into()],
+            ..Sandbox::default()
+        }),
     };
     let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
     let mut runner = Runner::new(options, move |event| {

@@ -12,5 +12,6 @@ mod stand_in;
 
 pub use event::{Ending, Event, FunctionCounters, StartError, WorkerStatus};
 pub use process::reaper::{Command, kill_descendants};
+pub use process::sandbox::{Sandbox, SandboxMechanism};
 pub use runner::{Execution, Runner, RunnerError, RunnerOptions, StartCheck};
 pub use stand_in::ocr::derive_container_number;

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use nearfield_server::{Task, spawn_scoped_task, spawn_task};
 use crate::process::{Program, StartupLimiter, WorkerPool};
 use crate::run::Run;
 use crate::stand_in::{self, StandIn, StandInHost};
-use crate::{Event, FunctionCounters, WorkerStatus};
+use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
 
 pub struct RunnerOptions {
     pub node_name: String,
@@ -25,6 +26,9 @@ pub struct RunnerOptions {
     pub reaper_executable: PathBuf,
     /// How many executions the node runs at once. They share its cores.
     pub slot_count: u32,
+    /// Variables for every function. A function's own `environment` overrides them.
+    pub environment: Vec<(&'static str, OsString)>,
+    pub sandbox: Option<Sandbox>,
 }
 
 /// Returns why a function must not run, such as a changed file. It may block. The runner calls it
@@ -54,6 +58,7 @@ pub(crate) struct RunnerContext {
     /// Has an entry for each execution that has not ended.
     pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
     pub startup_limiter: StartupLimiter,
+    pub sandbox_mechanism: tokio::sync::OnceCell<SandboxMechanism>,
 }
 
 /// What all processes of one function version share.
@@ -140,6 +145,7 @@ impl Runner {
                 on_event: Box::new(on_event),
                 is_cancelled_by_id: RefCell::default(),
                 startup_limiter: StartupLimiter::new(),
+                sandbox_mechanism: Default::default(),
             }),
             functions: HashMap::new(),
         })

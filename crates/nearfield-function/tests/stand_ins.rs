@@ -39,6 +39,8 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         scratch_directory: directory.path().join("scratch"),
         reaper_executable: "unused".into(),
         slot_count: 1,
+        environment: Vec::new(),
+        sandbox: None,
     };
     let params = nearfield_canonical::canonicalize_json(params.to_string().as_bytes()).unwrap();
     let params_sha256 = Sha256::digest(&params).into();

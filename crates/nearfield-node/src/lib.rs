@@ -7,6 +7,7 @@
 mod administration;
 mod controller_links;
 mod driver;
+mod function_host;
 mod kill_timer;
 mod process;
 mod status;

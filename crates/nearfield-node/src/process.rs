@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
-use nearfield_function::{Ending, Event, Runner, RunnerOptions, StartError};
+use nearfield_function::{Ending, Event, Runner, StartError};
 use nearfield_server::{Links, NodeContext, Reactor, create_work_spawner, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
@@ -18,6 +18,7 @@ use nearfield_wire::{Outbox, Role, Time};
 use crate::administration::handle_request;
 use crate::controller_links::maintain_controller_links;
 use crate::driver::{Driver, exit_process};
+use crate::function_host::create_runner_options;
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, open_store};
 
@@ -33,22 +34,12 @@ pub(crate) async fn run_process(
     let termination = context.watch_termination()?;
     let config = create_config(&context, launch, dead_host_locks);
     let functions = config.list_installed_functions();
-    let slot_count = config.settings.slots + config.settings.long_slots;
     let (storage, syncs) = open_store(&context.directory, context.config.store.clone())
         .unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
     let node = ComputeNode::new(nearfield_server::read_clock(), config, storage)
         .unwrap_or_else(|reason| exit_process(&reason, &context.directory));
 
-    let runner_options = RunnerOptions {
-        node_name: context.node.name.clone(),
-        execution_log_path: context
-            .config
-            .get_executions_directory()
-            .join(format!("{}.jsonl", context.node.name)),
-        scratch_directory: context.directory.join("scratch"),
-        reaper_executable: "/proc/self/exe".into(),
-        slot_count,
-    };
+    let runner_options = create_runner_options(&context)?;
     let reactor_cell = Rc::new(OnceCell::<Reactor<Driver>>::new());
     let get_reactor = {
         let cell = reactor_cell.clone();

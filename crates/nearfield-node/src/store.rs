@@ -9,7 +9,7 @@ use nearfield_config::StoreSettings;
 use nearfield_store::{DiskStorage, salvage_stores};
 use tokio::sync::Notify;
 
-const STORE_DIRECTORY_NAME: &str = "store";
+pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
 
 /// The latest completed sync, or the first failure of the store's threads.
 #[derive(Default)]

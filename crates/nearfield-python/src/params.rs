@@ -153,8 +153,12 @@ impl Encoder {
             self.write_map(mapping.items()?.extract::<Vec<_>>()?.into_iter(), depth)?;
         } else if value.is_instance(DECIMAL_TYPE.import(value.py(), "decimal", "Decimal")?)? {
             self.write_json_number(value.str()?.to_str()?)?;
+        } else if let Ok(converted) = value.call_method0("tolist")
+            && !converted.hasattr("tolist")?
+        {
+            // NumPy's arrays and scalars, as in a crop box from OpenCV.
+            self.write_value(&converted, depth)?;
         } else if let Ok(integer) = value.call_method0("__index__") {
-            // NumPy's integers, as in a crop box from OpenCV.
             self.write_integer(&integer)?;
         } else {
             return Err(EncodeError::new(format!(

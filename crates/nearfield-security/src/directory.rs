@@ -112,6 +112,10 @@ impl CredentialsDirectory {
     }
 
     /// Returns the authority's certificate in PEM.
+    pub fn get_authority_path(&self) -> PathBuf {
+        self.0.join(AUTHORITY_CERTIFICATE)
+    }
+
     pub fn read_authority(&self) -> Result<String, SecurityError> {
         self.read(AUTHORITY_CERTIFICATE)
     }

@@ -1,5 +1,6 @@
 //! Starts a function's command under a reaper.
 
+use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -13,8 +14,13 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::spawn_blocking;
 
 use super::reaper;
-use crate::runner::FunctionContext;
+use super::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
+use crate::runner::{FunctionContext, RunnerContext};
 
+/// Its presence makes the clients mark their calls as nested.
+const FUNCTION_VARIABLE: &str = "NEARFIELD_FUNCTION";
+/// The node may have inherited an operator's token.
+const TOKEN_VARIABLE: &str = "NEARFIELD_TOKEN";
 /// OpenMP, OpenBLAS, MKL and PyTorch read this variable.
 const THREAD_COUNT_VARIABLE: &str = "OMP_NUM_THREADS";
 /// Their libraries ignore [`THREAD_COUNT_VARIABLE`].
@@ -49,7 +55,11 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg("--")
         .args(&config.command)
         .current_dir(&config.directory)
+        .env_remove(TOKEN_VARIABLE)
+        .env_remove(SANDBOX_VARIABLE)
         .envs(list_thread_counts(config, options.slot_count))
+        .envs(options.environment.iter().cloned())
+        .env(FUNCTION_VARIABLE, config.name.to_string())
         .envs(&config.environment)
         // A signal that stops or kills the node's process group must spare the reaper.
         .process_group(0);
@@ -69,6 +79,39 @@ fn list_thread_counts(
         .chain([THREAD_COUNT_VARIABLE])
         .filter(|name| env::var_os(name).is_none())
         .map(move |name| (name, thread_count.clone()))
+}
+
+/// A process that fails to set up a user namespace cannot leave it, so another process tries first.
+async fn choose_mechanism(
+    runner: &RunnerContext,
+    sandbox: &Sandbox,
+) -> Result<SandboxMechanism, String> {
+    let probe_namespace = || async {
+        if let Some(mechanism) = sandbox.mechanism {
+            return Ok(mechanism);
+        }
+        let output = Command::new(&runner.options.reaper_executable)
+            .arg(reaper::PROBE_SUBCOMMAND)
+            .env(SANDBOX_VARIABLE, sandbox.to_json()?)
+            .current_dir("/")
+            .output()
+            .await
+            .map_err(|error| format!("cannot test the sandbox: {error}"))?;
+        if output.status.success() {
+            return Ok(SandboxMechanism::Namespace);
+        }
+        let error = String::from_utf8_lossy(&output.stderr);
+        tracing::info!(
+            error = error.trim(),
+            "functions use Landlock instead of a user namespace"
+        );
+        Ok(SandboxMechanism::Landlock)
+    };
+    (runner
+        .sandbox_mechanism
+        .get_or_try_init(probe_namespace)
+        .await)
+        .copied()
 }
 
 pub(super) async fn run_start_check(function: &FunctionContext) -> Result<(), String> {
@@ -95,8 +138,17 @@ pub(super) struct ProcessTree {
 
 impl ProcessTree {
     /// Spawns a command from [`build_command`], if the function passes its start check.
-    pub async fn spawn(function: &FunctionContext, mut command: Command) -> Result<Self, String> {
+    pub async fn spawn(
+        function: &FunctionContext,
+        mut command: Command,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<Self, String> {
         run_start_check(function).await?;
+        if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
+            sandbox.mechanism = Some(choose_mechanism(&function.runner, &sandbox).await?);
+            sandbox.writable_directories.extend(blob_directory);
+            command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
+        }
         let runtime = Handle::current();
         let process = PARENT_THREADS.spawn_blocking(move || {
             let _context = runtime.enter();

@@ -1,6 +1,7 @@
 //! Functions that run in child processes.
 
 mod activity;
+mod batch;
 mod diagnostics;
 mod groups;
 mod health;
@@ -9,6 +10,7 @@ mod pool;
 mod program;
 mod protocol;
 pub(crate) mod reaper;
+pub(crate) mod sandbox;
 mod sentinel;
 mod startup;
 mod watchdog;

@@ -120,7 +120,7 @@ impl Program {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
-        if let Some(directory) = blob_directory {
+        if let Some(directory) = blob_directory.clone() {
             let blobs = run.blobs.clone();
             let directory = spawn_blocking(move || write_blobs(&directory, &blobs))
                 .await
@@ -128,7 +128,8 @@ impl Program {
                 .map_err(convert_write_error)?;
             command.env(BLOB_DIRECTORY_VARIABLE, directory);
         }
-        Ok((ProcessTree::spawn(&self.function, command).await?, input))
+        let process = ProcessTree::spawn(&self.function, command, blob_directory).await?;
+        Ok((process, input))
     }
 
     async fn exchange_data(

@@ -1,16 +1,17 @@
 //! The worker protocol: lines of JSON, some followed by raw bytes. `docs/functions.md` specifies it.
 
 use std::cell::Cell;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice, IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use bytes::Bytes;
 use nearfield_server::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use serde::Deserialize;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Interest};
 use tokio::net::unix::pipe;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
@@ -95,9 +96,11 @@ impl EncodedRequest {
     }
 }
 
-/// Returns both halves of the node's end of a new socket, and the worker's end.
-pub(super) fn create_connection() -> io::Result<(RequestWriter, MessageReader, OwnedFd)> {
-    let (socket, worker_socket) = UnixStream::pair()?;
+/// Takes both ends of a worker's socket, and returns the halves of the node's end.
+pub(super) fn create_connection(
+    socket: UnixStream,
+    worker_socket: UnixStream,
+) -> io::Result<(RequestWriter, MessageReader)> {
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
     // A `UnixStream` would also wait to be writable, and wake the node whenever the worker reads.
@@ -108,10 +111,10 @@ pub(super) fn create_connection() -> io::Result<(RequestWriter, MessageReader, O
     };
     let writer = RequestWriter {
         socket,
-        worker_socket: worker_socket.try_clone()?,
+        worker_socket,
         written_bytes: Cell::new(0),
     };
-    Ok((writer, reader, worker_socket.into()))
+    Ok((writer, reader))
 }
 
 pub(super) struct RequestWriter {
@@ -143,6 +146,29 @@ impl RequestWriter {
             let sender = pipe::Sender::from_owned_fd_unchecked(self.socket.try_clone()?.into())?;
             sender.writable().await?;
         }
+    }
+
+    /// Waits for the worker's first byte. Returns a new connection if both ends of one come with it.
+    pub async fn receive_replacement(&self) -> io::Result<Option<(RequestWriter, MessageReader)>> {
+        let socket = tokio::net::UnixStream::from_std(self.socket.try_clone()?)?;
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::PEEK | RecvFlags::CMSG_CLOEXEC;
+        let peek = || {
+            Ok(recvmsg(
+                &socket,
+                &mut [IoSliceMut::new(&mut [0])],
+                &mut control,
+                flags,
+            )?)
+        };
+        socket.async_io(Interest::READABLE, peek).await?;
+        let Some(RecvAncillaryMessage::ScmRights(mut ends)) = control.drain().next() else {
+            return Ok(None);
+        };
+        (ends.next().zip(ends.next()))
+            .map(|(node_end, worker_end)| create_connection(node_end.into(), worker_end.into()))
+            .transpose()
     }
 
     /// Returns whether the worker has read no byte of the latest batch.

@@ -5,6 +5,7 @@
 //! A subreaper inherits every orphan below it, and needs no privilege. If the reaper itself is
 //! killed, the kernel kills them: see [`super::groups`].
 
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs;
 use std::os::fd::AsFd;
@@ -14,17 +15,21 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nix::errno::Errno;
+use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
 use nix::sys::signal::{SigSet, Signal, kill, raise};
 use nix::sys::signalfd::SignalFd;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork, getppid};
+use procfs::process::{FDTarget, Process};
 
 use super::groups::{GroupListener, ProcessGroups};
+use super::sandbox::{SANDBOX_VARIABLE, Sandbox};
 use super::sentinel::Sentinel;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
+pub(super) const PROBE_SUBCOMMAND: &str = "probe-sandbox";
 const KILL_REQUEST: Signal = Signal::SIGTERM;
 /// This signal wakes the reaper even if it has been stopped.
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
@@ -46,6 +51,9 @@ pub enum Command {
         #[arg(last = true, required = true)]
         command: Vec<OsString>,
     },
+    /// Exits with 0 if it can enter the functions' sandbox
+    #[command(name = PROBE_SUBCOMMAND, hide = true)]
+    ProbeSandbox,
 }
 
 impl Command {
@@ -55,7 +63,13 @@ impl Command {
             node_pid,
             process_group,
             command,
-        } = self;
+        } = self
+        else {
+            Sandbox::from_environment()?
+                .map(Sandbox::enter)
+                .transpose()?;
+            return Ok(ExitCode::SUCCESS);
+        };
         let signals = SigSet::from_iter([Signal::SIGCHLD, KILL_REQUEST, NODE_DEATH_SIGNAL]);
         signals.thread_block()?;
         set_child_subreaper(true)?;
@@ -91,32 +105,53 @@ fn exit_after_start_failure(command: &[OsString], error: anyhow::Error) -> ! {
     std::process::exit(START_FAILURE_EXIT_CODE.into())
 }
 
+/// Replaces this process with the function's.
+fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> anyhow::Result<Infallible> {
+    SigSet::empty().thread_set_mask()?;
+    if let Some(sandbox) = sandbox {
+        // The node's lock on its directory is an open descriptor, and so a way around the sandbox.
+        for entry in Vec::from_iter(Process::myself()?.fd()?.flatten()) {
+            if matches!(&entry.target, FDTarget::Path(path) if path.is_dir()) {
+                // SAFETY: the call changes only a flag, and fails if the descriptor has been closed.
+                unsafe { libc::fcntl(entry.fd, libc::F_SETFD, libc::FD_CLOEXEC) };
+            }
+        }
+        sandbox.enter().context("cannot enter the sandbox")?;
+    }
+    let error = std::process::Command::new(&command[0])
+        .args(&command[1..])
+        .env_remove(SANDBOX_VARIABLE)
+        .process_group(0)
+        .exec();
+    Err(error.into())
+}
+
 /// The function's process. Dropping it kills its process groups.
 struct Child {
     pid: Pid,
     groups: ProcessGroups,
-    listener: GroupListener,
+    listener: Option<GroupListener>,
     sentinel: Sentinel,
 }
 
 impl Child {
     fn spawn(command: &[OsString], node_group: Pid) -> anyhow::Result<Self> {
         let sentinel = Sentinel::spawn(node_group)?;
-        let listener = GroupListener::install().context("cannot install a seccomp filter")?;
+        let sandbox = Sandbox::from_environment()?;
+        let listener = (sandbox.is_some().then(GroupListener::install).transpose())
+            .context("cannot install the sandbox's seccomp filter")?;
         // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
             drop(listener);
-            SigSet::empty().thread_set_mask()?;
-            let error = std::process::Command::new(&command[0])
-                .args(&command[1..])
-                .process_group(0)
-                .exec();
-            exit_after_start_failure(command, error.into())
+            let Err(error) = execute_command(command, sandbox);
+            exit_after_start_failure(command, error)
         };
+        let mut groups = ProcessGroups::default();
+        groups.add_group(child)?;
         Ok(Self {
             pid: child,
-            groups: ProcessGroups::default(),
+            groups,
             listener,
             sentinel,
         })
@@ -126,12 +161,14 @@ impl Child {
     fn wait(mut self, node_pid: Pid, signals: &SigSet) -> nix::Result<Option<WaitStatus>> {
         let signals = SignalFd::new(signals)?;
         loop {
-            let mut sources = [signals.as_fd(), self.listener.as_fd()]
-                .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-            poll(&mut sources, PollTimeout::NONE)?;
-            if sources[0].any() != Some(true) {
-                self.listener.handle_call(&mut self.groups);
-                continue;
+            if let Some(listener) = &self.listener {
+                let mut sources = [signals.as_fd(), listener.as_fd()]
+                    .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+                poll(&mut sources, PollTimeout::NONE)?;
+                if sources[0].any() != Some(true) {
+                    listener.handle_call(&mut self.groups);
+                    continue;
+                }
             }
             // The node is the sender of its death signal. The parent changes only once the node's last
             // thread has exited, which a hung disk can delay beyond the lease.

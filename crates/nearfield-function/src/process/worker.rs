@@ -2,10 +2,11 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_config::ProgressMode;
 use nearfield_server::{Task, spawn_scoped_task};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::net::unix::pipe;
@@ -13,15 +14,16 @@ use tokio::process::Command;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use super::batch::PendingBatch;
 use super::convert_params_to_json;
-use super::diagnostics::{Diagnostics, MAX_MESSAGE_BYTES};
+use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::protocol::{
     EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
     create_connection,
 };
 use super::startup::hold_permit_while_busy;
-use super::watchdog::{Assignment, watch_process};
+use super::watchdog::watch_process;
 use crate::Ending;
 use crate::run::Run;
 use crate::runner::FunctionContext;
@@ -32,7 +34,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Worker {
     function: Rc<FunctionContext>,
     process: ProcessTree,
-    writer: Rc<RequestWriter>,
+    /// Shared with `output_task`. It is replaced at most once, before the worker is ready.
+    writer: Rc<RefCell<Rc<RequestWriter>>>,
     reader: MessageReader,
     diagnostics: Rc<Diagnostics>,
     output_task: Option<Task<()>>,
@@ -52,88 +55,6 @@ pub(super) enum BatchEnd {
     Unread(Vec<Run>, String),
 }
 
-/// The unanswered requests of a batch, with their ids in the protocol.
-struct PendingBatch {
-    runs: RefCell<Vec<(u64, Run)>>,
-    writer: Rc<RequestWriter>,
-    progress_mode: ProgressMode,
-}
-
-impl PendingBatch {
-    fn take_run(&self, id: u64) -> Result<Run, ProtocolError> {
-        let index = self.find_run(id)?;
-        Ok(self.runs.borrow_mut().remove(index).1)
-    }
-
-    fn find_run(&self, id: u64) -> Result<usize, ProtocolError> {
-        let runs = self.runs.borrow();
-        (runs.iter().position(|(request_id, _)| *request_id == id)).ok_or_else(|| {
-            let expected_id = runs[0].0;
-            ProtocolError::Violation(format!(
-                "expected a result or an error with id {expected_id}, got id {id}"
-            ))
-        })
-    }
-
-    /// Handles progress until a reply arrives.
-    async fn read_reply(&self, reader: &mut MessageReader) -> Result<(Run, Ending), ProtocolError> {
-        loop {
-            match reader.read_message().await? {
-                WorkerMessage::Progress {
-                    id,
-                    fraction,
-                    heartbeat_ms,
-                } => {
-                    for (request_id, run) in self.runs.borrow().iter() {
-                        if id.is_none_or(|id| id == *request_id) {
-                            run.set_heartbeat(Duration::from_millis(heartbeat_ms.unwrap_or(0)));
-                            run.report_progress(fraction);
-                        }
-                    }
-                }
-                WorkerMessage::Result { id, length } => {
-                    self.find_run(id)?;
-                    let result = reader.read_result(length).await?;
-                    return Ok((self.take_run(id)?, Ending::Result(result)));
-                }
-                WorkerMessage::Error {
-                    id,
-                    mut message,
-                    transient,
-                } => {
-                    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
-                    let ending = match transient {
-                        true => Ending::Transient(message),
-                        false => Ending::Error(message),
-                    };
-                    return Ok((self.take_run(id)?, ending));
-                }
-                WorkerMessage::Ready { .. } => {
-                    return Err(ProtocolError::Violation(
-                        "it sent a second ready message".into(),
-                    ));
-                }
-            }
-        }
-    }
-}
-
-impl Assignment for PendingBatch {
-    fn handle_live_process(&self, elapsed: Duration) {
-        for (_, run) in self.runs.borrow().iter() {
-            run.handle_live_process(self.progress_mode, elapsed);
-        }
-    }
-
-    fn is_cancelled(&self) -> bool {
-        self.runs.borrow().iter().all(|(_, run)| run.is_cancelled())
-    }
-
-    fn is_unread(&self) -> bool {
-        self.writer.is_unread()
-    }
-}
-
 impl Worker {
     /// Starts a worker and waits until it is ready.
     pub async fn start(
@@ -142,8 +63,8 @@ impl Worker {
     ) -> Result<Self, String> {
         let mut worker = Self::spawn(function).await?;
         let startup_timeout = function.config.startup_timeout;
-        let first_message = timeout(startup_timeout, worker.reader.read_message());
         let reaper_pid = worker.process.reaper_pid;
+        let first_message = timeout(startup_timeout, worker.read_first_message());
         let reason = match hold_permit_while_busy(permit, reaper_pid, first_message).await {
             Ok(Ok(WorkerMessage::Ready {
                 protocol: PROTOCOL_VERSION,
@@ -166,10 +87,11 @@ impl Worker {
         let mut command = build_command(function);
         let (writer, reader, output) = redirect_streams(&mut command)
             .map_err(|error| describe_spawn_error(&function.config, error))?;
-        let (writer, diagnostics) = (Rc::new(writer), Rc::<Diagnostics>::default());
+        let writer = Rc::new(RefCell::new(Rc::new(writer)));
+        let diagnostics = Rc::<Diagnostics>::default();
         Ok(Self {
             function: function.clone(),
-            process: ProcessTree::spawn(function, command).await?,
+            process: ProcessTree::spawn(function, command, None).await?,
             writer: writer.clone(),
             reader,
             diagnostics: diagnostics.clone(),
@@ -178,12 +100,25 @@ impl Worker {
                 async move {
                     // The reaper keeps the pipe open until the worker's last descendant is dead.
                     diagnostics.read_output(output, &function, None).await;
-                    writer.disconnect_worker();
+                    writer.borrow().disconnect_worker();
                 }
             })),
             request_count: 0,
             accepts_batches: false,
         })
+    }
+
+    async fn read_first_message(&mut self) -> Result<WorkerMessage, ProtocolError> {
+        let first_writer = self.writer.borrow().clone();
+        if let Some((writer, reader)) = first_writer.receive_replacement().await? {
+            first_writer.disconnect_worker();
+            if self.output_task.as_ref().is_some_and(Task::is_finished) {
+                return Err(ProtocolError::Disconnected);
+            }
+            self.writer.replace(Rc::new(writer));
+            self.reader = reader;
+        }
+        self.reader.read_message().await
     }
 
     /// Runs a batch, and passes each reply but the last to `on_reply` as it arrives.
@@ -200,11 +135,11 @@ impl Worker {
         let config = &self.function.config;
         let batch = PendingBatch {
             runs: RefCell::new((first_id..).zip(runs).collect()),
-            writer: self.writer.clone(),
+            writer: self.writer.borrow().clone(),
             progress_mode: config.progress,
         };
         let exchange = async {
-            self.writer.write_batch(&requests).await?;
+            batch.writer.write_batch(&requests).await?;
             drop(requests);
             loop {
                 let (run, ending) = batch.read_reply(&mut self.reader).await?;
@@ -232,7 +167,7 @@ impl Worker {
         };
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
         match ending {
-            ending if runs.len() == batch_size && self.writer.is_unread() => {
+            ending if runs.len() == batch_size && batch.writer.is_unread() => {
                 self.request_count -= batch_size as u64;
                 BatchEnd::Unread(runs, describe_ending(ending))
             }
@@ -258,7 +193,7 @@ impl Worker {
 
     /// Sends an idle worker end of file, and gives it a moment to clean up and exit.
     pub async fn retire(&mut self) {
-        self.writer.disconnect_worker();
+        self.writer.borrow().disconnect_worker();
         self.stop_after_error(ProtocolError::Disconnected).await;
     }
 
@@ -299,10 +234,11 @@ pub(super) fn describe_ending(ending: Ending) -> String {
 fn redirect_streams(
     command: &mut Command,
 ) -> io::Result<(RequestWriter, MessageReader, pipe::Receiver)> {
-    let (writer, reader, worker_socket) = create_connection()?;
+    let (socket, worker_socket) = UnixStream::pair()?;
+    let (writer, reader) = create_connection(socket, worker_socket.try_clone()?)?;
     let (output_reader, output_writer) = io::pipe()?;
     command
-        .stdin(worker_socket)
+        .stdin(OwnedFd::from(worker_socket))
         .stdout(output_writer.try_clone()?)
         .stderr(output_writer);
     let output = pipe::Receiver::from_owned_fd(output_reader.into())?;

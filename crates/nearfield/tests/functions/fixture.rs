@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_function::{
-    Ending, Event, Execution, Runner, RunnerOptions, StartCheck, WorkerStatus,
+    Ending, Event, Execution, Runner, RunnerOptions, Sandbox, StartCheck, WorkerStatus,
 };
 use nearfield_server::Runtime;
 use nix::unistd::Pid;
@@ -65,14 +65,15 @@ impl TestRunner {
         script: &str,
         configure: impl FnOnce(&mut FunctionConfig),
     ) -> Self {
-        Self::with_start_check(kind, script, configure, None)
+        Self::with_restrictions(kind, script, configure, None, Sandbox::default())
     }
 
-    pub fn with_start_check(
+    pub fn with_restrictions(
         kind: FunctionKind,
         script: &str,
         configure: impl FnOnce(&mut FunctionConfig),
         start_check: Option<StartCheck>,
+        sandbox: Sandbox,
     ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut function = FunctionConfig::new("/test/script".parse().unwrap(), "1", kind);
@@ -85,6 +86,8 @@ impl TestRunner {
             scratch_directory: directory.path().join("scratch"),
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
             slot_count: 1024,
+            environment: Vec::new(),
+            sandbox: Some(sandbox),
         };
         let (sender, events) = unbounded_channel();
         let runtime = nearfield_server::create_runtime().unwrap();

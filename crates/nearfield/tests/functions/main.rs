@@ -6,4 +6,5 @@ mod fixture;
 mod programs;
 mod recovery;
 mod retention;
+mod sandbox;
 mod workers;

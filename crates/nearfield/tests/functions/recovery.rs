@@ -171,11 +171,12 @@ fn a_file_that_changes_during_a_load_or_a_run_discards_it() {
             true => Err("model.bin has changed".into()),
             false => Ok(()),
         };
-        let mut runner = TestRunner::with_start_check(
+        let mut runner = TestRunner::with_restrictions(
             kind,
             script,
             |function| function.directory = directory.path().into(),
             Some(Arc::new(check)),
+            Default::default(),
         );
         let message = runner.run_execution("{}").unwrap_err();
         assert!(

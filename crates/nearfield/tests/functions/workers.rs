@@ -148,3 +148,19 @@ fn no_descendant_outlives_the_runner() {
     })
     .unwrap();
 }
+
+#[test]
+fn no_subprocess_of_a_python_worker_reads_its_requests() {
+    let code = r#"
+import subprocess
+early_reader = subprocess.Popen(["cat"])
+from nearfield import worker
+subprocess.run(["cat"])
+worker.function(lambda request: early_reader.wait()).serve()
+"#;
+    let mut runner = TestRunner::new(Worker, "", |function| {
+        function.command = ["python3", "-B", "-c", code].map(String::from).into();
+        function.directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python").into();
+    });
+    assert_eq!(runner.run_execution("{}").unwrap(), "0");
+}

@@ -1,0 +1,74 @@
+//! Hides the node's credentials and store from a function. Everything else, such as devices and
+//! the network, stays as it is. `journal/function-sandbox.md` compares the mechanisms.
+
+mod landlock_rules;
+mod namespace;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+use serde::{Deserialize, Serialize};
+
+/// Passes a [`Sandbox`] to the reaper, as JSON.
+pub(super) const SANDBOX_VARIABLE: &str = "NEARFIELD_SANDBOX";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SandboxMechanism {
+    /// Mounts an empty directory over each hidden one, in a new user and mount namespace.
+    Namespace,
+    /// Works where user namespaces are refused, as in Docker. It also prevents new files in the
+    /// ancestors of the hidden and read-only paths.
+    Landlock,
+}
+
+/// Paths are absolute. Those that do not exist when a process starts are ignored.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sandbox {
+    /// With `None`, the runner uses a namespace if the host allows one, and otherwise Landlock.
+    pub mechanism: Option<SandboxMechanism>,
+    pub hidden_directories: Vec<PathBuf>,
+    /// Files and directories that are readable, even inside a hidden directory, and not writable.
+    pub read_only_paths: Vec<PathBuf>,
+    /// Directories that are writable, even inside a hidden directory.
+    pub writable_directories: Vec<PathBuf>,
+}
+
+impl Sandbox {
+    pub(super) fn from_environment() -> anyhow::Result<Option<Self>> {
+        let text = std::env::var(SANDBOX_VARIABLE).ok();
+        let sandbox = text.map(|text| serde_json::from_str(&text)).transpose();
+        sandbox.with_context(|| format!("{SANDBOX_VARIABLE} is invalid"))
+    }
+
+    pub(super) fn to_json(&self) -> Result<String, String> {
+        serde_json::to_string(self).map_err(|error| format!("invalid sandbox path: {error}"))
+    }
+
+    /// Confines this process, which must have one thread, and its future descendants. Neither
+    /// mechanism lets them trace an outside process, or open its files through `/proc`.
+    pub(super) fn enter(mut self) -> anyhow::Result<()> {
+        self.hidden_directories = resolve_paths(&self.hidden_directories);
+        self.read_only_paths.retain(|path| path.exists());
+        match self.mechanism {
+            Some(SandboxMechanism::Landlock) => landlock_rules::restrict_process(&self)?,
+            _ => namespace::enter_namespace(&self)?,
+        }
+        // Together, these keep a root process from regaining the right to undo the mounts.
+        nix::sys::prctl::set_no_new_privs()?;
+        let no_capabilities = CapabilitySets {
+            effective: CapabilitySet::empty(),
+            permitted: CapabilitySet::empty(),
+            inheritable: CapabilitySet::empty(),
+        };
+        Ok(set_capabilities(None, no_capabilities)?)
+    }
+}
+
+/// Follows symbolic links, and keeps the paths that exist and are not inside another one.
+fn resolve_paths(paths: &[PathBuf]) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(paths.iter().filter_map(|path| path.canonicalize().ok()));
+    paths.sort();
+    paths.dedup_by(|path, previous| path.starts_with(previous));
+    paths
+}

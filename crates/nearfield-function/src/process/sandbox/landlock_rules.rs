@@ -1,0 +1,53 @@
+//! The sandbox as Landlock rules. A rule can only allow a whole tree, so there is one for each
+//! sibling of a protected path and of its ancestors.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use landlock::{
+    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
+    path_beneath_rules,
+};
+
+use super::{Sandbox, resolve_paths};
+
+/// The first version that restricts `truncate`, in Linux 6.2.
+const LANDLOCK_ABI: ABI = ABI::V3;
+
+pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
+    let protected_paths =
+        resolve_paths(&[&sandbox.hidden_directories[..], &sandbox.read_only_paths].concat());
+    let mut writable_paths = sandbox.writable_directories.clone();
+    collect_unprotected_paths(Path::new("/"), &protected_paths, &mut writable_paths);
+    let all_rights = AccessFs::from_all(LANDLOCK_ABI);
+    let read_rights = AccessFs::from_read(LANDLOCK_ABI);
+    let status = Ruleset::default()
+        .handle_access(all_rights)?
+        .create()?
+        // Python lists a directory to import from it.
+        .add_rules(path_beneath_rules(["/"], AccessFs::ReadDir))?
+        .add_rules(path_beneath_rules(&sandbox.read_only_paths, read_rights))?
+        .add_rules(path_beneath_rules(writable_paths, all_rights))?
+        .restrict_self()?;
+    ensure!(
+        status.ruleset != RulesetStatus::NotEnforced,
+        "this kernel allows neither user namespaces nor Landlock"
+    );
+    Ok(())
+}
+
+fn collect_unprotected_paths(path: &Path, protected_paths: &[PathBuf], output: &mut Vec<PathBuf>) {
+    let contains_path = |protected_path: &&PathBuf| protected_path.starts_with(path);
+    match protected_paths.iter().find(contains_path) {
+        // A rule on a link would apply to its target, which may be protected.
+        None if path.is_symlink() => {}
+        None => output.push(path.into()),
+        Some(protected_path) if protected_path == path => {}
+        Some(_) => {
+            for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+                collect_unprotected_paths(&entry.path(), protected_paths, output);
+            }
+        }
+    }
+}

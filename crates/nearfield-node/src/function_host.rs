@@ -1,0 +1,87 @@
+//! What a node's functions are told about the cluster, and which of its files they may open.
+
+use std::ffi::OsString;
+
+use nearfield_function::{RunnerOptions, Sandbox};
+use nearfield_security::CredentialsDirectory;
+use nearfield_server::NodeContext;
+use nearfield_wire::Role;
+
+use crate::store::STORE_DIRECTORY_NAME;
+
+/// A client connects to at most this many edge routers.
+const MAX_EDGE_COUNT: usize = 8;
+
+pub(crate) fn create_runner_options(context: &NodeContext) -> anyhow::Result<RunnerOptions> {
+    let (node, config) = (&context.node, &context.config);
+    let log_name = format!("{}.jsonl", node.name);
+    Ok(RunnerOptions {
+        node_name: node.name.clone(),
+        execution_log_path: config.get_executions_directory().join(log_name),
+        scratch_directory: context.directory.join("scratch"),
+        reaper_executable: "/proc/self/exe".into(),
+        slot_count: node.slots.unwrap_or(config.compute.slots)
+            + node.long_slots.unwrap_or(config.compute.long_slots),
+        environment: list_variables(context)?,
+        sandbox: (config.compute.sandbox)
+            .then(|| create_sandbox(context))
+            .transpose()?,
+    })
+}
+
+fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
+    let config = &context.config;
+    // Each of these may be a link to another disk.
+    let mut hidden_directories = vec![config.data_directory.join("nodes")];
+    for node in &config.nodes {
+        let directory = config.get_node_directory(&node.name);
+        let store_directory = directory.join(STORE_DIRECTORY_NAME);
+        hidden_directories.extend(
+            [directory, store_directory]
+                .into_iter()
+                .filter(|path| path.is_symlink()),
+        );
+    }
+    hidden_directories.extend(config.credentials.clone());
+    let mut read_only_paths = vec![
+        context.directory.join("packages"),
+        std::path::absolute(&context.config_path)?,
+        std::env::current_exe()?,
+    ];
+    read_only_paths.extend(find_authority_file(context));
+    Ok(Sandbox {
+        hidden_directories,
+        read_only_paths,
+        ..Sandbox::default()
+    })
+}
+
+fn find_authority_file(context: &NodeContext) -> Option<std::path::PathBuf> {
+    let directory = CredentialsDirectory::new(context.config.credentials.as_ref()?);
+    Some(directory.get_authority_path())
+}
+
+fn list_variables(context: &NodeContext) -> anyhow::Result<Vec<(&'static str, OsString)>> {
+    let (node, config) = (&context.node, &context.config);
+    // Nodes start at different edge routers, and prefer those of their zone.
+    let mut edges = Vec::from_iter(config.list_nodes(Role::Edge));
+    rand::seq::SliceRandom::shuffle(&mut edges[..], &mut rand::rng());
+    edges.sort_by_key(|edge| edge.zone != node.zone);
+    edges.truncate(MAX_EDGE_COUNT);
+    let ndn_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.ndn_address));
+    let http_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.http_address));
+    let mut variables = vec![
+        ("NEARFIELD_NODE", node.name.clone().into()),
+        ("NEARFIELD_EDGES", ndn_addresses.join(",").into()),
+        ("NEARFIELD_HTTP_EDGES", http_addresses.join(",").into()),
+    ];
+    if let Some(path) = find_authority_file(context) {
+        variables.push(("NEARFIELD_CA_FILE", path.into()));
+    }
+    if config.stand_ins.is_some() {
+        let directory = config.get_executions_directory();
+        std::fs::create_dir_all(&directory)?;
+        variables.push(("NEARFIELD_EXECUTIONS_DIRECTORY", directory.into()));
+    }
+    Ok(variables)
+}
