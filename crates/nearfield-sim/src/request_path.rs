@@ -84,7 +84,8 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
     scenario.network.min_latency_seconds = LATENCY.as_secs_f64();
     scenario.network.max_latency_seconds = LATENCY.as_secs_f64();
     (scenario.max_sync_seconds, scenario.max_wake_up_seconds) = (0.0, 0.0);
-scenario.network.bulk_delay = Duration::ZERO;    scenario.allows_failures = false;
+    scenario.network.bulk_delay = Duration::ZERO;
+    scenario.allows_failures = false;
     let mut simulation = Simulation::new(scenario, SmallRng::seed_from_u64(0), is_tracing);
     simulation.start_cluster();
     simulation.wait_for_recovery();

@@ -38,7 +38,8 @@ impl Default for NetworkModel {
         Self {
             min_latency_seconds: 0.000_02,
             max_latency_seconds: 0.001,
-bulk_delay: Duration::from_micros(500),node_silence_timeout: Duration::from_secs(2),
+            bulk_delay: Duration::from_micros(500),
+            node_silence_timeout: Duration::from_secs(2),
         }
     }
 }
