@@ -11,6 +11,10 @@ use crate::Task;
 #[derive(Clone, Debug)]
 pub enum Action {
     StartExecution(Execution),
+    /// Give two or more executions of one function to one worker. Each ends by itself.
+    StartBatch(Vec<Execution>),
+    /// Stop the execution with this identifier, and spare its batch mates. Its [`Ending`] follows.
+    CancelExecution(u64),
     /// Call [`Task::run`] on another thread, and pass the output to
     /// [`Executor::handle_task_output`](crate::Executor::handle_task_output).
     RunTask(Task),
@@ -39,6 +43,30 @@ pub struct Execution {
     pub blobs: Vec<(Sha256Digest, Bytes)>,
     /// 1, or 2 after a crash.
     pub attempt: u8,
+}
+
+/// How an execution has ended. No process works on it any more.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Result(Bytes),
+    /// The function's error or timeout, which is saved.
+    Error(String),
+    /// An error that is not saved, and uses no attempt.
+    Transient(String),
+    /// The worker has died. That uses an attempt.
+    Crashed(String),
+    /// The function provably never received the request. That uses no attempt.
+    NotStarted(String),
+    /// The same, because the disk has no space for the request's blobs.
+    DiskFull,
+    /// Follows only an [`Action::CancelExecution`].
+    Cancelled,
+}
+
+impl From<Result<Bytes, String>> for Ending {
+    fn from(result: Result<Bytes, String>) -> Self {
+        result.map_or_else(Self::Error, Self::Result)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,40 +1,71 @@
 //! The state of one pending identity.
 
-use nearfield_wire::{FaceId, Identity, Sha256Digest, Time};
-use smallvec::SmallVec;
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
-use crate::inputs::Inputs;
-use crate::scheduler::Slot;
+use crate::inputs::{BlobFetch, Inputs};
+use crate::queries::Requester;
+use crate::scheduler::{RunId, Ticket};
+use crate::waiters::Waiters;
 
-/// A router's Interest that has had no reply. Sending the reply consumes it.
+/// Everything that a job needs to run on this node.
 #[derive(Debug)]
-pub(crate) struct Waiter {
-    pub face: FaceId,
-    pub token: u64,
-    /// The last component of the Interest's name, which the reply repeats.
-    pub name_digest: Sha256Digest,
-    pub received_at: Time,
-    /// The job's `advanced_at` in the last report to this waiter.
-    pub reported_advance: Option<Time>,
+pub(crate) struct Work {
+    pub function_index: usize,
+    pub inputs: Inputs,
+    /// The job's position in its queue, once it has been admitted.
+    pub ticket: Option<Ticket>,
+    /// The rerun gate has delayed the job once, and does not again.
+    pub was_deferred: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Work {
+    pub fn new(function_index: usize, inputs: Inputs) -> Box<Self> {
+        Box::new(Self {
+            function_index,
+            inputs,
+            ticket: None,
+            was_deferred: false,
+        })
+    }
+}
+
+#[derive(Debug)]
 pub(crate) enum Phase {
+    /// Between two phases, within one event.
+    Changing,
     /// Asks the replicas for a saved outcome or a holder.
-    LookingUp,
+    LookingUp(Option<Box<Work>>),
     /// Follows an execution on another node.
-    Attached,
-    /// Waits for a slot, and repeats its lookup meanwhile.
-    Queued,
-    /// Waits for another node that pulls the inputs.
-    AwaitingUpload,
-    /// Pulls large parameters and blobs from a waiter.
-    Fetching,
-    Claiming,
-    /// Has released the claim of a last attempt, and claims again when the rerun gate allows it.
-    Deferred,
-    Running {
+    Attached(Option<Box<Work>>),
+    Uploading {
+        function_index: usize,
+        step: UploadStep,
+    },
+    /// Waits until a worker is about to be free. A lookup may be in progress.
+    Queued(Box<Work>),
+    /// Has left its queue because its callers have left, and keeps its ticket for a retry.
+    Parked(Box<Work>),
+    /// Has been forwarded to an idle node, as an Interest with `token`.
+    HandedOff {
+        work: Box<Work>,
+        face: FaceId,
+        token: u64,
+    },
+    Claiming(Box<Work>),
+    /// Holds the claim, and waits for a worker.
+    Granted {
+        work: Box<Work>,
         attempt: u8,
+    },
+    /// Has released the claim of a last attempt, and claims again when the rerun gate allows it.
+    Deferred(Box<Work>),
+    Running(Box<Running>),
+    /// Waits until two replicas have recorded that the worker died during `attempt`.
+    Crashed {
+        work: Box<Work>,
+        attempt: u8,
+        message: String,
     },
     /// Waits until two replicas have synced the outcome.
     Saving,
@@ -44,29 +75,117 @@ pub(crate) enum Phase {
     Resetting,
 }
 
-/// What a job does when no slot is free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum QueuePolicy {
-    /// Answer busy, because the router has other nodes to try.
-    Never,
-    IfSpace,
-    /// The node has accepted the job already and pulled its inputs.
-    Always,
+/// How far a job is from having the inputs that did not come with its Interest. A `failure` says
+/// why its waiters could not supply them, and is their reply unless another node's can.
+#[derive(Debug)]
+pub(crate) enum UploadStep {
+    /// A lookup is in progress, which also tells this node of the others that need the inputs.
+    Electing {
+        failure: Option<Failure>,
+    },
+    /// Another node pulls the inputs.
+    AwaitingPeer {
+        failure: Option<Failure>,
+    },
+    FetchingParams,
+    /// A task lists the blobs that the parameters name.
+    Parsing(Inputs),
+    FetchingBlobs(BlobFetch),
+}
+
+impl UploadStep {
+    pub fn take_failure(&mut self) -> Option<Failure> {
+        match self {
+            Self::Electing { failure } | Self::AwaitingPeer { failure } => failure.take(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Running {
+    /// Kept for a rerun.
+    pub work: Box<Work>,
+    pub attempt: u8,
+    pub execution_id: u64,
+    pub run_id: RunId,
+    /// Those who have asked to cancel the execution, and wait for its end.
+    pub cancellers: Vec<Requester>,
+}
+
+impl Phase {
+    pub fn into_work(self) -> Option<Box<Work>> {
+        match self {
+            Self::LookingUp(work) | Self::Attached(work) => work,
+            Self::Queued(work)
+            | Self::Parked(work)
+            | Self::HandedOff { work, .. }
+            | Self::Claiming(work)
+            | Self::Granted { work, .. }
+            | Self::Crashed { work, .. }
+            | Self::Deferred(work) => Some(work),
+            Self::Running(running) => Some(running.work),
+            Self::Changing
+            | Self::Uploading { .. }
+            | Self::Saving
+            | Self::Hashing
+            | Self::Resetting => None,
+        }
+    }
+
+    pub fn get_work(&self) -> Option<&Work> {
+        match self {
+            Self::LookingUp(work) | Self::Attached(work) => work.as_deref(),
+            Self::Queued(work)
+            | Self::Parked(work)
+            | Self::HandedOff { work, .. }
+            | Self::Claiming(work)
+            | Self::Granted { work, .. }
+            | Self::Crashed { work, .. }
+            | Self::Deferred(work) => Some(work),
+            Self::Running(running) => Some(&running.work),
+            _ => None,
+        }
+    }
+
+    pub fn get_function_index(&self) -> Option<usize> {
+        match self {
+            Self::Uploading { function_index, .. } => Some(*function_index),
+            _ => Some(self.get_work()?.function_index),
+        }
+    }
+
+    pub fn is_handed_to(&self, peer_face: FaceId) -> bool {
+        matches!(self, Self::HandedOff { face, .. } if *face == peer_face)
+    }
+
+    fn get_stage(&self) -> Option<Stage> {
+        Some(match self {
+            Self::Changing | Self::Resetting => return None,
+            Self::Uploading { .. } => Stage::Upload,
+            Self::Queued(_) | Self::Parked(_) | Self::Granted { .. } | Self::Deferred(_) => {
+                Stage::Queue
+            }
+            Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
+            Self::Running(_) | Self::Attached(_) | Self::HandedOff { .. } => Stage::Run,
+            Self::Saving | Self::Crashed { .. } | Self::Hashing => Stage::Store,
+        })
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Job {
     pub identity: Identity,
-    /// `None` if this node does not run that version of the function.
-    pub function_index: Option<usize>,
-    pub waiters: SmallVec<[Waiter; 1]>,
+    pub waiters: Waiters,
     pub phase: Phase,
     pub phase_started_at: Time,
-    pub slot: Option<Slot>,
-    pub queue_policy: QueuePolicy,
-    pub was_deferred: bool,
-    /// Present from the upload election, or else the first fetch, until the function returns.
-    pub inputs: Option<Box<Inputs>>,
+    pub stage_times: StageTimes,
+    /// Where the outcome will have come from, as far as is known.
+    pub source: Source,
+    /// The node that ran the function after a handoff.
+    pub remote_executor: Option<Box<str>>,
+    /// The start of the lookup that the job may have in progress.
+    pub lookup_started_at: Option<Time>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
     /// this node would restart the waiters' progress timeout.
     pub advanced_at: Option<Time>,
@@ -74,37 +193,39 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(now: Time, identity: Identity, function_index: Option<usize>) -> Self {
+    pub fn new(now: Time, identity: Identity) -> Self {
         Self {
             identity,
-            function_index,
-            waiters: SmallVec::new(),
-            phase: Phase::LookingUp,
+            waiters: Waiters::default(),
+            phase: Phase::Changing,
             phase_started_at: now,
-            slot: None,
-            queue_policy: QueuePolicy::Never,
-            was_deferred: false,
-            inputs: None,
+            stage_times: StageTimes::default(),
+            source: Source::Stored,
+            remote_executor: None,
+            lookup_started_at: None,
             advanced_at: None,
             fraction: None,
         }
     }
 
-    pub fn set_phase(&mut self, now: Time, phase: Phase) {
-        self.phase = phase;
+    /// Ends the current phase, and charges its duration to its stage.
+    pub fn take_phase(&mut self, now: Time) -> Phase {
+        if let Some(stage) = self.phase.get_stage() {
+            (self.stage_times).add_duration(stage, now - self.phase_started_at);
+        }
         self.phase_started_at = now;
+        std::mem::replace(&mut self.phase, Phase::Changing)
     }
 
-    pub fn lacks_inputs(&self) -> bool {
-        self.inputs
-            .as_ref()
-            .is_some_and(|inputs| !inputs.is_complete())
-    }
-
-    pub fn has_failed_pull(&self) -> bool {
-        self.inputs
-            .as_ref()
-            .is_some_and(|inputs| inputs.failure.is_some())
+    /// Returns what a lookup is told, or `None` if this node does not know of any work.
+    pub fn get_request_state(&self) -> Option<RequestState> {
+        match (&self.phase, self.phase.get_stage()?) {
+            (Phase::LookingUp(_), _) => None,
+            // The job may only be waiting for a silent replica.
+            (Phase::Attached(_), _) => self.advanced_at.map(|_| RequestState::Running),
+            (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),
+            (_, Stage::Run | Stage::Store) => Some(RequestState::Running),
+        }
     }
 
     pub fn record_advance(&mut self, time: Time, fraction: Option<f32>) {

@@ -1,12 +1,12 @@
 //! The state machine of a compute node.
 //!
-//! [`ComputeNode`] joins the cluster through a membership agent, and from then on answers its zone
+//! [`ComputeNode`] joins the cluster through a membership agent, and from then on answers its
 //! routers' Interests. Each pending identity is one job:
 //!
 //! ```text
-//!               free slot, inline inputs
-//! Interest ─┬───────────────────────────────────┬─> claim ─> run ─> save ─> reply
-//!           └─> lookup ─> queue ─> fetch inputs ─┘
+//!            inputs attached or cached
+//! Interest ─┬─────────────────────────┬─> queue ─> claim ─> run ─> save ─> reply
+//!           └─> lookup ─> pull inputs ┘     └─> handoff to an idle node
 //! ```
 //!
 //! A lookup or a claim may instead find a saved outcome, or attach to another node's execution.
@@ -17,19 +17,25 @@
 //! crates, and on the types of `nearfield-config`.
 
 mod action;
+mod balancer;
 mod catalog;
 mod executor;
 mod inputs;
 mod job;
+mod job_table;
 mod node;
 mod overload;
+mod peer_message;
 mod peers;
+mod queries;
+mod reply;
 mod rerun_gate;
 mod scheduler;
 mod statistics;
 mod task;
+mod waiters;
 
-pub use action::{Action, Execution, ExitReason};
+pub use action::{Action, Ending, Execution, ExitReason};
 pub use executor::Executor;
 pub use node::{ComputeConfig, ComputeNode};
 pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};

@@ -11,6 +11,7 @@ use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time
 
 use crate::catalog::Catalog;
 use crate::peers::Peers;
+use crate::scheduler::Scheduler;
 use crate::{Action, Executor, ExitReason};
 
 #[derive(Clone, Debug)]
@@ -44,6 +45,7 @@ impl ComputeConfig {
 struct Startup<S> {
     storage: S,
     catalog: Catalog,
+    scheduler: Scheduler,
     /// A monotonic time, and the time since the Unix epoch at that instant.
     unix_time: Option<(Time, Duration)>,
 }
@@ -76,6 +78,7 @@ impl<S: Storage> ComputeNode<S> {
             startup: Some(Startup {
                 storage,
                 catalog: Catalog::new(&config),
+                scheduler: Scheduler::new(&config.settings),
                 unix_time: None,
             }),
             config,
@@ -122,6 +125,23 @@ impl<S: Storage> ComputeNode<S> {
         }
     }
 
+    /// Sets how many of an installed function's workers can take work. The node runs no more of
+    /// its executions at once. Without this call only `concurrency` and the slots limit them.
+    pub fn set_ready_workers(
+        &mut self,
+        function_index: usize,
+        ready_count: u32,
+        accepts_batches: bool,
+    ) {
+        let (catalog, scheduler) = match (&mut self.startup, &mut self.executor) {
+            (Some(startup), _) => (&startup.catalog, &mut startup.scheduler),
+            (None, Some(executor)) => (&executor.catalog, &mut executor.scheduler),
+            (None, None) => return,
+        };
+        let config = catalog.get_installed(function_index);
+        scheduler.set_ready_workers(function_index, config, ready_count, accepts_batches);
+    }
+
     pub fn get_agent(&self) -> &Agent {
         &self.agent
     }
@@ -164,6 +184,7 @@ impl<S: Storage> ComputeNode<S> {
                 !executor.engine.is_ready(),
                 "the node is catching up on its shards",
             ),
+            (executor.lacks_workers(), "a function has no ready worker"),
             (
                 !executor.has_router(),
                 "the node has no connection to a zone router",
@@ -207,6 +228,7 @@ impl<S: Storage> ComputeNode<S> {
         if let Some(Startup {
             storage,
             catalog,
+            scheduler,
             unix_time,
         }) = self.startup.take()
         {
@@ -224,9 +246,9 @@ impl<S: Storage> ComputeNode<S> {
             if let Some((time, since_epoch)) = unix_time {
                 engine.set_unix_time(time, since_epoch);
             }
-            let executor = self
-                .executor
-                .insert(Executor::new(&self.config, catalog, engine));
+            let executor =
+                self.executor
+                    .insert(Executor::new(&self.config, catalog, scheduler, engine));
             executor.set_map(now, incarnation, map, out);
             self.peers
                 .iter_faces()
@@ -248,7 +270,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         if !matches!(
             peer.role,
-            Role::ZoneRouter | Role::Compute | Role::Controller
+            Role::Edge | Role::ZoneRouter | Role::Compute | Role::Controller
         ) {
             return out.close(face);
         }
@@ -267,7 +289,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return out.close(face);
         };
         match (role, packet, &mut self.executor) {
-            (Role::ZoneRouter, _, Some(executor)) => {
+            (Role::Edge | Role::ZoneRouter, _, Some(executor)) => {
                 executor.handle_router_packet(now, face, &packet, out)
             }
             (Role::Compute, Packet::Message(Channel::Replica, payload), Some(executor)) => {
@@ -279,6 +301,9 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                     self.agent.handle_message(now, name, message);
                     self.process_agent_actions(now, out);
                 }
+            }
+            (Role::Compute, _, Some(executor)) => {
+                executor.handle_peer_packet(now, face, &packet, out);
             }
             _ => {}
         }
@@ -312,8 +337,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return;
         }
         if let Some(executor) = &mut self.executor {
-            executor.process_events(now, out);
-            executor.engine.handle_batch_end(now, out);
+            executor.handle_batch_end(now, out);
             if let Some(error) = executor.engine.get_storage_error().cloned() {
                 return self.exit(error.into());
             }

@@ -23,7 +23,7 @@ struct DeferredRerun {
 pub(crate) struct RerunGate {
     /// The short rerun that the others wait for.
     active_key: Option<Key>,
-    /// In deadline order. Each holds a slot, which bounds their number.
+    /// In deadline order.
     deferred: Vec<DeferredRerun>,
 }
 
@@ -51,6 +51,10 @@ impl RerunGate {
             self.active_key = Some(rerun.key);
         }
         Some(rerun.key)
+    }
+
+    pub fn remove_rerun(&mut self, key: Key) {
+        self.deferred.retain(|rerun| rerun.key != key);
     }
 
     pub fn handle_job_finished(&mut self, key: Key) {

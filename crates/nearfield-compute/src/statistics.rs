@@ -38,6 +38,10 @@ pub struct Counters {
     pub busy: u64,
     pub failures: u64,
     pub identity_mismatches: u64,
+    /// Queued jobs that were dropped because their callers had left.
+    pub abandoned: u64,
+    /// Queued jobs that were forwarded to another node's idle worker.
+    pub handoffs: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -28,15 +28,30 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    fn start_batch(
+        &self,
+        function_index: usize,
+        executions: impl IntoIterator<Item = nearfield_compute::Execution>,
+    ) {
+        let executions = executions.into_iter().map(|execution| {
+            if execution.attempt > 1 {
+                tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
+            }
+            let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
+            Execution { id, params, blobs }
+        });
+        self.runner.start(function_index, executions);
+    }
+
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::StartExecution(execution) => {
-                if execution.attempt > 1 {
-                    tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
-                }
-                let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
-                (self.runner).start(execution.function_index, [Execution { id, params, blobs }]);
+                self.start_batch(execution.function_index, [execution])
             }
+            Action::StartBatch(executions) => {
+                self.start_batch(executions[0].function_index, executions)
+            }
+            Action::CancelExecution(id) => self.runner.cancel(id),
             Action::RunTask(task) => {
                 let output = offload_work(task.get_content_length(), || task.run());
                 let on_output = self.on_task_output.clone();
@@ -92,10 +107,9 @@ impl Endpoint for Driver {
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
-        if let Some(executor) = self.node.get_executor_mut() {
-            for (index, usable_count) in self.usable_worker_counts.drain() {
-                executor.set_ready_workers(index, usable_count);
-            }
+        for (index, usable_count) in self.usable_worker_counts.drain() {
+            let accepts_batches = self.runner.get_status(index).accepts_batches;
+            (self.node).set_ready_workers(index, usable_count, accepts_batches);
         }
         self.node.handle_batch_end(now, out);
         while let Some(action) = self.node.poll_action() {

@@ -198,6 +198,7 @@ pub mod types {
     pub const LINK_MESSAGE: u64 = 202;
     pub const REPLICA_MESSAGE: u64 = 204;
     pub const CONTROL_MESSAGE: u64 = 206;
+    pub const EXECUTOR_MESSAGE: u64 = 208;
     pub const INTEREST_FLAGS: u64 = 900;
     pub const LOAD: u64 = 904;
     pub const PRIORITY: u64 = 908;

@@ -1,24 +1,42 @@
-//! Turns Interests into jobs, and decides whether a job claims, looks up, queues or is refused.
+//! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
-use nearfield_claims::{Engine, Storage};
+use std::time::Duration;
+
+use nearfield_claims::Storage;
 use nearfield_config::FunctionClass;
-use nearfield_transfer::send_to;
-use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    ErrorCode, FaceId, Failure, Interest, InterestFlags, Key, Outbox, Time, format_name,
+    Attachments, ErrorCode, FaceId, IdentityRef, Interest, Key, Method, Outbox, Time, format_name,
 };
 
-use super::replies::{Refusal, Reply};
-use super::{Executor, get_job};
-use crate::inputs::{InputLocation, locate_inputs};
-use crate::job::{Job, Phase, QueuePolicy, Waiter};
+use super::Executor;
+use super::phases::create_timeout_reply;
+use crate::job::{Job, Phase, Work};
+use crate::reply::{Refusal, Reply};
+use crate::scheduler::{Admission, QueuePolicy};
+use crate::waiters::Waiter;
 
-/// What the replicas have said about a job's identity.
+/// A job that has been queued for less starts whatever its deadline, like one that never waited.
+const START_GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+/// A function of the short class counts as long work if it runs for this long.
+const MIN_LONG_RUNTIME: Duration = Duration::from_secs(1);
+
+/// What has happened to a job before its admission.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lookup {
-    Needed,
-    /// There is neither a saved outcome nor a running holder.
-    Missed,
+pub(super) enum Preparation {
+    None,
+    /// The replicas have neither a saved outcome nor a running holder.
+    LookedUp,
+    /// The job has also pulled its inputs.
+    Uploaded,
+}
+
+/// Why this node cannot run a function, whatever its load.
+#[derive(Clone, Copy)]
+pub(super) enum Obstacle {
+    NotInstalled,
+    StartError { function_index: usize },
+    Refusal(Refusal),
 }
 
 impl<S: Storage> Executor<S> {
@@ -27,190 +45,246 @@ impl<S: Storage> Executor<S> {
         now: Time,
         face: FaceId,
         interest: &Interest<'_>,
+        is_handoff: bool,
         out: &mut impl Outbox,
     ) {
-        let (Some(identity), Some(token), Some(&name_digest)) = (
-            interest.get_identity(),
-            decode_token(interest.token),
-            interest.digest,
-        ) else {
+        let Some((identity, waiter)) =
+            (interest.get_identity()).zip(Waiter::new(now, face, interest, is_handoff))
+        else {
             // No router sends this. Closing the face moves its entries to another node.
             return out.close(face);
         };
-        self.counters.requests += 1;
-        let waiter = Waiter {
-            face,
-            token,
-            name_digest,
-            received_at: now,
-            reported_advance: None,
-        };
-        let queue_policy = match interest.flags.contains(InterestFlags::MAY_QUEUE) {
-            true => QueuePolicy::IfSpace,
-            false => QueuePolicy::Never,
-        };
+        self.replier.counters.requests += 1;
+        match waiter.method {
+            Method::Call => {
+                self.add_waiter(now, identity, waiter, interest.options.attachments, out)
+            }
+            Method::Lookup => self.handle_lookup(now, identity, waiter, out),
+            Method::Cancel => self.start_query(now, identity.to_identity(), waiter, out),
+        }
+    }
+
+    /// Adds `waiter` to the job of `identity`, which it creates if necessary.
+    pub(super) fn add_waiter(
+        &mut self,
+        now: Time,
+        identity: IdentityRef<'_>,
+        waiter: Waiter,
+        attachments: Attachments<'_>,
+        out: &mut impl Outbox,
+    ) {
         let key = identity.compute_key();
-        let is_full = self.jobs.len() >= self.settings.max_pending_identities;
-        let reply = match self.jobs.get_mut(&key) {
-            Some(job) if job.identity.as_ref() == identity => {
-                self.counters.merged += 1;
-                job.queue_policy = job.queue_policy.max(queue_policy);
-                job.waiters
-                    .retain(|waiter| (waiter.face, waiter.token) != (face, token));
-                job.waiters.push(waiter);
-                if job.phase == Phase::Fetching {
-                    self.fetcher
-                        .add_source(now, &key, face, token, &mut send_to(out));
-                } else if let Some(inputs) = &mut job.inputs
-                    && inputs.failure.take().is_some()
-                {
-                    // The new waiter may have what the earlier ones lacked.
-                    self.engine.restore_upload_candidacy(now, key);
+        let reply = match self.jobs.find_job(key) {
+            Some(job) if job.identity.as_ref() != identity => {
+                self.replier.counters.identity_mismatches += 1;
+                let message = "another pending identity has the same storage key";
+                Reply::new_failure(ErrorCode::Unavailable, message)
+            }
+            // Two nodes would otherwise wait for each other.
+            Some(Job {
+                phase: Phase::HandedOff { .. },
+                ..
+            }) if waiter.is_handoff => Refusal::TooManyJobs.into(),
+            Some(_) => {
+                let source = waiter.is_call().then_some((waiter.face, waiter.token));
+                self.jobs.add_waiter(key, waiter);
+                if let Some((face, token)) = source {
+                    self.replier.counters.merged += 1;
+                    self.handle_demand_change(now, key, out);
+                    self.add_input_source(now, key, face, token, out);
                 }
                 return;
             }
-            Some(_) => {
-                self.counters.identity_mismatches += 1;
-                let message = "another pending identity has the same storage key";
-                Some(Reply::Failure(Failure::new(
-                    ErrorCode::Unavailable,
-                    message,
-                )))
-            }
-            None => is_full.then_some(Reply::Busy(Refusal::TooManyJobs)),
-        };
-        let mut job = Job::new(
-            now,
-            identity.to_identity(),
-            self.catalog.find_installed(identity),
-        );
-        job.queue_policy = queue_policy;
-        job.waiters.push(waiter);
-        match reply {
-            Some(reply) => self.send_replies(now, job, reply, out),
+            None if self.jobs.count_jobs() >= self.max_job_count => Refusal::TooManyJobs.into(),
             None => {
-                self.jobs.insert(key, job);
+                let is_call = waiter.is_call();
+                (self.jobs).insert_job(key, Job::new(now, identity.to_identity()));
+                self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
-                self.advance_job(now, key, Lookup::Needed, out);
+                let work = is_call.then(|| self.assemble_work(key, attachments));
+                return self.admit_job(now, key, work.flatten(), Preparation::None, out);
             }
-        }
+        };
+        self.answer_waiter(now, identity, waiter, &reply, out);
     }
 
-    /// Starts the next phase of a job that has no operation, fetch or queue entry in progress.
-    pub(super) fn advance_job(
+    fn assemble_work(&mut self, key: Key, attachments: Attachments<'_>) -> Option<Box<Work>> {
+        let identity = self.jobs.get_job(key).identity.as_ref();
+        let index = self.catalog.find_installed(identity)?;
+        let blob_fields = &self.catalog.get_installed(index).blobs;
+        let inputs = (self.inputs).assemble_inputs(identity, blob_fields, attachments)?;
+        Some(Work::new(index, inputs))
+    }
+
+    /// Ends a job's operation and phase, without a run and without an attempt, and admits it again.
+    pub(super) fn readmit_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        self.engine.cancel_operation(now, key);
+        let work = self.leave_phase(now, key, out).into_work();
+        self.admit_job(now, key, work, Preparation::None, out);
+    }
+
+    /// Starts the next phase of a job that has neither a phase nor an operation. A job with a
+    /// ticket has been admitted before, and regains its position.
+    pub(super) fn admit_job(
         &mut self,
         now: Time,
         key: Key,
-        mut lookup: Lookup,
+        mut work: Option<Box<Work>>,
+        preparation: Preparation,
         out: &mut impl Outbox,
     ) {
-        let refusal = self.find_refusal(now);
+        let job = self.jobs.get_job(key);
+        let needs_lookup = preparation == Preparation::None;
+        let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
+        let mut demand = job.waiters.compute_demand();
+        // The router follows a busy reply with an Interest to another node, which does the lookup.
+        let has_later_attempt = demand.policy == QueuePolicy::Never;
+        if !was_admitted && !job.waiters.has_call() {
+            let needs_lookup = needs_lookup && !job.waiters.is_empty();
+            return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
+        }
+        let index = match self.find_runnable_function(now, job.identity.as_ref()) {
+            Ok(index) => index,
+            Err(obstacle) => {
+                let reply = self.describe_obstacle(job.identity.as_ref(), obstacle);
+                let needs_lookup = needs_lookup && !(has_later_attempt && reply.is_busy());
+                return self.refuse_job(now, key, work, reply, needs_lookup, out);
+            }
+        };
+        if was_admitted {
+            return self.enqueue_job(now, key, work.expect("a ticket belongs to work"));
+        } else if preparation == Preparation::Uploaded {
+            demand.policy = QueuePolicy::IfOnTime;
+        } else if preparation == Preparation::LookedUp && work.is_none() {
+            work = self.assemble_work(key, Attachments::default());
+        }
+
+        let config = self.catalog.get_installed(index);
+        let admission =
+            (self.scheduler).decide_admission(now, index, config, &demand, work.is_none());
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
-        let max_jobs = self.settings.max_pending_identities;
-        let has_table_space = self.jobs.len() <= max_jobs - max_jobs / 4;
-        let is_overloaded = self.overload.is_overloaded(now, self.jobs.len());
-        let job = get_job(&mut self.jobs, key);
-        match job.function_index {
-            Some(index) if refusal.is_none() && self.catalog.get_start_error(index).is_none() => {
-                if job.slot.is_none()
-                    && (job.queue_policy != QueuePolicy::Never
-                        || self.scheduler.count_ready_slots(index) > 0)
-                {
-                    job.slot = self.scheduler.acquire_slot(index);
-                }
-                let function = self.catalog.get_installed(index);
-                let has_inputs = match &job.inputs {
-                    Some(inputs) => inputs.is_complete(),
-                    None if job.slot.is_none() => false,
-                    None => {
-                        let location =
-                            locate_inputs(job.identity.as_ref(), &function.blobs, &self.blob_cache);
-                        if location == InputLocation::Devices {
-                            job.inputs = Some(Box::default());
-                            self.engine.join_upload_election(now, key);
-                            lookup = Lookup::Needed;
-                        }
-                        location == InputLocation::Interest
-                    }
-                };
-                // A claim finds a saved outcome too, so the common case needs no separate lookup.
-                if job.slot.is_some() && has_inputs {
-                    job.set_phase(now, Phase::Claiming);
-                    let is_long = function.class == FunctionClass::Long;
-                    let has_started =
-                        self.engine
-                            .start_claim(now, key, job.identity.clone(), is_long);
-                    return assert!(has_started, "a job has one operation at a time");
+        let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
+        let refusal = match admission {
+            Admission::Immediate => None,
+            Admission::Imminent | Admission::Queued if preparation == Preparation::Uploaded => None,
+            Admission::Imminent | Admission::Queued if is_table_full => Some(Refusal::TooManyJobs),
+            Admission::Imminent | Admission::Queued => {
+                self.is_overloaded(now, key).then_some(Refusal::Overloaded)
+            }
+            Admission::QueueFull { retry_after } => Some(Refusal::NoSlot { retry_after }),
+            Admission::TooLate { retry_after } => Some(Refusal::TooLate { retry_after }),
+        };
+        match (refusal, work) {
+            (Some(refusal), work) => {
+                let needs_lookup = needs_lookup && !has_later_attempt;
+                self.refuse_job(now, key, work, refusal.into(), needs_lookup, out);
+            }
+            (None, Some(work)) => {
+                self.enqueue_job(now, key, work);
+                // A claim finds a saved outcome too, so only a job that must wait looks it up.
+                if needs_lookup && admission == Admission::Queued {
+                    self.start_lookup(now, key);
                 }
             }
-            _ => self.scheduler.release_slot(job.slot.take()),
-        }
-        // A saved outcome needs neither a slot nor an upload, so it is looked up first. Only a
-        // refusal that the router will follow with another Interest skips that.
-        let has_later_attempt = job.slot.is_none()
-            && job.queue_policy == QueuePolicy::Never
-            && refusal != Some(Refusal::LeaseLow)
-            && job
-                .function_index
-                .is_some_and(|index| self.catalog.get_start_error(index).is_none());
-        if lookup == Lookup::Needed && !has_later_attempt {
-            if is_overloaded && job.slot.is_none() && job.advanced_at.is_none() {
-                return self.finish_job(now, key, Reply::Busy(Refusal::Overloaded), out);
-            }
-            return start_lookup(&mut self.engine, now, key, job);
-        }
-        if job.slot.is_some() {
-            return self.acquire_inputs(now, key, out);
-        }
-        let Some(index) = job.function_index else {
-            let identity = job.identity.as_ref();
-            let message = format!(
-                "{} does not run version {} of {}",
-                self.name,
-                identity.version.escape_ascii(),
-                format_name(identity.function)
-            );
-            return self.finish_job(
-                now,
-                key,
-                Reply::Failure(Failure::new(ErrorCode::UnknownFunction, message)),
-                out,
-            );
-        };
-        if let Some(error) = self.catalog.get_start_error(index) {
-            return self.finish_job(
-                now,
-                key,
-                Reply::Failure(Failure::new(ErrorCode::Unavailable, error)),
-                out,
-            );
-        }
-        let may_queue = match job.queue_policy {
-            QueuePolicy::Never => false,
-            QueuePolicy::IfSpace => has_table_space && self.scheduler.has_queue_space(index),
-            QueuePolicy::Always => true,
-        };
-        if may_queue && refusal.is_none() {
-            // Other nodes must not wait for a candidate that has no slot.
-            if job.lacks_inputs() {
-                self.release_resources(key, out);
-            }
-            get_job(&mut self.jobs, key).set_phase(now, Phase::Queued);
-            self.scheduler.enqueue_job(key, index);
-        } else {
-            self.finish_job(
-                now,
-                key,
-                Reply::Busy(refusal.unwrap_or(Refusal::NoSlot)),
-                out,
-            );
+            (None, None) => self.start_upload(now, key, index),
         }
     }
 
-    /// Advances a job that has left its queue.
-    pub(super) fn resume_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        self.engine.cancel_operation(now, key);
-        self.advance_job(now, key, Lookup::Needed, out);
+    /// A saved outcome needs neither a worker nor an upload, so a lookup precedes the refusal.
+    fn refuse_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        work: Option<Box<Work>>,
+        reply: Reply,
+        needs_lookup: bool,
+        out: &mut impl Outbox,
+    ) {
+        if !needs_lookup {
+            self.finish_job(now, key, reply, out);
+        } else if self.is_overloaded(now, key) {
+            self.finish_job(now, key, Refusal::Overloaded.into(), out);
+        } else {
+            self.set_phase(key, Phase::LookingUp(work));
+            self.start_lookup(now, key);
+        }
+    }
+
+    /// A job that has made progress is not refused for overload, because that would save little.
+    fn is_overloaded(&self, now: Time, key: Key) -> bool {
+        self.overload.is_overloaded(now, self.jobs.count_jobs())
+            && self.jobs.get_job(key).advanced_at.is_none()
+    }
+
+    /// Moves a waiting job after a waiter has joined it, left it or changed its options.
+    pub(super) fn handle_demand_change(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let job = self.jobs.get_job(key);
+        let must_enqueue = match &job.phase {
+            Phase::Parked(_) => !job.waiters.is_abandoned(now),
+            Phase::Queued(work) => {
+                let rank = job.waiters.compute_demand().flow.rank;
+                work.ticket.is_some_and(|ticket| rank > ticket.flow.rank)
+            }
+            _ => false,
+        };
+        if must_enqueue {
+            let work = self.take_work(now, key, out);
+            self.enqueue_job(now, key, work);
+        } else if matches!(job.phase, Phase::Queued(_)) {
+            self.review_queued_job(now, key, out);
+        }
+    }
+
+    /// Returns whether a queued job should still run here. Otherwise it has left the queue.
+    pub(super) fn review_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> bool {
+        let job = self.jobs.get_job(key);
+        let Ok(index) = self.find_runnable_function(now, job.identity.as_ref()) else {
+            // Its router then finds another node.
+            self.readmit_job(now, key, out);
+            return false;
+        };
+        let deadline = job.waiters.get_deadline();
+        if now - job.phase_started_at < START_GRACE_PERIOD
+            || !self.scheduler.would_finish_late(now, index, deadline)
+        {
+            return true;
+        }
+        let runtime = self.scheduler.get_runtime(index).unwrap_or_default();
+        let is_long = self.catalog.get_installed(index).class == FunctionClass::Long
+            || runtime >= MIN_LONG_RUNTIME;
+        if !job.waiters.is_abandoned(now) {
+            let retry_after = self.scheduler.predict_retry_delay(now, index);
+            self.abort_job(now, key, Refusal::TooLate { retry_after }.into(), out);
+        } else if is_long {
+            self.engine.cancel_operation(now, key);
+            self.engine.leave_upload_election(key, false);
+            let work = self.take_work(now, key, out);
+            self.set_phase(key, Phase::Parked(work));
+        } else {
+            self.drop_abandoned_job(now, key, out);
+        }
+        false
+    }
+
+    pub(super) fn drop_abandoned_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        self.replier.counters.abandoned += 1;
+        let message = "the queued request was dropped, because no caller was waiting for it";
+        let reply = Reply::new_failure(ErrorCode::DeadlineExceeded, message);
+        self.abort_job(now, key, reply, out);
+    }
+
+    pub(super) fn find_runnable_function(
+        &self,
+        now: Time,
+        identity: IdentityRef<'_>,
+    ) -> Result<usize, Obstacle> {
+        let function_index =
+            (self.catalog.find_installed(identity)).ok_or(Obstacle::NotInstalled)?;
+        if self.catalog.get_start_error(function_index).is_some() {
+            return Err(Obstacle::StartError { function_index });
+        }
+        let obstacle = self.find_refusal(now).map(Obstacle::Refusal);
+        obstacle.map_or(Ok(function_index), Err)
     }
 
     /// Returns why this node makes no claim at present, whatever its load.
@@ -226,18 +300,22 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Returns queued jobs to their routers if this node cannot claim, so that they run elsewhere.
-    pub(super) fn refuse_blocked_jobs(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.find_refusal(now).is_some() {
-            for key in self.scheduler.dequeue_all_jobs() {
-                self.resume_queued_job(now, key, out);
+    fn describe_obstacle(&self, identity: IdentityRef<'_>, obstacle: Obstacle) -> Reply {
+        match obstacle {
+            Obstacle::NotInstalled => {
+                let message = format!(
+                    "{} does not run version {} of {}",
+                    self.replier.node_name,
+                    identity.version.escape_ascii(),
+                    format_name(identity.function)
+                );
+                Reply::new_failure(ErrorCode::UnknownFunction, message)
             }
+            Obstacle::StartError { function_index } => {
+                let message = self.catalog.get_start_error(function_index);
+                Reply::new_failure(ErrorCode::Unavailable, message.unwrap_or_default())
+            }
+            Obstacle::Refusal(refusal) => refusal.into(),
         }
     }
-}
-
-pub(super) fn start_lookup(engine: &mut Engine<impl Storage>, now: Time, key: Key, job: &mut Job) {
-    job.set_phase(now, Phase::LookingUp);
-    let has_started = engine.start_lookup(now, key, job.identity.clone());
-    assert!(has_started, "a job has one operation at a time");
 }

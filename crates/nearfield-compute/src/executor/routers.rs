@@ -1,4 +1,4 @@
-//! The faces to zone routers, and what this node announces on them.
+//! The faces to routers, and what this node announces on them.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl<S: Storage> Executor<S> {
         if is_draining && !self.announcement.draining {
             self.announcement.draining = true;
             self.send_announcement(&self.routers, out);
-            self.refuse_blocked_jobs(now, out);
+            self.review_waiting_jobs(now, out);
         }
     }
 
@@ -78,24 +78,29 @@ impl<S: Storage> Executor<S> {
         peer: &Peer,
         out: &mut impl Outbox,
     ) {
-        if peer.role == Role::ZoneRouter {
-            self.routers.push(face);
-            self.send_announcement(&[face], out);
+        match peer.role {
+            Role::ZoneRouter | Role::Edge => {
+                self.routers.push(face);
+                self.send_announcement(&[face], out);
+            }
+            Role::Compute => self.balancer.add_peer(face, peer),
+            _ => {}
         }
         self.engine.handle_open(now, face, peer);
     }
 
     /// The work of a closed face continues: its Interests arrive again through another router.
     pub(crate) fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
-        if let Some(index) = self.routers.iter().position(|router| *router == face) {
-            self.routers.remove(index);
-            for job in self.jobs.values_mut() {
-                job.waiters.retain(|waiter| waiter.face != face);
-            }
-            self.fetcher.handle_close(now, face, &mut send_to(out));
-            self.offers.handle_close(face);
-        }
+        self.routers.retain(|router| *router != face);
+        self.jobs.remove_face(face);
+        (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
+        self.replier.offers.handle_close(face);
+        self.balancer.remove_peer(face);
+        self.queries.remove_face(face);
         self.engine.handle_close(face);
+        for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {
+            self.look_up_handoff(now, key, out);
+        }
     }
 
     pub(crate) fn handle_router_packet(
@@ -106,16 +111,23 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match packet {
-            Packet::Interest(interest) => self.handle_interest(now, face, interest, out),
+            Packet::Interest(interest) => self.handle_interest(now, face, interest, false, out),
             Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
                 Ok(LinkMessage::Probe(value)) => LinkMessage::ProbeReply(value).send(face, out),
                 Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
-                    self.offers
+                    self.replier
+                        .offers
                         .handle_request(now, face, &request, &mut send_to(out));
                 }
                 Ok(LinkMessage::Transfer(message)) => {
-                    self.fetcher
+                    self.inputs
+                        .fetcher
                         .handle_message(now, face, &message, &mut send_to(out));
+                }
+                Ok(LinkMessage::Update(update)) => {
+                    if let Some(key) = self.jobs.apply_update(now, face, &update) {
+                        self.handle_demand_change(now, key, out);
+                    }
                 }
                 // A newer router may send messages that this release does not know.
                 _ => {}

@@ -63,7 +63,7 @@ fn node_without_a_slot_serves_saved_results_and_joins_other_executions() {
 
 #[test]
 fn queue_is_bounded_and_runs_when_a_slot_is_free() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::without_handoffs();
     let tokens = [1, 2, 3].map(|number| {
         cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE)
     });
@@ -104,6 +104,7 @@ fn only_a_lasting_backlog_of_many_lookups_is_refused() {
         [(2, 600, true), (1, 1200, false), (3, 100, false)]
     {
         let mut cluster = Cluster::with_limits(2000, 4000);
+        cluster.delivers_executor_messages = false;
         let send_request = |cluster: &mut Cluster, number| {
             cluster.send_flagged_interest(
                 0,
@@ -243,23 +244,28 @@ fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
 }
 
 #[test]
-fn node_whose_workers_are_starting_accepts_only_a_final_attempt() {
-    let mut cluster = Cluster::new();
-    cluster.hosts[0]
-        .node
-        .get_executor_mut()
-        .unwrap()
-        .set_ready_workers(0, 0);
+fn node_whose_workers_are_starting_is_not_ready_and_queues_only_a_final_attempt() {
+    let mut cluster = Cluster::without_handoffs();
+    let is_ready = |cluster: &Cluster| {
+        cluster.hosts[0]
+            .node
+            .find_not_ready_reason(cluster.now)
+            .is_none()
+    };
+    cluster.hosts[0].node.set_ready_workers(0, 0, false);
     let token = cluster.send_interest(0, &create_plain_identity(1));
     assert_eq!(cluster.get_reply(token), BUSY);
-    cluster.send_flagged_interest(0, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
-    cluster.finish_execution(0, Ok(b""));
+    let token =
+        cluster.send_flagged_interest(0, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
+    cluster.advance_time(5000);
+    assert_eq!((is_ready(&cluster), cluster.count_executions()), (false, 0));
 
-    cluster.hosts[0]
-        .node
-        .get_executor_mut()
-        .unwrap()
-        .set_ready_workers(0, 1);
-    cluster.send_interest(0, &create_plain_identity(2));
-    assert_eq!(cluster.count_executions(), 2);
+    cluster.hosts[0].node.set_ready_workers(0, 1, false);
+    cluster.advance_time(0);
+    cluster.finish_execution(0, Ok(b"answer"));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+    assert!(is_ready(&cluster));
 }

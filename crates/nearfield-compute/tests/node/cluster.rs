@@ -24,6 +24,8 @@ pub struct Cluster {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub renews_leases: bool,
+    /// Without them, no node learns of another's backlog, so queued jobs stay where they are.
+    pub delivers_executor_messages: bool,
     pub election_message_count: usize,
     last_token: u64,
 }
@@ -63,6 +65,14 @@ impl Cluster {
         Self::with_limits(1, 4)
     }
 
+    /// Like [`Self::new`], but no node hands its queued jobs to another.
+    pub fn without_handoffs() -> Self {
+        Self {
+            delivers_executor_messages: false,
+            ..Self::new()
+        }
+    }
+
     pub fn with_limits(queue_per_slot: u32, max_pending_identities: usize) -> Self {
         let settings = ComputeSettings {
             slots: 1,
@@ -86,6 +96,7 @@ impl Cluster {
             now,
             hosts,
             renews_leases: true,
+            delivers_executor_messages: true,
             election_message_count: 0,
             last_token: 0,
         };
@@ -111,7 +122,7 @@ impl Cluster {
             options: Default::default(),
             identity: identity.as_ref(),
             digest: &compute_parameters_digest(identity.as_ref().params),
-            lifetime_ms: None,
+            lifetime_ms: Some(120_000),
         };
         self.hosts[node_index].push_frame(ROUTER, |buffer| interest.encode(buffer));
         self.advance_time(0);
@@ -226,6 +237,7 @@ impl Cluster {
                     });
                 }
             }
+            (_, Packet::Message(Channel::Executor, _)) if !self.delivers_executor_messages => {}
             (_, packet) => {
                 if let Packet::Message(Channel::Replica, payload) = packet
                     && describe_message(payload).contains("Upload(")

@@ -32,7 +32,7 @@ fn kill_timer_follows_the_lease_from_the_first_claim_message_to_the_save() {
 
 #[test]
 fn node_with_half_its_lease_left_claims_nothing_and_returns_its_queue() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::without_handoffs();
     cluster.renews_leases = false;
     cluster.send_interest(0, &create_plain_identity(1));
     let queued =

@@ -52,7 +52,7 @@ fn failover_from_a_silent_executor_reports_no_progress_and_frees_its_job() {
 
 #[test]
 fn queued_job_reports_progress_behind_a_stalled_one_whose_retry_gets_the_result() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::without_handoffs();
     cluster.send_interest(0, &create_plain_identity(1));
     let queued =
         cluster.send_flagged_interest(0, &create_plain_identity(2), InterestFlags::MAY_QUEUE);

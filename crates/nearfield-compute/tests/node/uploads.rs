@@ -241,17 +241,33 @@ fn one_zone_takes_over_from_a_paused_or_disconnected_puller() {
 }
 
 #[test]
-fn queued_request_does_not_delay_a_zone_with_a_free_slot() {
+fn frame_that_a_busy_node_has_pulled_runs_on_an_idle_one_without_another_upload() {
     let (mut cluster, identity) = create_cluster();
     cluster.send_interest(0, &create_plain_identity(1));
-    cluster.send_flagged_interest(0, &identity, InterestFlags::MAY_QUEUE);
-    cluster.send_interest(1, &identity);
-    cluster.send_interest(2, &identity);
-    assert_eq!(list_pullers(&cluster), [1]);
+    let tokens = [
+        cluster.send_flagged_interest(0, &identity, InterestFlags::MAY_QUEUE),
+        cluster.send_interest(1, &identity),
+        cluster.send_interest(2, &identity),
+    ];
+    serve_windows(&mut cluster, &[0], WINDOW_COUNT);
+    cluster.advance_time(30);
+    assert_eq!(
+        (cluster.count_executions(), list_pullers(&cluster)),
+        (2, vec![0])
+    );
+
+    let index = 1 + cluster.hosts[2].executions.len();
+    cluster.finish_execution(index, Ok(b"label"));
+    for token in tokens {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Result(b"label".into()))
+        );
+    }
 }
 
 #[test]
-fn stale_announcement_does_not_give_the_slot_to_a_later_request() {
+fn stale_announcement_delays_only_the_upload_that_it_names() {
     let (mut cluster, identity) = create_cluster();
     cluster.hosts[0].blobs.clear();
     cluster.send_interest(0, &identity);
@@ -259,11 +275,13 @@ fn stale_announcement_does_not_give_the_slot_to_a_later_request() {
 
     cluster.hosts[0].is_paused = true;
     cluster.send_interest(1, &identity);
-    cluster.send_flagged_interest(1, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
+    cluster.send_interest(1, &create_plain_identity(1));
     assert_eq!(list_pullers(&cluster), [0]);
     cluster.hosts[0].is_paused = false;
+    cluster.advance_time(0);
+    cluster.finish_execution(1, Ok(b""));
     serve_windows(&mut cluster, &[1], WINDOW_COUNT + 1);
-    assert_eq!(cluster.hosts[1].executions[0].identity, identity);
+    assert_eq!(cluster.hosts[1].executions[1].identity, identity);
 }
 
 #[test]

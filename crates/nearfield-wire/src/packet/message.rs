@@ -17,13 +17,21 @@ pub enum Channel {
     Replica = types::REPLICA_MESSAGE,
     /// The cluster map and leases.
     Control = types::CONTROL_MESSAGE,
+    /// Backlogs, lookups and cancellations between compute nodes.
+    Executor = types::EXECUTOR_MESSAGE,
 }
 
 impl Channel {
     pub(super) fn from_tlv_type(tlv_type: u64) -> Option<Self> {
-        [Self::Hello, Self::Link, Self::Replica, Self::Control]
-            .into_iter()
-            .find(|&channel| channel as u64 == tlv_type)
+        [
+            Self::Hello,
+            Self::Link,
+            Self::Replica,
+            Self::Control,
+            Self::Executor,
+        ]
+        .into_iter()
+        .find(|&channel| channel as u64 == tlv_type)
     }
 }
 

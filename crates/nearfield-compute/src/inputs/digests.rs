@@ -1,96 +1,12 @@
-//! The inputs that do not fit in an Interest: large parameters, and the blobs that parameters name.
+//! Finds the blob digests in a request's parameters.
 
 use std::str::Split;
 
-use bytes::Bytes;
-use foldhash::fast::FixedState;
 use nearfield_canonical::Value;
-use nearfield_wire::{ErrorCode, Failure, IdentityRef, Sha256Digest};
-use quick_cache::Weighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest};
 
 /// The most distinct blobs that one request may name.
 const MAX_BLOB_COUNT: usize = 4096;
-
-/// What the blob cache charges for an entry, on top of its content.
-const CACHE_ENTRY_BYTES: u64 = 256;
-
-/// The inputs of one job, complete or not.
-#[derive(Debug, Default)]
-pub(crate) struct Inputs {
-    /// `None` until the parameters have been fetched.
-    pub params: Option<Bytes>,
-    pub blobs: Vec<(Sha256Digest, Bytes)>,
-    pub blob_bytes: u64,
-    /// Blobs whose fetch has not started.
-    pub pending_digests: Vec<Sha256Digest>,
-    /// Blob fetches in progress.
-    pub fetch_count: usize,
-    /// Why the waiters could not supply the inputs. It is their reply unless another node can.
-    pub failure: Option<Failure>,
-}
-
-impl Inputs {
-    pub fn is_complete(&self) -> bool {
-        self.params.is_some() && self.pending_digests.is_empty() && self.fetch_count == 0
-    }
-
-    pub fn get_byte_count(&self) -> u64 {
-        self.blob_bytes + self.params.as_ref().map_or(0, Bytes::len) as u64
-    }
-}
-
-#[derive(Clone)]
-pub(crate) struct BlobWeighter;
-
-impl Weighter<Sha256Digest, Bytes> for BlobWeighter {
-    fn weight(&self, _digest: &Sha256Digest, content: &Bytes) -> u64 {
-        CACHE_ENTRY_BYTES + content.len() as u64
-    }
-}
-
-/// Verified blobs, bounded by their total size.
-pub(crate) type BlobCache = Cache<Sha256Digest, Bytes, BlobWeighter, FixedState>;
-
-pub(crate) fn create_blob_cache(capacity_bytes: u64) -> BlobCache {
-    let estimated_blob_count = (capacity_bytes / (64 << 10)) as usize;
-    Cache::with(
-        estimated_blob_count,
-        capacity_bytes,
-        BlobWeighter,
-        FixedState::default(),
-        DefaultLifecycle::default(),
-    )
-}
-
-/// Where a job's inputs are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum InputLocation {
-    Interest,
-    /// The blob cache has them all, or the parameters are invalid. No upload follows.
-    Node,
-    Devices,
-}
-
-/// Locates the inputs of `identity`, whose function names its blobs in `fields`.
-pub(crate) fn locate_inputs(
-    identity: IdentityRef<'_>,
-    fields: &[String],
-    cache: &BlobCache,
-) -> InputLocation {
-    if identity.get_params_reference().is_some() {
-        return InputLocation::Devices;
-    } else if fields.is_empty() {
-        return InputLocation::Interest;
-    }
-    match list_blob_digests(identity.params, fields) {
-        Ok(digests) if digests.is_empty() => InputLocation::Interest,
-        Ok(digests) if digests.iter().any(|digest| cache.peek(digest).is_none()) => {
-            InputLocation::Devices
-        }
-        _ => InputLocation::Node,
-    }
-}
 
 /// Checks that `params` are canonical, and returns the distinct digests in its `fields`.
 ///

@@ -1,0 +1,274 @@
+//! The packets between compute nodes that move queued jobs to idle workers.
+//!
+//! A node hands a job off as a router would forward it: with an Interest that must not queue. It
+//! keeps the job's waiters and ticket, and relays the progress and the reply.
+
+use bytes::Bytes;
+use nearfield_claims::Storage;
+use nearfield_transfer::{send_to, serve_range};
+use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_token};
+use nearfield_wire::{
+    Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
+    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest, decode_message,
+};
+
+use super::Executor;
+use crate::job::{Job, Phase};
+use crate::peer_message::{PeerMessage, VersionName};
+use crate::queries::Requester;
+use crate::reply::Reply;
+
+impl<S: Storage> Executor<S> {
+    /// Handles a packet from another compute node's executor.
+    pub(crate) fn handle_peer_packet(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        packet: &Packet<'_>,
+        out: &mut impl Outbox,
+    ) {
+        match packet {
+            Packet::Interest(interest) => self.handle_interest(now, face, interest, true, out),
+            Packet::Data(data) => self.handle_handoff_result(now, face, data, out),
+            Packet::Nack(nack) => self.handle_handoff_failure(now, face, nack, out),
+            Packet::Message(Channel::Executor, payload) => {
+                if let Ok(message) = decode_message(payload) {
+                    self.handle_peer_message(now, face, message, out);
+                }
+            }
+            Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
+                Ok(LinkMessage::Progress(reports)) => {
+                    for report in reports {
+                        if let Some(key) = self.find_handoff(face, Some(report.token)) {
+                            let age = std::time::Duration::from_millis(report.age_ms.into());
+                            (self.jobs.get_job_mut(key)).record_advance(now - age, report.fraction);
+                        }
+                    }
+                }
+                Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
+                    let content = self.find_handoff_input(face, &request);
+                    serve_range(face, &request, content, &mut send_to(out));
+                }
+                Ok(LinkMessage::Transfer(message)) => {
+                    (self.inputs.fetcher).handle_message(now, face, &message, &mut send_to(out));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        message: PeerMessage<'_>,
+        out: &mut impl Outbox,
+    ) {
+        match message {
+            PeerMessage::Backlog { name, has_jobs } => {
+                if let Some(index) = self.register_version(name) {
+                    (self.balancer).record_remote_backlog(now, index, face, has_jobs);
+                }
+            }
+            PeerMessage::WorkRequest { name, job_count } => {
+                let has_jobs = (self.register_version(name))
+                    .filter(|_| !self.balancer.has_refused_recently(now, face))
+                    .is_some_and(|index| self.hand_off_jobs(now, index, face, job_count, out));
+                PeerMessage::Backlog { name, has_jobs }.send(face, out);
+            }
+            PeerMessage::Runtime { name, runtime } => {
+                if let Some(index) = self.register_version(name) {
+                    self.scheduler.suggest_runtime(index, runtime);
+                }
+            }
+            PeerMessage::Query { id, key, question } => {
+                let requester = Requester {
+                    face: Some(face),
+                    query_id: id,
+                };
+                self.answer_question(now, key, question, requester, out);
+            }
+            PeerMessage::Answer { id, answer } => {
+                self.queries.record_answer(id, Some(face), answer)
+            }
+        }
+    }
+
+    fn register_version(&mut self, name: VersionName<'_>) -> Option<usize> {
+        let index = self.catalog.find_installed(name.to_identity())?;
+        (self.scheduler).register_function(index, self.catalog.get_installed(index));
+        Some(index)
+    }
+
+    /// Announces this node's backlogs, and asks for other nodes' jobs if workers are idle.
+    pub(super) fn balance_load(&mut self, now: Time, out: &mut impl Outbox) {
+        for (index, started_at) in self.scheduler.iter_backlogs() {
+            if self.balancer.get_announcement_time(index, started_at) <= now {
+                let name = VersionName::new(self.catalog.get_installed(index));
+                let message = PeerMessage::Backlog {
+                    name,
+                    has_jobs: true,
+                };
+                let recipients = self.balancer.select_recipients(now, index, started_at);
+                recipients.for_each(|face| message.send(face, out));
+            }
+        }
+        if !self.balancer.has_donors() || self.find_refusal(now).is_some() {
+            return;
+        }
+        let count_idle_capacity = |index| match self.catalog.get_start_error(index) {
+            None => self.scheduler.count_idle_capacity(now, index),
+            Some(_) => 0,
+        };
+        while let Some((index, face, count)) = self.balancer.select_donor(now, count_idle_capacity)
+        {
+            let name = VersionName::new(self.catalog.get_installed(index));
+            let job_count = count as u32;
+            PeerMessage::WorkRequest { name, job_count }.send(face, out);
+        }
+    }
+
+    /// Hands off the first `job_count` queued jobs of a function, and returns whether more remain.
+    fn hand_off_jobs(
+        &mut self,
+        now: Time,
+        function_index: usize,
+        face: FaceId,
+        mut job_count: u32,
+        out: &mut impl Outbox,
+    ) -> bool {
+        while let Some(key) = self.scheduler.get_queue_head(function_index) {
+            if job_count == 0 {
+                return true;
+            } else if self.review_queued_job(now, key, out) {
+                self.hand_off_job(now, key, face, out);
+                job_count -= 1;
+            }
+        }
+        false
+    }
+
+    fn hand_off_job(&mut self, now: Time, key: Key, face: FaceId, out: &mut impl Outbox) {
+        self.engine.cancel_operation(now, key);
+        let work = self.take_work(now, key, out);
+        let token = self.balancer.begin_handoff(key);
+        let job = self.jobs.get_job_mut(key);
+        job.record_advance(now, None);
+        let (identity, demand) = (job.identity.as_ref(), job.waiters.compute_demand());
+        let mut inputs = work.inputs.blobs.clone();
+        let reference = identity.get_params_reference();
+        inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        flags.set(InterestFlags::DETACH, job.waiters.is_detached());
+        flags.set(InterestFlags::CHILD, demand.flow.rank.is_child);
+        let is_shared = !job.waiters.is_requested_only_by(demand.flow.caller);
+        flags.set(InterestFlags::SHARED, is_shared);
+        let interest = OutgoingInterest {
+            token: &token.to_be_bytes(),
+            flags,
+            options: InterestOptions {
+                priority: demand.flow.rank.priority,
+                caller: demand.flow.caller,
+                attachments: Attachments::new(&inputs).unwrap_or_default(),
+                ..InterestOptions::default()
+            },
+            identity,
+            digest: &compute_parameters_digest(identity.params),
+            lifetime_ms: Some((demand.deadline - now).as_millis() as u64),
+        };
+        out.send(face, |buffer| interest.encode(buffer));
+        self.replier.counters.handoffs += 1;
+        self.set_phase(key, Phase::HandedOff { work, face, token });
+    }
+
+    fn find_handoff(&self, face: FaceId, token: Option<u64>) -> Option<Key> {
+        let key = self.balancer.find_handoff(token?)?;
+        self.jobs
+            .get_job(key)
+            .phase
+            .is_handed_to(face)
+            .then_some(key)
+    }
+
+    fn find_handoff_input(&self, face: FaceId, request: &RangeRequest) -> Option<&[u8]> {
+        let Job {
+            identity, phase, ..
+        } = self
+            .jobs
+            .get_job(self.find_handoff(face, Some(request.token))?);
+        let inputs = &phase.get_work()?.inputs;
+        let reference = identity.as_ref().get_params_reference();
+        if reference.is_some_and(|reference| reference.sha256 == request.digest) {
+            return Some(&inputs.params);
+        }
+        let (_, content) = (inputs.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
+        Some(content)
+    }
+
+    fn handle_handoff_result(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        data: &Data<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.find_handoff(face, decode_token(data.token)) else {
+            return;
+        };
+        let job = self.jobs.get_job_mut(key);
+        job.record_advance(now, None);
+        match data.content {
+            Content::Inline(content) if data.identity == job.identity.as_ref() => {
+                if let Some(trace) = data.trace {
+                    // The other node's stages replace the time for which this one waited.
+                    for stage in Stage::ALL {
+                        (job.stage_times)
+                            .add_duration(stage, trace.stage_times.get_duration(stage));
+                    }
+                    job.phase_started_at = now;
+                    (job.source, job.remote_executor) = (trace.source, Some(trace.node.into()));
+                }
+                self.finish_job(
+                    now,
+                    key,
+                    Reply::Result(Bytes::copy_from_slice(content)),
+                    out,
+                );
+            }
+            // A large result is read from its replicas.
+            _ => self.look_up_handoff(now, key, out),
+        }
+    }
+
+    fn handle_handoff_failure(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        nack: &Nack<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.find_handoff(face, decode_token(nack.token)) else {
+            return;
+        };
+        let failure = nack.parse_failure();
+        let is_final = match failure.code {
+            ErrorCode::FunctionError | ErrorCode::AttemptsExhausted | ErrorCode::Cancelled => true,
+            ErrorCode::Unavailable => failure.retry_after_ms.is_some(),
+            _ => false,
+        };
+        if is_final {
+            self.finish_job(now, key, Reply::Failure(failure), out);
+        } else {
+            self.balancer.record_refusal(now, face);
+            self.readmit_job(now, key, out);
+        }
+    }
+
+    /// Stops waiting for the other node's reply, and follows the job through its replicas.
+    pub(super) fn look_up_handoff(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let work = self.take_work(now, key, out);
+        self.set_phase(key, Phase::LookingUp(Some(work)));
+        self.start_lookup(now, key);
+    }
+}

@@ -1,0 +1,104 @@
+//! The pending jobs, by storage key and by the PIT tokens of their waiters.
+
+use nearfield_wire::link::InterestUpdate;
+use nearfield_wire::{FaceId, Key, Time};
+use smallvec::SmallVec;
+
+use crate::HashMap;
+use crate::job::{Job, Phase, UploadStep};
+use crate::waiters::Waiter;
+
+#[derive(Default)]
+pub(crate) struct JobTable {
+    jobs: HashMap<Key, Job>,
+    keys: HashMap<(FaceId, u64), Key>,
+}
+
+impl JobTable {
+    pub fn count_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn find_job(&self, key: Key) -> Option<&Job> {
+        self.jobs.get(&key)
+    }
+
+    pub fn find_job_mut(&mut self, key: Key) -> Option<&mut Job> {
+        self.jobs.get_mut(&key)
+    }
+
+    pub fn find_upload_step(&mut self, key: Key) -> Option<&mut UploadStep> {
+        match &mut self.jobs.get_mut(&key)?.phase {
+            Phase::Uploading { step, .. } => Some(step),
+            _ => None,
+        }
+    }
+
+    pub fn get_job(&self, key: Key) -> &Job {
+        &self.jobs[&key]
+    }
+
+    pub fn get_job_mut(&mut self, key: Key) -> &mut Job {
+        (self.jobs.get_mut(&key)).expect("events and queue entries end with their job")
+    }
+
+    pub fn iter_jobs(&self) -> impl Iterator<Item = (Key, &Job)> + Clone {
+        self.jobs.iter().map(|(key, job)| (*key, job))
+    }
+
+    pub fn iter_jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.jobs.values_mut()
+    }
+
+    pub fn list_keys(&self, is_selected: impl Fn(&Job) -> bool) -> Vec<Key> {
+        let selected = self.iter_jobs().filter(|(_, job)| is_selected(job));
+        selected.map(|(key, _)| key).collect()
+    }
+
+    pub fn insert_job(&mut self, key: Key, job: Job) {
+        self.jobs.insert(key, job);
+    }
+
+    /// Returns the job, and separately all its waiters.
+    pub fn remove_job(&mut self, key: Key) -> (Job, SmallVec<[Waiter; 1]>) {
+        let waiters = self.remove_waiters(key, |_| true);
+        let job = self.jobs.remove(&key).expect("the job is pending");
+        (job, waiters)
+    }
+
+    pub fn add_waiter(&mut self, key: Key, waiter: Waiter) {
+        self.keys.insert((waiter.face, waiter.token), key);
+        self.get_job_mut(key).waiters.add_waiter(waiter);
+    }
+
+    pub fn remove_waiters(
+        &mut self,
+        key: Key,
+        is_removed: impl FnMut(&Waiter) -> bool,
+    ) -> SmallVec<[Waiter; 1]> {
+        let waiters = self.get_job_mut(key).waiters.remove_waiters(is_removed);
+        for waiter in &waiters {
+            self.keys.remove(&(waiter.face, waiter.token));
+        }
+        waiters
+    }
+
+    pub fn remove_face(&mut self, face: FaceId) {
+        self.keys.retain(|(waiter_face, _), _| *waiter_face != face);
+        for job in self.jobs.values_mut() {
+            job.waiters.remove_waiters(|waiter| waiter.face == face);
+        }
+    }
+
+    /// Returns the key of the job that the update has changed, if that is still pending.
+    pub fn apply_update(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        update: &InterestUpdate,
+    ) -> Option<Key> {
+        let key = *self.keys.get(&(face, update.token))?;
+        (self.get_job_mut(key).waiters).apply_update(now, face, update);
+        Some(key)
+    }
+}

@@ -1,0 +1,154 @@
+//! Predicts a new job's wait, and decides whether it may queue.
+
+use std::time::Duration;
+
+use nearfield_wire::Time;
+use smallvec::SmallVec;
+
+use super::function::{FunctionState, MIN_RUN_COST};
+use super::queue::{Flow, Rank};
+use super::sharing::{STALL_TIMEOUT, Share};
+
+/// A job that waits no longer counts as starting now: another node would start it no sooner.
+const MAX_IMMINENT_WAIT: Duration = Duration::from_millis(10);
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// What a job's waiters ask for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    pub flow: Flow,
+    /// The latest deadline, or [`Time::MAX`] for detached work.
+    pub deadline: Time,
+    pub policy: QueuePolicy,
+}
+
+/// What a job does if it cannot start now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum QueuePolicy {
+    /// Answer busy, because the router has other nodes to try.
+    Never,
+    /// Queue if there is space and the job can meet its deadline.
+    IfSpace,
+    /// The node has accepted the job already, so only its deadline matters.
+    IfOnTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// A worker is idle.
+    Immediate,
+    /// The job will hardly wait, so it starts whatever its deadline.
+    Imminent,
+    Queued,
+    /// The same request would be admitted after `retry_after`, if no others arrived.
+    QueueFull {
+        retry_after: Duration,
+    },
+    TooLate {
+        retry_after: Duration,
+    },
+}
+
+impl Share<'_> {
+    /// `extra_count` jobs that are not yet queued count as being ahead.
+    pub fn decide_admission(&self, demand: &Demand, extra_count: usize) -> Admission {
+        let (function, rank) = (self.function, demand.flow.rank);
+        let position = (function.queue).find_position(demand.flow, function.get_job_cost());
+        let queued_count = position.ahead_count + extra_count;
+        if let Some(admission) = self.admit_without_queueing(rank, queued_count) {
+            return admission;
+        }
+        // A job behind an overdue run is admitted, since an idle node would take it over.
+        let overtaken_factor = 1 + u32::from(position.may_be_overtaken);
+        let wait = self.predict_wait(rank, queued_count, 1);
+        let capacity = function.max_slots * function.batch_size * self.get_pool().queue_per_slot;
+        let is_full = match demand.policy {
+            QueuePolicy::Never => true,
+            QueuePolicy::IfSpace => queued_count * overtaken_factor as usize >= capacity,
+            QueuePolicy::IfOnTime => false,
+        };
+        let finish_time = wait.map(|wait| {
+            let padded_wait = (wait + wait / 16) * overtaken_factor;
+            self.now + padded_wait + self.scheduler.predict_service_time(function)
+        });
+        let retry_after = self.convert_to_retry_delay(wait);
+        match finish_time {
+            _ if is_full => Admission::QueueFull { retry_after },
+            Some(time) if time > demand.deadline => Admission::TooLate {
+                retry_after: (time - demand.deadline).clamp(MIN_RETRY_DELAY, retry_after),
+            },
+            _ => Admission::Queued,
+        }
+    }
+
+    pub fn admit_without_queueing(&self, rank: Rank, queued_count: usize) -> Option<Admission> {
+        let lead = self
+            .function
+            .get_claim_lead(self.scheduler.get_claim_lead());
+        match self.predict_wait(rank, queued_count, u32::MAX)? {
+            Duration::ZERO => Some(Admission::Immediate),
+            wait => (wait <= MAX_IMMINENT_WAIT.max(lead)).then_some(Admission::Imminent),
+        }
+    }
+
+    pub fn convert_to_retry_delay(&self, wait: Option<Duration>) -> Duration {
+        let delay = wait.unwrap_or(self.get_pool().default_retry_delay);
+        delay.max(MIN_RETRY_DELAY)
+    }
+
+    /// Predicts the wait of a job behind `queued_count` queued ones and every claimed one. Returns
+    /// `None` if the job would wait for a worker to start, or for a run that has no predicted end.
+    pub fn predict_wait(
+        &self,
+        rank: Rank,
+        queued_count: usize,
+        max_overrun: u32,
+    ) -> Option<Duration> {
+        let function = self.function;
+        let batch_index = (function.count_claimed_jobs() + queued_count) / function.batch_size;
+        let idle_count =
+            self.count_available_slots(rank, |other: &FunctionState| {
+                match std::ptr::eq(other, function) {
+                    true => other.runs.len(),
+                    false => other.count_committed_slots(),
+                }
+            });
+        if batch_index < idle_count {
+            return Some(Duration::ZERO);
+        }
+        let mut free_times = SmallVec::<[_; 16]>::from_elem(Duration::ZERO, idle_count);
+        free_times.extend(
+            function
+                .iter_remaining_times(self.now, max_overrun)
+                .flatten(),
+        );
+        let even_share = self.compute_even_share().min(function.get_slot_limit());
+        let missing_count = even_share.saturating_sub(idle_count + function.runs.len());
+        if missing_count > 0 {
+            let others = self.iter_other_functions();
+            let times = others.flat_map(|other| other.iter_remaining_times(self.now, max_overrun));
+            let mut times = SmallVec::<[_; 16]>::from_iter(times.flatten());
+            if function.runs.is_empty() && self.get_pool().stall_slots > 0 {
+                times.push(STALL_TIMEOUT);
+            }
+            times.sort_unstable();
+            free_times.extend(times.into_iter().take(missing_count));
+        }
+        free_times.sort_unstable();
+
+        let round_count = batch_index.checked_div(free_times.len())?;
+        let mut wait = free_times[batch_index % free_times.len()].max(Duration::from_nanos(1));
+        if round_count > 0 {
+            wait += function.estimator.get_runtime()?.mean.max(MIN_RUN_COST) * round_count as u32;
+        }
+        for other in self.iter_other_functions() {
+            let backlog = other.get_job_cost() * other.queue.count_jobs_above(rank) as u32;
+            // A function that is limited by its own workers leaves the other slots alone.
+            if other.get_slot_limit() + function.get_slot_limit() > self.get_pool().size {
+                wait += backlog / self.get_pool().size as u32;
+            }
+        }
+        Some(wait)
+    }
+}

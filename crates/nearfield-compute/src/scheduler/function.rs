@@ -1,0 +1,184 @@
+//! One function's jobs on their way to a worker: queued, claiming, granted and running.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nearfield_config::{FunctionClass, FunctionConfig};
+use nearfield_wire::{Key, Time};
+use smallvec::SmallVec;
+
+use super::queue::{FairQueue, Rank};
+use super::runtime::RuntimeEstimator;
+use super::{MAX_GRANT_WAIT, RunId};
+
+/// A run that has lasted this much longer than predicted is no longer about to end.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(25);
+
+/// A faster function is limited by its claims and its messages rather than by its workers.
+pub(super) const MIN_RUN_COST: Duration = Duration::from_millis(1);
+
+/// A batch's runtime depends on its size, so its members claim this long before the predicted end.
+const BATCH_CLAIM_LEAD: Duration = Duration::from_millis(25);
+
+// Otherwise a job would claim again for the same overdue run as soon as it had released its grant.
+const _: () = assert!(
+    OVERDUE_MARGIN.as_millis() + BATCH_CLAIM_LEAD.as_millis() <= MAX_GRANT_WAIT.as_millis()
+);
+
+/// A job that holds its claim and waits for a worker.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grant {
+    pub key: Key,
+    pub rank: Rank,
+    pub granted_at: Time,
+    /// A second attempt shares its worker with no other job.
+    pub runs_alone: bool,
+}
+
+/// One use of a slot: a single execution or a batch.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub id: RunId,
+    pub started_at: Time,
+    pub member_count: usize,
+    pub unfinished_count: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct FunctionState {
+    pub class: FunctionClass,
+    /// The lower of the function's `concurrency` and its pool's size.
+    pub max_slots: usize,
+    pub batch_size: usize,
+    /// `None` if the driver has reported no worker count.
+    pub ready_workers: Option<usize>,
+    pub queue: FairQueue,
+    /// Jobs that pull their inputs. They hold nothing, but will soon need a worker.
+    pub upload_count: usize,
+    pub claim_count: usize,
+    /// Oldest first.
+    pub grants: VecDeque<Grant>,
+    pub runs: Vec<Run>,
+    pub estimator: RuntimeEstimator,
+    pub last_requested_at: Option<Time>,
+}
+
+impl FunctionState {
+    pub fn new(config: &FunctionConfig, pool_size: usize) -> Self {
+        Self {
+            class: config.class,
+            max_slots: pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize),
+            batch_size: config.max_batch_size as usize,
+            ready_workers: None,
+            queue: FairQueue::default(),
+            upload_count: 0,
+            claim_count: 0,
+            grants: VecDeque::new(),
+            runs: Vec::new(),
+            estimator: RuntimeEstimator::default(),
+            last_requested_at: None,
+        }
+    }
+
+    /// Returns how many runs the function's workers allow at once.
+    pub fn get_slot_limit(&self) -> usize {
+        self.max_slots.min(self.ready_workers.unwrap_or(usize::MAX))
+    }
+
+    /// Returns the worker time that a job is charged before its own is known.
+    pub fn get_job_cost(&self) -> Duration {
+        let runtime = self.estimator.get_runtime();
+        let mean = runtime.map_or(Duration::ZERO, |runtime| runtime.mean);
+        mean.max(MIN_RUN_COST) / self.batch_size as u32
+    }
+
+    pub fn count_claimed_jobs(&self) -> usize {
+        self.claim_count + self.grants.len()
+    }
+
+    /// Counts the running batches and those that the claimed jobs will form.
+    pub fn count_committed_slots(&self) -> usize {
+        self.runs.len() + self.count_claimed_jobs().div_ceil(self.batch_size)
+    }
+
+    /// Returns how long before a worker is free its next job should claim.
+    pub fn get_claim_lead(&self, claim_lead: Duration) -> Duration {
+        match self.batch_size {
+            1 => claim_lead,
+            _ => BATCH_CLAIM_LEAD,
+        }
+    }
+
+    /// Like [`Self::count_committed_slots`], at the time when a claim that starts now is granted.
+    pub fn predict_used_slots(&self, now: Time, claim_lead: Duration) -> usize {
+        let committed_count = self.count_committed_slots();
+        let Some(runtime) = self.estimator.get_runtime() else {
+            return committed_count;
+        };
+        let lead = self.get_claim_lead(claim_lead);
+        let (mut ending_count, mut punctual_count) = (0, 0);
+        for run in &self.runs {
+            let end = run.started_at + runtime.median;
+            if now < end + OVERDUE_MARGIN {
+                punctual_count += 1;
+                ending_count += usize::from(end <= now + lead);
+            }
+        }
+        // Short runs end at a steady rate even if their runtimes vary, or are below the lead.
+        if runtime.mean <= OVERDUE_MARGIN && self.batch_size == 1 {
+            let runs_per_slot = lead.div_duration_f64(runtime.mean).min(4.0);
+            ending_count = ending_count.max((f64::from(punctual_count) * runs_per_slot) as usize);
+        }
+        committed_count.saturating_sub(ending_count)
+    }
+
+    /// Returns the next time after `now` at which a run is about to end.
+    pub fn find_next_claim_time(&self, now: Time, claim_lead: Duration) -> Option<Time> {
+        let median = self.estimator.get_runtime()?.median;
+        let lead = self.get_claim_lead(claim_lead);
+        let times = self.runs.iter().map(|run| run.started_at + median - lead);
+        times.filter(|time| *time > now).min()
+    }
+
+    /// Returns when the granted jobs should start. The last idle worker waits for claims that
+    /// began together with the oldest grant's, because their jobs would otherwise wait a whole run.
+    pub fn get_batch_start_time(&self, claim_lead: Duration) -> Option<Time> {
+        let oldest = self.grants.front()?;
+        let awaits_members = self.claim_count > 0
+            && self.grants.len() < self.batch_size
+            && self.runs.len() + 1 == self.get_slot_limit();
+        Some(oldest.granted_at + claim_lead * u32::from(awaits_members))
+    }
+
+    /// Lists the members of the next run: the oldest grant of the highest rank, and its batch mates.
+    pub fn list_batch_members(&self) -> SmallVec<[Key; 1]> {
+        let mut grants = SmallVec::<[_; 8]>::from_iter(&self.grants);
+        grants.sort_by_key(|grant| std::cmp::Reverse(grant.rank));
+        if grants[0].runs_alone {
+            return [grants[0].key].into();
+        }
+        let members = grants.iter().filter(|grant| !grant.runs_alone);
+        members
+            .map(|grant| grant.key)
+            .take(self.batch_size)
+            .collect()
+    }
+
+    /// Predicts the time left in each run. An overdue run is expected to last as long again, up to
+    /// `max_overrun` medians. An unmeasured function's runs have no predicted end.
+    pub fn iter_remaining_times(
+        &self,
+        now: Time,
+        max_overrun: u32,
+    ) -> impl Iterator<Item = Option<Duration>> {
+        let runtime = self.estimator.get_runtime();
+        self.runs.iter().map(move |run| {
+            let (median, elapsed) = (runtime?.median, now - run.started_at);
+            Some(
+                median
+                    .abs_diff(elapsed)
+                    .min(median.saturating_mul(max_overrun)),
+            )
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! How the functions of one class share its slots at one instant.
+
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+use super::function::FunctionState;
+use super::queue::Rank;
+use super::{Pool, Scheduler};
+
+/// A function is slower than another if it runs at least this many times as long.
+const SLOW_RUNTIME_RATIO: u32 = 2;
+
+/// Slots are reserved for a faster function if its last request is at most this many of the slower
+/// function's runtimes old. The harm of a missing reserve grows with that runtime.
+const RESERVE_PERIOD_IN_RUNTIMES: u32 = 20;
+const MIN_RESERVE_PERIOD: Duration = Duration::from_secs(5);
+const MAX_RESERVE_PERIOD: Duration = Duration::from_secs(600);
+/// The period while the slower function has not been measured.
+const DEFAULT_RESERVE_PERIOD: Duration = Duration::from_secs(60);
+
+/// A pool is stalled if none of its runs has started or ended for this long.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// One function's view of its pool.
+pub(super) struct Share<'a> {
+    pub scheduler: &'a Scheduler,
+    pub function: &'a FunctionState,
+    pub now: Time,
+}
+
+impl<'a> Share<'a> {
+    pub fn get_pool(&self) -> &'a Pool {
+        &self.scheduler.pools[self.function.class as usize]
+    }
+
+    pub fn iter_other_functions(&self) -> impl Iterator<Item = &'a FunctionState> + use<'a> {
+        let function = self.function;
+        (self.scheduler.functions.values())
+            .filter(move |other| other.class == function.class && !std::ptr::eq(*other, function))
+    }
+
+    /// Counts the further runs that the function may have at `rank`, if each function uses
+    /// `count_used` slots.
+    pub fn count_available_slots(
+        &self,
+        rank: Rank,
+        count_used: impl Fn(&FunctionState) -> usize,
+    ) -> usize {
+        let own_count = count_used(self.function);
+        let (mut used_count, mut reserved_count) = (own_count, 0);
+        for other in self.iter_other_functions() {
+            let other_count = count_used(other);
+            used_count += other_count;
+            reserved_count += self.compute_reserve(other).saturating_sub(other_count);
+        }
+        let pool_count = match rank.is_child {
+            true => self.get_child_limit().saturating_sub(used_count),
+            // No reserve keeps a function from its first slot.
+            false => (self.get_pool().size)
+                .saturating_sub(used_count + reserved_count)
+                .max(usize::from(
+                    own_count == 0 && used_count < self.get_first_slot_limit(),
+                )),
+        };
+        pool_count.min(self.function.get_slot_limit().saturating_sub(own_count))
+    }
+
+    /// Returns whether a worker and a slot are free now. The reserve was applied to the claim.
+    pub fn may_start_run(&self, rank: Rank) -> bool {
+        let other_count: usize = (self.iter_other_functions().map(|other| other.runs.len())).sum();
+        let own_count = self.function.runs.len();
+        let pool_limit = match (rank.is_child, own_count) {
+            (true, _) => self.get_child_limit(),
+            (false, 0) => self.get_first_slot_limit(),
+            (false, _) => self.get_pool().size,
+        };
+        own_count < self.function.get_slot_limit() && own_count + other_count < pool_limit
+    }
+
+    /// A parent computes nothing while it waits, so each slot admits one child as well.
+    fn get_child_limit(&self) -> usize {
+        2 * self.get_pool().size
+    }
+
+    /// The runs of a stalled pool may be waiting for this function through calls that are not
+    /// marked as children, so its first run may exceed the pool's size.
+    fn get_first_slot_limit(&self) -> usize {
+        let pool = self.get_pool();
+        let is_stalled = self.now - pool.last_changed_at >= STALL_TIMEOUT;
+        pool.size + pool.stall_slots * usize::from(is_stalled)
+    }
+
+    /// Returns the slots of each function that would result from an even division of the pool.
+    pub fn compute_even_share(&self) -> usize {
+        let is_active = |other: &&FunctionState| {
+            other.count_committed_slots() > 0 || other.queue.count_jobs() > 0
+        };
+        let active_count = 1 + self.iter_other_functions().filter(is_active).count();
+        (self.get_pool().size / active_count).max(1)
+    }
+
+    /// Returns how many slots this function must leave to `other`. Runs cannot be preempted, so a
+    /// slot that is lent to slower work returns too late.
+    fn compute_reserve(&self, other: &FunctionState) -> usize {
+        let (Some(requested_at), Some(other_runtime)) =
+            (other.last_requested_at, other.estimator.get_runtime())
+        else {
+            return 0;
+        };
+        let period = match self.function.estimator.get_runtime() {
+            Some(own) if own.mean < other_runtime.median * SLOW_RUNTIME_RATIO => return 0,
+            Some(own) => (own.mean * RESERVE_PERIOD_IN_RUNTIMES)
+                .clamp(MIN_RESERVE_PERIOD, MAX_RESERVE_PERIOD),
+            None => DEFAULT_RESERVE_PERIOD,
+        };
+        if self.now - requested_at > period {
+            return 0;
+        }
+        // Square-root staffing: Poisson arrivals then seldom find every reserved slot in use.
+        let load = other.estimator.get_load(self.now);
+        let slot_count = (load + 2.0 * load.sqrt()).ceil().max(1.0) as usize;
+        slot_count
+            .min(self.get_pool().size / 2)
+            .min(other.get_slot_limit())
+    }
+}

@@ -1,0 +1,194 @@
+//! The Interests that wait for one job, and what they ask of the scheduler together.
+
+use std::time::Duration;
+
+use nearfield_wire::link::{InterestUpdate, decode_token};
+use nearfield_wire::{FaceId, Interest, InterestFlags, Method, Priority, Sha256Digest, Time};
+use smallvec::SmallVec;
+
+use crate::scheduler::{DEFAULT_RANK, Demand, Flow, QueuePolicy, Rank};
+
+/// The flags that an [`InterestUpdate`] replaces.
+const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH
+    .union(InterestFlags::CHILD)
+    .union(InterestFlags::SHARED)
+    .union(InterestFlags::ABANDONED);
+
+/// An Interest that has had no reply. Sending the reply consumes it.
+#[derive(Debug)]
+pub(crate) struct Waiter {
+    pub face: FaceId,
+    pub token: u64,
+    /// The last component of the Interest's name, which the reply repeats.
+    pub name_digest: Sha256Digest,
+    pub method: Method,
+    pub flags: InterestFlags,
+    pub priority: Priority,
+    pub caller: u64,
+    /// Another compute node has handed the job off, and has its inputs.
+    pub is_handoff: bool,
+    pub received_at: Time,
+    pub deadline: Time,
+    /// The job's last advance that was reported to this waiter.
+    pub reported_advance: Option<Time>,
+    /// For a lookup: no other node has the work, so only a saved outcome can answer it.
+    pub has_asked_peers: bool,
+}
+
+impl Waiter {
+    /// Returns `None` if `interest` has no PIT token or no digest.
+    pub fn new(now: Time, face: FaceId, interest: &Interest<'_>, is_handoff: bool) -> Option<Self> {
+        Some(Self {
+            face,
+            token: decode_token(interest.token)?,
+            name_digest: *interest.digest?,
+            method: interest.options.method,
+            flags: interest.flags,
+            priority: interest.options.priority,
+            caller: interest.options.caller,
+            is_handoff,
+            received_at: now,
+            deadline: now + Duration::from_millis(interest.lifetime_ms),
+            reported_advance: None,
+            has_asked_peers: false,
+        })
+    }
+
+    pub fn is_call(&self) -> bool {
+        self.method == Method::Call
+    }
+
+    fn get_flow(&self) -> Flow {
+        Flow {
+            rank: Rank {
+                is_child: self.flags.contains(InterestFlags::CHILD),
+                priority: self.priority,
+            },
+            caller: self.caller,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Waiters {
+    /// In order of arrival.
+    entries: SmallVec<[Waiter; 1]>,
+    /// The flow of a call that asked for `detach`. It outlives that call's face.
+    detached_flow: Option<Flow>,
+}
+
+impl Waiters {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Waiter> {
+        self.entries.iter_mut()
+    }
+
+    pub fn iter_all(&self) -> impl Iterator<Item = &Waiter> {
+        self.entries.iter()
+    }
+
+    pub fn has_lookup(&self) -> bool {
+        !self.entries.iter().all(Waiter::is_call)
+    }
+
+    pub fn iter_calls(&self) -> impl Iterator<Item = &Waiter> + Clone {
+        self.entries.iter().filter(|waiter| waiter.is_call())
+    }
+
+    /// Lists the links and tokens from which inputs can be pulled, other nodes before devices.
+    pub fn iter_sources(&self) -> impl Iterator<Item = (FaceId, u64)> {
+        let handoffs = self.iter_calls().filter(|waiter| waiter.is_handoff);
+        let waiters = handoffs.chain(self.iter_calls().filter(|waiter| !waiter.is_handoff));
+        waiters.map(|waiter| (waiter.face, waiter.token))
+    }
+
+    pub fn has_handoff(&self) -> bool {
+        self.entries.iter().any(|waiter| waiter.is_handoff)
+    }
+
+    /// Replaces an earlier waiter with the same face and token.
+    pub fn add_waiter(&mut self, waiter: Waiter) {
+        (self.entries).retain(|other| (other.face, other.token) != (waiter.face, waiter.token));
+        self.entries.push(waiter);
+        self.record_detached_flow();
+    }
+
+    pub fn apply_update(&mut self, now: Time, face: FaceId, update: &InterestUpdate) {
+        let is_updated = |waiter: &&mut Waiter| (waiter.face, waiter.token) == (face, update.token);
+        if let Some(waiter) = self.entries.iter_mut().find(is_updated) {
+            waiter.deadline = now + Duration::from_millis(update.lifetime_ms);
+            waiter.priority = update.priority;
+            waiter.flags = (waiter.flags - UPDATED_FLAGS) | (update.flags & UPDATED_FLAGS);
+        }
+        self.record_detached_flow();
+    }
+
+    pub fn remove_waiters(
+        &mut self,
+        mut is_removed: impl FnMut(&Waiter) -> bool,
+    ) -> SmallVec<[Waiter; 1]> {
+        if !self.entries.iter().any(&mut is_removed) {
+            return SmallVec::new();
+        }
+        let (removed, kept) = self.entries.drain(..).partition(is_removed);
+        self.entries = kept;
+        removed
+    }
+
+    pub fn has_call(&self) -> bool {
+        self.detached_flow.is_some() || self.iter_calls().next().is_some()
+    }
+
+    pub fn is_detached(&self) -> bool {
+        self.detached_flow.is_some()
+    }
+
+    /// Returns whether no device waits for the result, and none has asked for `detach`.
+    pub fn is_abandoned(&self, now: Time) -> bool {
+        self.get_deadline() <= now
+    }
+
+    /// Returns the latest deadline of the calls that still have a device behind them.
+    pub fn get_deadline(&self) -> Time {
+        let calls = self.iter_calls();
+        let attended = calls.filter(|waiter| !waiter.flags.contains(InterestFlags::ABANDONED));
+        match self.detached_flow {
+            Some(_) => Time::MAX,
+            None => (attended.map(|waiter| waiter.deadline).max()).unwrap_or(Time::ZERO),
+        }
+    }
+
+    /// The work is charged to the first caller of the highest rank.
+    pub fn compute_demand(&self) -> Demand {
+        let flows = (self.detached_flow.into_iter()).chain(self.iter_calls().map(Waiter::get_flow));
+        let flow = flows.reduce(|best, flow| if flow.rank > best.rank { flow } else { best });
+        let may_queue = |waiter: &Waiter| waiter.flags.contains(InterestFlags::MAY_QUEUE);
+        Demand {
+            flow: flow.unwrap_or(Flow {
+                rank: DEFAULT_RANK,
+                caller: 0,
+            }),
+            deadline: self.get_deadline(),
+            policy: match self.iter_calls().any(may_queue) {
+                true => QueuePolicy::IfSpace,
+                false => QueuePolicy::Never,
+            },
+        }
+    }
+
+    /// Returns whether no device but `caller` has requested the work.
+    pub fn is_requested_only_by(&self, caller: u64) -> bool {
+        self.detached_flow.is_none_or(|flow| flow.caller == caller)
+            && self.iter_calls().all(|waiter| {
+                waiter.caller == caller && !waiter.flags.contains(InterestFlags::SHARED)
+            })
+    }
+
+    fn record_detached_flow(&mut self) {
+        let detached = (self.iter_calls()).find(|call| call.flags.contains(InterestFlags::DETACH));
+        self.detached_flow = self.detached_flow.or(detached.map(Waiter::get_flow));
+    }
+}
