@@ -11,6 +11,7 @@ mod ballot;
 mod database;
 mod engine;
 mod event;
+mod lifetimes;
 mod limits;
 mod map_index;
 mod message;
@@ -28,7 +29,7 @@ mod topology;
 
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
-pub use engine::{Engine, GrantReport, KeyReport, OutcomeReport, Statistics};
+pub use engine::{Engine, GrantReport, KeyReport, Match, OutcomeReport, SearchPage, Statistics};
 pub use event::{Event, FailureReason, Notice, ResetResult, UploadEvent};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;

@@ -59,6 +59,10 @@ pub const MAX_SILENT_INTERVALS: u8 = 5;
 pub const STALE_RECORD_INTERVALS: u8 = 3;
 /// The number of entries that expiry or shard removal deletes before it yields the event loop.
 pub const DELETE_BATCH_SIZE: usize = 128;
+/// The number of outcomes that a sweep or a search reads before it yields the event loop.
+pub const SCAN_BATCH_SIZE: usize = 512;
+/// A result that expires this soon is read from a quorum. It bounds the tolerated clock offset.
+pub const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
 /// The pause between two batches of background deletes or bulk copies.
 pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
 /// A node keeps a shard that has moved away for this long, since that shortens a move back.

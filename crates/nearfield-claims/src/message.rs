@@ -120,6 +120,8 @@ pub(crate) enum ClaimMessage {
     Withdraw(Ballot),
     /// The owner no longer holds the claim, but may have stored under its ballot.
     Release(Ballot),
+    /// The result under this ballot has been reported as saved.
+    Commit(Ballot),
     /// Asks the owner of a ballot about its claim, and attaches the sender if it is held.
     QueryHolder(Ballot),
     HolderStatus(Ballot, HolderStatus),
@@ -198,6 +200,8 @@ pub(crate) enum Vote {
         /// The attempts of dead holders under higher ballots.
         dead_attempt: u8,
     },
+    /// A result that has been reported as saved. This vote alone decides a round.
+    Committed(Arc<OutcomeRecord>),
     /// Another incarnation, which is not dead, has a grant.
     Held(Ballot),
     /// The ballot or the attempt is too low.
@@ -309,6 +313,14 @@ impl Message {
                     _,
                     CatchUpMessage::Listing { .. } | CatchUpMessage::Outcomes(_)
                 )
+        )
+    }
+
+    /// Returns whether nothing waits for the message, so that it may share a later write.
+    pub fn is_lazy(&self) -> bool {
+        matches!(
+            self,
+            Self::ThirdCopy(..) | Self::Claim(_, ClaimMessage::Commit(_))
         )
     }
 

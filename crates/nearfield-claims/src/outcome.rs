@@ -45,16 +45,98 @@ pub enum OutcomeKind {
 
 /// The prefix of an encoded [`OutcomeRecord`], which decodes without allocating.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredHeader", into = "StoredHeader")]
 pub(crate) struct OutcomeHeader {
     pub ballot: Ballot,
     pub kind: OutcomeKind,
     /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
     pub attempt: u8,
-    /// Unix seconds.
+    pub stamp: Stamp,
+    /// Set on a result that a coordinator has reported as saved. No other can replace it.
+    pub is_committed: bool,
+}
+
+/// When an outcome was produced. Times are Unix seconds on the executor's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Release 0.3.0 stored none.
+    pub saved_at: Option<u64>,
+    /// The expiry under the retention of that time.
     pub expires_at: Option<u64>,
+    /// The executor's map version. Only later deletions apply.
+    pub map_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredHeader(Ballot, StoredFields);
+
+/// Release 0.3.0 wrote the first three variants: an `OutcomeKind`, the attempt and the expiry.
+#[derive(Serialize, Deserialize)]
+enum StoredFields {
+    Result(u8, Option<u64>),
+    Error(u8, Option<u64>),
+    Tombstone(u8, Option<u64>),
+    Stamped(OutcomeKind, u8, Stamp),
+    CommittedResult(u8, Stamp),
+}
+
+impl From<OutcomeHeader> for StoredHeader {
+    fn from(header: OutcomeHeader) -> Self {
+        let fields = if header.is_committed {
+            StoredFields::CommittedResult(header.attempt, header.stamp)
+        } else {
+            StoredFields::Stamped(header.kind, header.attempt, header.stamp)
+        };
+        Self(header.ballot, fields)
+    }
+}
+
+impl From<StoredHeader> for OutcomeHeader {
+    fn from(StoredHeader(ballot, fields): StoredHeader) -> Self {
+        let is_committed = matches!(fields, StoredFields::CommittedResult(..));
+        let create_stamp = |expires_at| Stamp {
+            expires_at,
+            ..Stamp::default()
+        };
+        let (kind, attempt, stamp) = match fields {
+            StoredFields::Result(attempt, expiry) => {
+                (OutcomeKind::Result, attempt, create_stamp(expiry))
+            }
+            StoredFields::Error(attempt, expiry) => {
+                (OutcomeKind::Error, attempt, create_stamp(expiry))
+            }
+            StoredFields::Tombstone(attempt, expiry) => {
+                (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
+            }
+            StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
+            StoredFields::CommittedResult(attempt, stamp) => (OutcomeKind::Result, attempt, stamp),
+        };
+        Self {
+            ballot,
+            kind,
+            attempt,
+            stamp,
+            is_committed,
+        }
+    }
 }
 
 impl OutcomeHeader {
+    pub fn new(ballot: Ballot, kind: OutcomeKind, attempt: u8, stamp: Stamp) -> Self {
+        Self {
+            ballot,
+            kind,
+            attempt,
+            stamp,
+            is_committed: false,
+        }
+    }
+
+    /// Returns whether a reset would clear something: an error, or crashed attempts.
+    pub fn is_failure(self) -> bool {
+        self.kind != OutcomeKind::Result && self.attempt > 0
+    }
+
     /// Returns the attempts that a later claim must exceed.
     pub fn count_crashed_attempts(self) -> u8 {
         if self.kind == OutcomeKind::Tombstone && Rule::CountWorkerCrashes.is_enforced() {

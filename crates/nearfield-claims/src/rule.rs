@@ -59,6 +59,10 @@ pub enum Rule {
     SyncGapReports,
     /// The tombstone of a worker's crash counts as a used attempt.
     CountWorkerCrashes,
+    /// One replica answers for a result only if a coordinator has committed it.
+    ReadOnlyCommitted,
+    /// Only the refusal of a claim can exhaust an identity.
+    OnlyClaimsCountAttempts,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -171,6 +171,12 @@ impl Topology {
         self.has_missing_disks(shard) || !self.is_configuration_mapped(shard)
     }
 
+    /// Returns whether the shard's outcomes may have one copy left, so that a reader must add one.
+    pub fn has_deferred_copy(&self, shard: Shard) -> bool {
+        self.get_unstable_copyset(shard)
+            .is_some_and(Copyset::has_deferred_copy)
+    }
+
     pub fn has_missing_disks(&self, shard: Shard) -> bool {
         let Some(copyset) = self.get_unstable_copyset(shard) else {
             return false;

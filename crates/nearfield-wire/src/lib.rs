@@ -11,6 +11,7 @@ pub mod link;
 mod memory_outbox;
 mod name;
 mod packet;
+mod selector;
 mod time;
 pub mod tlv;
 
@@ -28,4 +29,5 @@ pub use packet::{
     Source, Stage, StageTimes, Trace, compute_caller_id, decode_message, encode_message,
     encode_name,
 };
+pub use selector::Selector;
 pub use time::Time;

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{Database, LogPosition, MetadataTag, RecentWrites, read_value};
 use crate::{Storage, StorageError, SyncId, Table};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds variants of the outcome header, so it reads version 1 unchanged.
+const FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: [u8; 1] = [MetadataTag::FormatVersion as u8];
 const HEADER_KEY: [u8; 1] = [MetadataTag::DiskHeader as u8];
 /// The number of latest incarnations that a disk remembers.
@@ -16,7 +17,9 @@ const MAX_LINEAGE_LENGTH: usize = 1024;
 pub enum OpenError {
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("the store has format version {0}, but this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "the store has format version {0}, but this release reads versions up to {FORMAT_VERSION}"
+    )]
     UnsupportedFormat(u32),
     #[error("the store belongs to cluster {actual}, but the controllers run cluster {expected}")]
     WrongCluster {
@@ -54,7 +57,7 @@ pub fn read_disk_label(storage: &impl Storage) -> Result<Option<DiskLabel>, Open
 
 fn read_header(storage: &impl Storage) -> Result<Option<DiskHeader>, OpenError> {
     match read_value(storage, Table::Metadata, &FORMAT_VERSION_KEY)? {
-        None | Some(FORMAT_VERSION) => Ok(read_value(storage, Table::Metadata, &HEADER_KEY)?),
+        None | Some(1..=FORMAT_VERSION) => Ok(read_value(storage, Table::Metadata, &HEADER_KEY)?),
         Some(version) => Err(OpenError::UnsupportedFormat(version)),
     }
 }

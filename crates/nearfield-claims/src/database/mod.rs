@@ -2,6 +2,7 @@
 
 mod change_log;
 mod identity;
+mod indexes;
 mod outcomes;
 mod recent_writes;
 mod salvage;
@@ -16,7 +17,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use change_log::LogPosition;
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
-pub(crate) use outcomes::get_first_key;
+pub(crate) use outcomes::{get_first_key, get_next_key};
 use recent_writes::RecentWrites;
 pub use salvage::repair_salvaged_outcomes;
 pub use stored_map::read_stored_map;
@@ -41,6 +42,8 @@ pub(crate) enum MetadataTag {
     GapReport = 5,
     /// Followed by a generation: the shards in which that incarnation has polled since it joined.
     PolledShards = 6,
+    /// How far a sweep has applied the retentions and deletions of the map.
+    Sweep = 7,
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,6 @@ use std::ops::ControlFlow;
 
 use nearfield_wire::Key;
 
-use super::outcomes::encode_expiry_key;
 use super::segments::encode_segment_key;
 use super::{StorageResult, read_value};
 use crate::outcome::OutcomeRecord;
@@ -14,7 +13,7 @@ const KEY_BYTES: usize = size_of::<Key>();
 const BATCH_SIZE: usize = 4096;
 
 /// Deletes the outcomes that do not decode or lack a segment, and the segments without an outcome.
-/// Rebuilds the expiry index. Returns the number of outcomes that remain.
+/// Returns the number of outcomes that remain. The engine's first sweep rebuilds their indexes.
 ///
 /// `sync` must make all earlier writes durable. It is called after each batch of writes.
 pub fn repair_salvaged_outcomes<S: Storage>(
@@ -23,13 +22,11 @@ pub fn repair_salvaged_outcomes<S: Storage>(
 ) -> StorageResult<u64> {
     let mut outcome_count = 0;
     visit_keys(storage, Table::Outcomes, &mut sync, |storage, key| {
-        let Some((key, record)) = read_complete_outcome(storage, key)? else {
+        if !is_outcome_complete(storage, key)? {
             return storage.delete(Table::Outcomes, key);
-        };
+        }
         outcome_count += 1;
-        record.header.expires_at.map_or(Ok(()), |expires_at| {
-            storage.put(Table::Expiry, &encode_expiry_key(expires_at, key), &[])
-        })
+        Ok(())
     })?;
     visit_keys(storage, Table::Segments, &mut sync, |storage, key| {
         if is_segment_referenced(storage, key)? {
@@ -40,26 +37,23 @@ pub fn repair_salvaged_outcomes<S: Storage>(
     Ok(outcome_count)
 }
 
-fn read_complete_outcome(
-    storage: &impl Storage,
-    key: &[u8],
-) -> StorageResult<Option<(Key, OutcomeRecord)>> {
+fn is_outcome_complete(storage: &impl Storage, key: &[u8]) -> StorageResult<bool> {
     let value = storage.get(Table::Outcomes, key)?.unwrap_or_default();
     let (Ok(key), Ok(record)) = (
         key.try_into().map(Key),
         postcard::from_bytes::<OutcomeRecord>(&value),
     ) else {
-        return Ok(None);
+        return Ok(false);
     };
     if let Some(body) = record.get_segmented_body() {
         for index in 0..body.count_segments() {
             let segment_key = encode_segment_key(key, body, index);
             if storage.get(Table::Segments, &segment_key)?.is_none() {
-                return Ok(None);
+                return Ok(false);
             }
         }
     }
-    Ok(Some((key, record)))
+    Ok(true)
 }
 
 fn is_segment_referenced(storage: &impl Storage, segment_key: &[u8]) -> StorageResult<bool> {
@@ -113,12 +107,7 @@ mod tests {
 
     /// Stores an outcome of three segments, of which only `segment_count` exist.
     fn put_outcome(storage: &mut MemoryStorage, key: Key, segment_count: u32) {
-        let header = OutcomeHeader {
-            ballot: Ballot::ZERO,
-            kind: OutcomeKind::Result,
-            attempt: 1,
-            expires_at: Some(7),
-        };
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Default::default());
         let identity = IdentityRef {
             function: b"f",
             version: b"1",
@@ -135,15 +124,15 @@ mod tests {
     }
 
     #[test]
-    fn only_complete_outcomes_remain_and_they_still_expire() {
+    fn only_complete_outcomes_remain() {
         let mut storage = MemoryStorage::new();
         put_outcome(&mut storage, Key([1; 32]), 3);
         put_outcome(&mut storage, Key([2; 32]), 2);
         storage.put(Table::Outcomes, &[3; 32], &[0xff]).unwrap();
         assert_eq!(repair_salvaged_outcomes(&mut storage, |_| Ok(())), Ok(1));
-        let entry_counts = [Table::Outcomes, Table::Segments, Table::Expiry]
-            .map(|table| storage.get_entry_count(table));
-        assert_eq!(entry_counts, [1, 3, 1]);
+        let entry_counts =
+            [Table::Outcomes, Table::Segments].map(|table| storage.get_entry_count(table));
+        assert_eq!(entry_counts, [1, 3]);
         assert!(storage.get(Table::Outcomes, &[1; 32]).unwrap().is_some());
     }
 }

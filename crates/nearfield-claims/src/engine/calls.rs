@@ -69,20 +69,24 @@ impl<S: Storage> Engine<S> {
         content: Bytes,
         retention: Option<Duration>,
     ) {
-        let expires_at =
-            retention.and_then(|retention| self.maintenance.compute_expiry(now, retention));
-        let mut spare = None;
-        if let Some(entry) = self.operations.get_mut(&key) {
-            entry.content.get_or_insert_with(|| content.clone());
-            if let Hedge::Withheld { node, .. } = entry.hedge
-                && content.len() <= MAX_INLINE_BYTES
-            {
-                spare = self.select_spare_replica(key, Some(node));
-            }
-        }
+        self.replica.lifetimes.now = now;
+        let stamp = self.replica.lifetimes.create_stamp(retention);
         self.process_input(now, |engine| {
+            let Some(entry) = engine.operations.get_mut(&key) else {
+                return Ok(());
+            };
+            entry.content.get_or_insert_with(|| content.clone());
+            let spare = match entry.hedge {
+                Hedge::Withheld { node, .. } if content.len() <= MAX_INLINE_BYTES => {
+                    engine.select_spare_replica(key, Some(node))
+                }
+                _ => {
+                    engine.bypass_slow_replica(key);
+                    None
+                }
+            };
             engine.drive_hedged_operation(key, spare, |operation, context| {
-                operation.save_outcome(context, kind, &content, expires_at)
+                operation.save_outcome(context, kind, &content, stamp)
             })
         });
     }

@@ -20,6 +20,7 @@ impl<S: Storage> Engine<S> {
         match message {
             ClaimMessage::Request(request) => self.handle_request(sender.node, key, request),
             ClaimMessage::Reply(reply) => {
+                self.latencies.record_reply(self.now, sender.node, &reply);
                 if reply.vote != Vote::Accepted {
                     self.send_withheld_request(key, Time::MAX);
                 }
@@ -33,6 +34,7 @@ impl<S: Storage> Engine<S> {
             ClaimMessage::Release(ballot) => self
                 .replica
                 .update_record(key, |record| record.release_claim(ballot)),
+            ClaimMessage::Commit(ballot) => self.replica.commit_result(key, ballot),
             ClaimMessage::QueryHolder(ballot) => {
                 if ballot.owner == self.topology.local {
                     let entry = self.operations.get_mut(&key);

@@ -61,12 +61,31 @@ impl HedgeQueue {
 }
 
 impl<S: Storage> Engine<S> {
+    /// Returns whether a replica of `key` is slow, after asking for the right to bypass it. That
+    /// arrives during the run, so neither round waits for the replica.
+    pub(super) fn bypass_slow_replica(&mut self, key: Key) -> bool {
+        let shard = key.get_shard();
+        let members = &self.topology.get_configuration(shard).members;
+        let slow_member = self.latencies.find_slow_member(self.now, members);
+        if let Some(member) =
+            slow_member.filter(|member| !self.topology.is_excluded_from_recovery(shard, *member))
+        {
+            self.gaps
+                .permits
+                .report_gap(self.now, &self.topology, member, shard, &mut self.links);
+        }
+        slow_member.is_some()
+    }
+
     /// Selects a replica other than `required` that a round on `key` can do without.
     pub(super) fn select_spare_replica(
         &mut self,
         key: Key,
         required: Option<NodeId>,
     ) -> Option<NodeId> {
+        if self.bypass_slow_replica(key) {
+            return None;
+        }
         let shard = key.get_shard();
         let (members, local) = (
             &self.topology.get_configuration(shard).members,
@@ -95,6 +114,7 @@ impl<S: Storage> Engine<S> {
             && matches!(entry.hedge, Hedge::Withheld { deadline, .. } if deadline <= limit)
             && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
         {
+            self.latencies.record_request(self.now, node, &request);
             self.links
                 .send(node, Message::Claim(key, ClaimMessage::Request(request)));
             return true;

@@ -246,7 +246,7 @@ impl Links {
             };
             if message.is_bulk() {
                 out.send_bulk(face, write)
-            } else if matches!(message, Message::ThirdCopy(..)) {
+            } else if message.is_lazy() {
                 out.send_lazy(face, write)
             } else {
                 out.send(face, write)

@@ -12,13 +12,10 @@ use crate::Storage;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL, SHARD_REMOVAL_DELAY};
 use crate::message::{ClaimMessage, Message, ShardSet};
-use crate::outcome::OutcomeHeader;
 
 pub(super) struct Maintenance {
     next_interval: Time,
     next_deletion: Time,
-    /// One instant on the monotonic clock and since the Unix epoch.
-    unix_time: Option<(Time, Duration)>,
     /// The shards that this node has had no use for since the last removal check.
     unused_shards: ShardSet,
     next_removal_check: Time,
@@ -33,41 +30,19 @@ impl Maintenance {
         Self {
             next_interval: start_time,
             next_deletion: start_time,
-            unix_time: None,
+
             unused_shards: ShardSet::new(),
             next_removal_check: start_time,
             removable_shards: ShardSet::new(),
             removal: None,
         }
     }
-
-    /// Returns the first Unix second that is at least `retention` after `now`.
-    pub fn compute_expiry(&self, now: Time, retention: Duration) -> Option<u64> {
-        Some(
-            self.get_unix_time(now)?
-                .saturating_add(retention)
-                .as_secs()
-                .saturating_add(1),
-        )
-    }
-
-    pub fn has_expired(&self, now: Time, header: OutcomeHeader) -> bool {
-        header
-            .expires_at
-            .zip(self.get_unix_time(now))
-            .is_some_and(|(expires_at, unix_time)| expires_at <= unix_time.as_secs())
-    }
-
-    fn get_unix_time(&self, now: Time) -> Option<Duration> {
-        self.unix_time
-            .map(|(reference, unix_time)| unix_time.saturating_add(now - reference))
-    }
 }
 
 impl<S: Storage> Engine<S> {
-    /// Sets the wall clock, which only retention uses. Until it is set, nothing expires.
+    /// Sets the wall clock, which only retention and the times of outcomes use. Until it is set, nothing expires.
     pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
-        self.maintenance.unix_time = Some((now, unix_time));
+        self.replica.lifetimes.set_unix_time(now, unix_time);
     }
 
     pub(super) fn run_maintenance(&mut self) -> StorageResult {
@@ -95,10 +70,9 @@ impl<S: Storage> Engine<S> {
             .wakeup
             .check_deadline(self.now, self.maintenance.next_deletion)
         {
-            let mut has_more = self.remove_unused_shards()?;
-            if let Some(unix_time) = self.maintenance.get_unix_time(self.now) {
-                has_more |= self.replica.expire_outcomes(unix_time.as_secs())?;
-            }
+            let has_more = self.remove_unused_shards()?
+                | self.replica.expire_outcomes()?
+                | self.replica.sweep_outcomes()?;
             let next_deletion = if has_more {
                 self.now + BACKGROUND_PAUSE
             } else {

@@ -6,6 +6,7 @@ mod claim_messages;
 mod downloads;
 mod gaps;
 mod hedging;
+mod latencies;
 mod links;
 mod maintenance;
 mod membership;
@@ -13,6 +14,8 @@ mod notices;
 mod operations;
 mod reconfiguration;
 mod report;
+
+mod search;
 mod uploads;
 mod wakeup;
 
@@ -26,6 +29,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use report::{GrantReport, KeyReport, OutcomeReport, Statistics};
+
+pub use search::{Match, SearchPage};
 use wakeup::Wakeup;
 
 use crate::ballot::BallotClock;
@@ -49,6 +54,7 @@ pub struct Engine<S> {
     topology: Topology,
     replica: Replica<S>,
     links: links::Links,
+    latencies: latencies::Latencies,
     clock: BallotClock,
     operations: KeyMap<operations::Entry>,
     /// The number of operations that hold a claim or may still send one.
@@ -100,6 +106,7 @@ impl<S: Storage> Engine<S> {
             topology: Topology::new(incarnation, map),
             replica: Replica::load(database)?,
             links: links::Links::new(incarnation.node),
+            latencies: latencies::Latencies::default(),
             clock: BallotClock::new(incarnation),
             operations: KeyMap::default(),
             claiming_count: 0,
@@ -184,7 +191,7 @@ impl<S: Storage> Engine<S> {
             engine
                 .gaps
                 .permits
-                .end_unneeded_permits(&engine.topology, &mut engine.links);
+                .end_unneeded_permits(now, &engine.topology, &mut engine.links);
             engine.gaps.permits.schedule_check(now, &mut engine.wakeup);
             engine.advance_pulls();
             engine.advance_steps()
@@ -238,7 +245,7 @@ impl<S: Storage> Engine<S> {
             return;
         }
 
-        self.now = now;
+        (self.now, self.replica.lifetimes.now) = (now, now);
         let mut result = handle(self);
         while result.is_ok()
             && let Some(message) = self.links.pop_loopback()

@@ -1,6 +1,7 @@
 //! Drives this node's operations: their timers, their actions and their conclusions.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,9 +18,9 @@ use crate::limits::{
     HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, OUTAGE_PROBE_TIMEOUT,
     PROBE_TIMEOUT, QUORUM_TIMEOUT, RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
-use crate::message::{ClaimMessage, Message};
-use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
-use crate::outcome::{Body, SegmentedBody};
+use crate::message::{ClaimMessage, Message, Request};
+use crate::operation::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Timer};
+use crate::outcome::{Body, OutcomeHeader, SegmentedBody};
 use crate::topology::VoterSet;
 use crate::{Event, FailureReason, Outcome, Storage};
 
@@ -136,12 +137,23 @@ impl<S: Storage> Engine<S> {
         drive(&mut entry.operation, &mut context);
         self.claiming_count += usize::from(entry.operation.is_claiming());
 
-        // The third copy precedes the messages that make attached nodes read the outcome.
+        // The third copy precedes the messages that make attached nodes read the outcome. It also
+        // takes the place of that replica's commit.
+        let mut copy_receiver = None;
         if matches!(self.actions.last(), Some(Action::Conclude(_)))
-            && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
-            && request.is_store()
+            && let Hedge::Withheld {
+                node,
+                request: Request::Store { mut record, source },
+                ..
+            } = std::mem::take(&mut entry.hedge)
         {
-            self.links.send(node, Message::ThirdCopy(key, request));
+            let commit = Action::Send(node, ClaimMessage::Commit(record.header.ballot));
+            Arc::make_mut(&mut record).header.is_committed |= self.actions.contains(&commit);
+            self.links.send(
+                node,
+                Message::ThirdCopy(key, Request::Store { record, source }),
+            );
+            copy_receiver = Some(node);
         }
         let mut conclusion = None;
         let mut withheld_request = None;
@@ -150,7 +162,11 @@ impl<S: Storage> Engine<S> {
                 Action::Send(node, ClaimMessage::Request(request)) if Some(node) == spare => {
                     withheld_request = Some((node, request))
                 }
+                Action::Send(node, ClaimMessage::Commit(_)) if Some(node) == copy_receiver => {}
                 Action::Send(node, message) => {
+                    if let ClaimMessage::Request(request) = &message {
+                        self.latencies.record_request(self.now, node, request);
+                    }
                     // The round of a withheld request has been abandoned, or is being repeated.
                     entry.hedge = Hedge::Off;
                     self.links.send(node, Message::Claim(key, message));
@@ -231,7 +247,10 @@ impl<S: Storage> Engine<S> {
         let indexmap::map::Entry::Vacant(slot) = self.operations.entry(key) else {
             return false;
         };
-        let is_short_claim = matches!(goal, Goal::Claim { is_long: false, .. });
+        let is_long = match goal {
+            Goal::Claim { is_long, .. } => Some(is_long),
+            _ => None,
+        };
         let operation = Operation::new(key, identity, goal);
         self.claiming_count += usize::from(operation.is_claiming());
         slot.insert(Entry {
@@ -245,9 +264,19 @@ impl<S: Storage> Engine<S> {
             next_transfer_report: now,
         });
         self.process_input(now, |engine| {
-            let spare = is_short_claim
-                .then(|| engine.select_spare_replica(key, None))
-                .flatten();
+            if let Some(outcome) = engine.read_final_result(key)? {
+                return engine.drive_operation(key, |operation, context| {
+                    operation.handle_saved_outcome(context, outcome)
+                });
+            }
+            let spare = match is_long {
+                Some(false) => engine.select_spare_replica(key, None),
+                Some(true) => {
+                    engine.bypass_slow_replica(key);
+                    None
+                }
+                None => None,
+            };
             engine.drive_hedged_operation(key, spare, Operation::start_round)
         });
         if self.is_in_outage(key.get_shard())
@@ -260,11 +289,44 @@ impl<S: Storage> Engine<S> {
         true
     }
 
+    /// Returns this replica's result for `key`, if that needs no vote of another replica.
+    fn read_final_result(&self, key: Key) -> StorageResult<Option<LocatedOutcome>> {
+        if !self.topology.is_replica(key.get_shard())
+            || self.topology.has_deferred_copy(key.get_shard())
+        {
+            return Ok(None);
+        }
+        let record = self.replica.database.read_outcome(key)?;
+        Ok(record
+            .filter(|record| self.replica.lifetimes.is_final(record))
+            .map(|record| LocatedOutcome {
+                record: Arc::new(record),
+                source: self.topology.local.node,
+            }))
+    }
+
     fn handle_conclusion(&mut self, key: Key, conclusion: Conclusion) -> StorageResult {
         let event = match conclusion {
             Conclusion::NotFound => Event::NotFound { key },
-            Conclusion::Failed(reason) => Event::Failed { key, reason },
-            Conclusion::Reset(result) => Event::Reset { key, result },
+            Conclusion::Failed(reason) => {
+                if reason == FailureReason::Exhausted
+                    && let Some(entry) = self.operations.get(&key)
+                {
+                    let exhaustion = (
+                        entry.operation.get_identity().clone(),
+                        self.replica.lifetimes.get_unix_seconds(),
+                    );
+                    self.replica.database.add_failure(key, Some(exhaustion))?;
+                }
+                Event::Failed { key, reason }
+            }
+            Conclusion::Reset(result) => {
+                let local_header = self.replica.database.read_outcome_header(key)?;
+                if !local_header.is_some_and(OutcomeHeader::is_failure) {
+                    self.replica.database.remove_failure(key)?;
+                }
+                Event::Reset { key, result }
+            }
             Conclusion::Saved { outcome, is_own } => {
                 let content = match &outcome.record.body {
                     Body::Inline(content) => Some(content.clone()),

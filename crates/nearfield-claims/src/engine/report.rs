@@ -64,7 +64,7 @@ pub struct OutcomeReport {
 impl<S: Storage> Engine<S> {
     /// Returns whether this node's disk has an outcome for `key`, which is then likely to be saved.
     pub fn has_local_outcome(&self, key: Key) -> bool {
-        matches!(self.replica.database.read_outcome_header(key), Ok(Some(header)) if header.kind != OutcomeKind::Tombstone)
+        matches!(self.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
     }
 
     /// Returns whether this node votes on every shard that the map assigns to it.
@@ -106,8 +106,7 @@ impl<S: Storage> Engine<S> {
             });
         let outcome = self
             .replica
-            .database
-            .read_outcome(key)?
+            .read_live_outcome(key)?
             .map(|outcome| OutcomeReport {
                 kind: outcome.header.kind,
                 ballot: outcome.header.ballot,

@@ -1,6 +1,7 @@
 //! The properties that every reachable state must have.
 
 use hashbrown::HashSet;
+use nearfield_control::REPLICA_COUNT;
 
 use super::maps::get_copyset;
 use super::process::{Status, get_executor};
@@ -57,7 +58,9 @@ impl System {
         };
         // A dead holder's grants count as a run unless every replica is heard and says otherwise.
         let budget = self.scenario.budget;
-        let hears_every_replica = budget.timeouts == 0 && budget.lost_replies == 0;
+        let hears_every_replica = budget.timeouts == 0
+            && budget.lost_replies == 0
+            && copyset.current.members.len() == REPLICA_COUNT;
         let violations = [
             (live_run_count > 1, Violation::OverlappingRuns),
             // A granted execution may start arbitrarily late.

@@ -25,6 +25,9 @@ pub enum Decision {
     Seal(Recovery, [usize; 3]),
     /// Seals the configuration to merge the missing disks into the same members.
     ReturnDisks,
+    /// Replaces three dead members with the spares, which merge the synced writes of these disks.
+    /// A disk that is left out is stale or empty.
+    MergeDisks(&'static [usize]),
     Abandon,
     Open,
     DeclareDead(&'static [usize]),
@@ -91,6 +94,23 @@ pub fn apply_decision(map: &ClusterMap, decision: Decision) -> Arc<ClusterMap> {
                 sources: members.clone(),
                 returned_disks: disks.map(|node| get_incarnation(node.to_index())).collect(),
                 receivers: members.clone(),
+                missing_disks: Vec::new(),
+            });
+        }
+        Decision::MergeDisks(disks) => {
+            let members: Members = (REPLICA_COUNT..FIRST_COORDINATOR)
+                .map(get_incarnation)
+                .collect();
+            copyset.next = Some(Reconfiguration {
+                configuration: Configuration {
+                    number: map.get_version() + 1,
+                    members: members.clone(),
+                },
+                phase: Phase::Sealing,
+                recovery: Recovery::Disks,
+                sources: Members::new(),
+                returned_disks: disks.iter().copied().map(get_incarnation).collect(),
+                receivers: members,
                 missing_disks: Vec::new(),
             });
         }

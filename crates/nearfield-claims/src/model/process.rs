@@ -13,10 +13,10 @@ use crate::ballot::BallotClock;
 use crate::database::Database;
 use crate::message::{ClaimMessage, HolderStatus};
 use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
-use crate::outcome::{Body, OutcomeRecord};
+use crate::outcome::{Body, OutcomeRecord, Stamp};
 use crate::replica::{ClaimRecord, Replica};
 use crate::topology::Topology;
-use crate::{FailureReason, OutcomeKind};
+use crate::{FailureReason, OutcomeKind, SyncId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Envelope {
@@ -49,6 +49,8 @@ pub struct Process {
     pub outcome: Option<Arc<OutcomeRecord>>,
     /// If set, replica 0 survives the others, so no gap of it is ever recorded.
     has_survivor: bool,
+    /// The state as of the latest vote that waited for a sync, if the scenario loses later writes.
+    synced_state: Option<(Option<ClaimRecord>, Option<Arc<OutcomeRecord>>)>,
     clock: BallotClock,
     operation: Option<Operation>,
     replica: Replica<MemoryStorage>,
@@ -63,7 +65,12 @@ pub fn get_executor(record: &OutcomeRecord) -> Option<u8> {
 }
 
 impl Process {
-    pub fn new(node: usize, map: &Arc<ClusterMap>, has_survivor: bool) -> Self {
+    pub fn new(
+        node: usize,
+        map: &Arc<ClusterMap>,
+        has_survivor: bool,
+        has_power_loss: bool,
+    ) -> Self {
         let incarnation = get_incarnation(node);
         Self {
             topology: Topology::new(incarnation, Arc::clone(map)),
@@ -74,6 +81,7 @@ impl Process {
             round_count: 0,
             outcome: None,
             has_survivor,
+            synced_state: has_power_loss.then_some((None, None)),
             clock: BallotClock::new(incarnation),
             operation: None,
             replica: Replica::load(Database::open(MemoryStorage::new(), map, incarnation).unwrap())
@@ -100,14 +108,19 @@ impl Process {
     pub fn finish_execution(&mut self) -> Vec<Envelope> {
         let content = Bytes::from(vec![self.topology.local.node.0 as u8]);
         self.drive_operation(|operation, context| {
-            operation.save_outcome(context, OutcomeKind::Result, &content, None)
+            operation.save_outcome(context, OutcomeKind::Result, &content, Stamp::default())
         })
     }
 
     pub fn crash_worker(&mut self) -> Vec<Envelope> {
         self.is_worker_dead = true;
         self.drive_operation(|operation, context| {
-            operation.save_outcome(context, OutcomeKind::Tombstone, &Bytes::new(), None)
+            operation.save_outcome(
+                context,
+                OutcomeKind::Tombstone,
+                &Bytes::new(),
+                Stamp::default(),
+            )
         })
     }
 
@@ -141,12 +154,15 @@ impl Process {
         };
         match message {
             ClaimMessage::Request(request) => {
-                let (reply, _) = self
+                let (reply, sync) = self
                     .replica
                     .handle_request(&mut self.topology, KEY, &request)
                     .unwrap()
                     .unwrap();
                 self.reload_outcome();
+                if sync != SyncId::default() && self.synced_state.is_some() {
+                    self.synced_state = Some((self.get_record().cloned(), self.outcome.clone()));
+                }
                 create_reply(ClaimMessage::Reply(reply))
             }
             ClaimMessage::Withdraw(ballot) => {
@@ -154,6 +170,11 @@ impl Process {
             }
             ClaimMessage::Release(ballot) => {
                 self.update_record(|record| record.release_claim(ballot))
+            }
+            ClaimMessage::Commit(ballot) => {
+                self.replica.commit_result(KEY, ballot).unwrap();
+                self.reload_outcome();
+                Vec::new()
             }
             ClaimMessage::QueryHolder(ballot) => {
                 let status = self
@@ -188,6 +209,21 @@ impl Process {
             self.update_record(|record| record.merge_record(other));
         }
         self.copy_outcome(source)
+    }
+
+    /// Merges what the dead `source` has left on its disk.
+    pub fn merge_disk(&mut self, source: &Self) -> Vec<Envelope> {
+        let Some((record, outcome)) = &source.synced_state else {
+            return self.merge_snapshot(source);
+        };
+        if let Some(other) = record {
+            self.update_record(|record| record.merge_record(other));
+        }
+        if let Some(outcome) = outcome {
+            self.replica.merge_outcome(KEY, outcome).unwrap();
+            self.reload_outcome();
+        }
+        Vec::new()
     }
 
     pub fn reassert_claim(
@@ -291,6 +327,7 @@ impl Process {
             self.has_awaited_third_replica,
             self.round_count,
             &self.outcome,
+            &self.synced_state,
             &self.clock,
             &self.operation,
             self.get_record(),

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub budget: Budget,
     /// If false, executions outlast the search, and end only in the liveness check.
     pub finishes_executions: bool,
+    /// If false, every commit is lost, which saves most states.
+    pub delivers_commits: bool,
 }
 
 impl Scenario {
@@ -38,6 +40,7 @@ impl Scenario {
             decisions: Vec::new(),
             budget: Budget::default(),
             finishes_executions: true,
+            delivers_commits: false,
         }
     }
 

@@ -101,6 +101,7 @@ enum Input {
     Map(Id),
     Copy(Id),
     Merge(Id),
+    MergeDisk(Id),
     Reassert(Id, u64),
     MarkInDoubt(u64),
     Release(Ballot),
@@ -123,10 +124,14 @@ impl System {
             .decisions
             .iter()
             .any(|decision| matches!(decision, Decision::Seal(Recovery::Survivor, _)));
+        let has_power_loss = scenario
+            .decisions
+            .iter()
+            .any(|decision| matches!(decision, Decision::MergeDisks(_)));
         let system = Self {
             scenario,
             processes: (0..NODE_COUNT)
-                .map(|node| Process::new(node, &map, has_survivor))
+                .map(|node| Process::new(node, &map, has_survivor, has_power_loss))
                 .collect(),
             envelopes: IndexSet::new(),
             maps: IndexSet::from([map]),
@@ -193,13 +198,18 @@ impl System {
             }
             Step::Merge { source, receiver } => {
                 state.merged_sources[receiver] |= 1 << source;
-                self.apply_input(state, receiver, Input::Merge(state.processes[source]));
+                let create_input = if self.is_alive(state, source) {
+                    Input::Merge
+                } else {
+                    Input::MergeDisk
+                };
+                self.apply_input(state, receiver, create_input(state.processes[source]));
             }
             Step::ReleaseGrant(node, ballot) => {
                 self.apply_input(state, node, Input::Release(ballot))
             }
             Step::Decide => {
-                self.complete_survivor_recovery(state);
+                self.complete_recovery(state);
                 self.update_map(state, None);
                 state.decision_count += 1;
                 state.merged_sources = Default::default();
@@ -228,11 +238,11 @@ impl System {
         }
     }
 
-    fn complete_survivor_recovery(&mut self, state: &mut State) {
+    fn complete_recovery(&mut self, state: &mut State) {
         let Some(next) = get_copyset(self.get_map(state))
             .next
             .clone()
-            .filter(|next| next.recovery == Recovery::Survivor)
+            .filter(|next| next.recovery != Recovery::Quorum)
         else {
             return;
         };
@@ -241,11 +251,13 @@ impl System {
             .iter()
             .map(|receiver| receiver.node.to_index())
         {
-            self.apply_input(
-                state,
-                receiver,
-                Input::MarkInDoubt(next.configuration.number),
-            );
+            if next.recovery == Recovery::Survivor {
+                self.apply_input(
+                    state,
+                    receiver,
+                    Input::MarkInDoubt(next.configuration.number),
+                );
+            }
             for holder in FIRST_COORDINATOR..NODE_COUNT {
                 self.apply_input(
                     state,
@@ -288,7 +300,9 @@ impl System {
     /// An engine ignores the messages of dead incarnations.
     fn is_deliverable(&self, state: &State, id: Id) -> bool {
         let envelope = self.get_envelope(id);
-        self.is_alive(state, envelope.sender) && self.is_alive(state, envelope.receiver)
+        (self.scenario.delivers_commits || !matches!(envelope.message, ClaimMessage::Commit(_)))
+            && self.is_alive(state, envelope.sender)
+            && self.is_alive(state, envelope.receiver)
     }
 
     fn apply_input(&mut self, state: &mut State, node: usize, input: Input) {
@@ -333,6 +347,7 @@ impl System {
             Input::Map(id) => process.install_map(&self.maps[id as usize]),
             Input::Copy(source) => process.copy_outcome(&self.processes[source as usize]),
             Input::Merge(source) => process.merge_snapshot(&self.processes[source as usize]),
+            Input::MergeDisk(source) => process.merge_disk(&self.processes[source as usize]),
             Input::Reassert(holder, recovery) => {
                 process.reassert_claim(&self.processes[holder as usize], recovery)
             }

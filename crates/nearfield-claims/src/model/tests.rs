@@ -106,10 +106,12 @@ fn third_attempt_after_worker_crashes() {
 fn second_attempt_and_reader() {
     let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (Goal::Lookup, 2));
     scenario.budget.timeouts = 1;
+    scenario.delivers_commits = true;
     scenario.check(&[
         Rule::GrantRefusesPrepare,
         Rule::RefuseBelowPromise,
         Rule::ReleaseKeepsPromise,
+        Rule::ReadOnlyCommitted,
     ]);
 }
 
@@ -124,6 +126,7 @@ fn two_unsaved_outcomes() {
         copies: 2,
         ..Budget::default()
     };
+    scenario.delivers_commits = true;
     scenario.check(&[Rule::ReadChecksPromise, Rule::KeepHighestOutcome]);
 }
 
@@ -179,6 +182,7 @@ fn reader_and_live_executor_before_the_loss_of_both_copies() {
     scenario.decisions = LOSE_TWO_REPLICAS.into();
     scenario.budget.crashes = 1;
     scenario.finishes_executions = false;
+    scenario.delivers_commits = true;
     scenario.check(&[Rule::StoreKeepsDoubt, Rule::HolderPassesDoubt]);
 }
 
@@ -199,6 +203,32 @@ fn loss_of_both_grantors_of_a_second_attempt() {
     scenario.budget.crashes = 1;
     scenario.finishes_executions = false;
     scenario.check(&[Rule::AwaitThirdGrant]);
+}
+
+fn recover_from_disks(disks: &'static [usize]) -> [Decision; 3] {
+    [
+        Decision::DeclareDead(&[0, 1, 2]),
+        Decision::MergeDisks(disks),
+        Decision::Open,
+    ]
+}
+
+#[test]
+fn power_loss_at_the_start_of_a_run() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (CLAIM, 2)])
+        .start_round(FIRST, &[0, 1])
+        .crash_during_store(FIRST, &[])
+        .complete_decisions(&recover_from_disks(&[0, 1, 2]));
+    scenario.budget.crashes = 1;
+    scenario.check(&[Rule::SyncGrants]);
+}
+
+#[test]
+fn crash_of_every_replica_with_one_stale_disk() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (SECOND_CLAIM, 1)]).start_round(FIRST, &[0, 1]);
+    scenario.decisions = recover_from_disks(&[0, 2]).into();
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
 }
 
 /// The first coordinator has run and crashed, and the shard has continued without its grantors.

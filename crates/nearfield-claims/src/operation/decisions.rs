@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::round::{Decision, Round};
 use super::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Phase, Timer};
-use crate::message::{HeldClaim, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::message::{ClaimMessage, HeldClaim, Request, Vote};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};
 
@@ -40,6 +40,9 @@ impl Operation {
         if decided_ballot.is_some_and(|ballot| !self.check_third_replica(context, round, ballot)) {
             return false;
         }
+        // A replica that refuses a prepare or a store names dead attempts even if it has an outcome.
+        let is_claim = matches!(round.request, Request::Claim { .. })
+            || !Rule::OnlyClaimsCountAttempts.is_enforced();
         match (decision, &mut self.goal) {
             // An executor keeps its outcome until it can be saved.
             (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
@@ -62,11 +65,13 @@ impl Operation {
                     dead_attempt: MAX_ATTEMPTS..,
                 }),
                 Goal::Claim { .. },
-            ) => {
+            ) if is_claim => {
                 self.emit_conclusion(context, Conclusion::Failed(FailureReason::Exhausted));
             }
             (Some(Decision::Refused { dead_attempt }), goal) => {
-                if let Goal::Claim { attempt, .. } = goal {
+                if let Goal::Claim { attempt, .. } = goal
+                    && is_claim
+                {
                     *attempt = (*attempt).max(dead_attempt + 1);
                 }
                 self.retry_round(context);
@@ -88,7 +93,26 @@ impl Operation {
                 }),
                 _,
             ) => self.propose_outcome(context, ballot, highest, dead_attempt),
-            (Some(Decision::Saved(outcome)), _) => self.handle_saved_outcome(context, outcome),
+            (Some(Decision::Saved(outcome)), _) => {
+                let header = outcome.record.header;
+                if header.kind == OutcomeKind::Result && !header.is_committed {
+                    self.send_to_replicas(context, &ClaimMessage::Commit(header.ballot));
+                }
+                self.handle_saved_outcome(context, outcome)
+            }
+            (Some(Decision::Committed(outcome)), _) => {
+                // A replica that has missed the commit learns of it from a reader.
+                let ballot = outcome.record.header.ballot;
+                let unmarked = round
+                    .iter_members()
+                    .filter(|(_, vote)| matches!(vote, Some(Vote::Outcome { .. })));
+                context
+                    .actions
+                    .extend(unmarked.map(|(member, _)| {
+                        Action::Send(member.node, ClaimMessage::Commit(ballot))
+                    }));
+                self.handle_saved_outcome(context, outcome)
+            }
             (Some(Decision::Held(holders)), _) => self.query_holders(context, holders),
             (Some(Decision::NotFound), _) => self.emit_conclusion(context, Conclusion::NotFound),
             (Some(Decision::Failed(reason)), _) => {
@@ -162,13 +186,12 @@ impl Operation {
                 if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
             {
                 *has_cleared |=
-                    dead_attempt > 0 || highest_header.is_some_and(|header| header.attempt > 0);
-                let header = OutcomeHeader {
-                    ballot,
-                    kind: OutcomeKind::Tombstone,
-                    attempt: 0,
-                    expires_at: None,
+                    dead_attempt > 0 || highest_header.is_some_and(OutcomeHeader::is_failure);
+                let stamp = Stamp {
+                    map_version: context.topology.map.get_version(),
+                    ..Stamp::default()
                 };
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
                 let record = Arc::new(OutcomeRecord::new(
                     header,
                     self.identity.clone(),
@@ -194,7 +217,7 @@ impl Operation {
         self.broadcast_request(context, Request::Store { record, source });
     }
 
-    fn handle_saved_outcome(&mut self, context: &mut Context, outcome: LocatedOutcome) {
+    pub fn handle_saved_outcome(&mut self, context: &mut Context, outcome: LocatedOutcome) {
         let conclusion = match (&self.goal, outcome.record.is_tombstone()) {
             _ if outcome.record.identity != self.identity => {
                 Conclusion::Failed(FailureReason::IdentityMismatch)

@@ -20,7 +20,7 @@ pub(crate) use round::LocatedOutcome;
 use round::{Holders, Round};
 
 use crate::message::{ClaimMessage, HeldClaim, Reassertion, Reply, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::topology::VoterSet;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind};
@@ -70,6 +70,10 @@ impl Operation {
             retry_count: 0,
             may_follow_unknown_attempt: false,
         }
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub fn get_held_claim(&self) -> Option<HeldClaim> {
@@ -156,7 +160,7 @@ impl Operation {
         context: &mut Context,
         kind: OutcomeKind,
         content: &Bytes,
-        expires_at: Option<u64>,
+        stamp: Stamp,
     ) {
         let (Phase::Running, Some(HeldClaim { ballot, attempt })) = (&self.phase, self.held_claim)
         else {
@@ -166,12 +170,8 @@ impl Operation {
         let is_last_crash = kind == OutcomeKind::Tombstone
             && self.may_follow_unknown_attempt
             && Rule::DoubtShortReruns.is_enforced();
-        let header = OutcomeHeader {
-            ballot,
-            kind,
-            attempt: if is_last_crash { MAX_ATTEMPTS } else { attempt },
-            expires_at,
-        };
+        let attempt = if is_last_crash { MAX_ATTEMPTS } else { attempt };
+        let header = OutcomeHeader::new(ballot, kind, attempt, stamp);
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));
         self.goal = Goal::Save(Arc::clone(&record));
         if self.is_current(context, ballot) {
@@ -266,9 +266,9 @@ impl Operation {
         if let Phase::Voting(round) = std::mem::replace(&mut self.phase, Phase::Waiting)
             && let Request::Claim { ballot, .. } = round.request
         {
-            let possible_grantors = round
-                .iter_members()
-                .filter(|(_, vote)| !matches!(vote, Some(Vote::Outcome { .. })));
+            let possible_grantors = round.iter_members().filter(|(_, vote)| {
+                !matches!(vote, Some(Vote::Outcome { .. } | Vote::Committed(_)))
+            });
             context.actions.extend(
                 possible_grantors
                     .map(|(member, _)| Action::Send(member.node, ClaimMessage::Withdraw(ballot))),

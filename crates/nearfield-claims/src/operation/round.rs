@@ -25,6 +25,8 @@ pub(super) enum Decision {
     /// A quorum has granted the claim.
     Granted,
     Saved(LocatedOutcome),
+    /// One replica knows that a result has been reported.
+    Committed(LocatedOutcome),
     /// A quorum has neither an outcome nor a live holder.
     NotFound,
     /// A quorum has promised. `highest` is the outcome with the highest ballot among them.
@@ -111,6 +113,16 @@ impl Round {
         local: NodeId,
         is_awaited: impl Fn(Incarnation) -> bool,
     ) -> Option<Decision> {
+        let committed_votes = self.iter_members().filter_map(|(member, vote)| match vote {
+            Some(Vote::Committed(record)) => Some(LocatedOutcome {
+                record: Arc::clone(record),
+                source: member.node,
+            }),
+            _ => None,
+        });
+        if let Some(outcome) = committed_votes.min_by_key(|outcome| outcome.source != local) {
+            return Some(Decision::Committed(outcome));
+        }
         let voters = self
             .votes
             .iter()
@@ -182,7 +194,7 @@ impl Round {
                 Vote::Held(holder) => holders.push(*holder),
                 Vote::DiskFull => full_count += 1,
                 Vote::InDoubt => return Some(Decision::Failed(FailureReason::InDoubt)),
-                Vote::Outdated(_) | Vote::Abstained => {}
+                Vote::Committed(_) | Vote::Outdated(_) | Vote::Abstained => {}
             }
         }
         dead_attempts.sort_unstable();

@@ -1,23 +1,24 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
 mod record;
+mod removal;
 mod voting;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use indexmap::map::Entry as MapEntry;
 use nearfield_control::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
 pub(crate) use record::ClaimRecord;
 
 use crate::database::{Database, LogPosition, StorageResult};
-use crate::limits::{DELETE_BATCH_SIZE, STALE_RECORD_INTERVALS};
+use crate::lifetimes::Lifetimes;
+use crate::limits::STALE_RECORD_INTERVALS;
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
-use crate::{Ballot, KeyMap, Storage, SyncId, Table};
+use crate::{Ballot, KeyMap, OutcomeKind, Storage, SyncId, Table};
 
 /// An identity with unfinished claims. All of them are in memory.
 #[derive(Clone, Debug, Default)]
@@ -41,7 +42,9 @@ impl Entry {
     /// Keeps the outcome with the higher ballot. That is safe even below the promise, because such
     /// a copy is never acknowledged and no reader counts it.
     fn merge_outcome(&mut self, outcome: &Arc<OutcomeRecord>) {
-        if outcome.header.ballot > self.get_outcome_ballot()
+        let get_rank =
+            |outcome: &Arc<OutcomeRecord>| (outcome.header.ballot, outcome.header.is_committed);
+        if Some(get_rank(outcome)) > self.outcome.as_ref().map(get_rank)
             || !Rule::KeepHighestOutcome.is_enforced()
         {
             self.outcome = Some(Arc::clone(outcome));
@@ -49,14 +52,21 @@ impl Entry {
     }
 }
 
+/// What a vote needs to know about expired outcomes, including one that has just been deleted.
+struct Expiries<'a> {
+    lifetimes: &'a Lifetimes,
+    expired_counter: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Replica<S> {
     pub database: Database<S>,
+    pub lifetimes: Lifetimes,
     entries: KeyMap<Entry>,
     /// The entries in which this incarnation has granted a tracked claim, each with the end of the
     /// change log at its latest change.
     tracked_claims: BTreeMap<Key, LogPosition>,
-    /// The highest counter of any expired outcome. New claims must exceed it, so that a copy on a
+    /// The highest counter of any expired or deleted outcome. New claims must exceed it, so that a copy on a
     /// replica with a slow clock cannot override their outcomes.
     expired_counter: u64,
     /// The Unix second below which the expiry index is empty. Scans skip its deleted entries.
@@ -68,6 +78,7 @@ impl<S: Storage> Replica<S> {
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
             database,
+            lifetimes: Lifetimes::default(),
             entries: KeyMap::default(),
             tracked_claims: BTreeMap::new(),
             expired_counter: 0,
@@ -85,7 +96,7 @@ impl<S: Storage> Replica<S> {
                 },
             );
             // A crash may have separated the write of an outcome from the deletion of its record.
-            replica.update_entry(key, |_| ())?;
+            replica.update_entry(key, |_, _| ())?;
         }
         Ok(replica)
     }
@@ -117,7 +128,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         update: impl FnOnce(&mut ClaimRecord),
     ) -> StorageResult {
-        self.update_entry(key, |entry| update(&mut entry.record))
+        self.update_entry(key, |entry, _| update(&mut entry.record))
     }
 
     pub fn merge_records(&mut self, records: &[(Key, ClaimRecord)]) -> StorageResult {
@@ -128,7 +139,23 @@ impl<S: Storage> Replica<S> {
 
     /// Stores a copy of another replica's outcome, unless this one has a higher ballot.
     pub fn merge_outcome(&mut self, key: Key, outcome: &Arc<OutcomeRecord>) -> StorageResult {
-        self.update_entry(key, |entry| entry.merge_outcome(outcome))
+        self.update_entry(key, |entry, _| entry.merge_outcome(outcome))
+    }
+
+    /// Marks the result under `ballot` as committed, if this replica has it.
+    pub fn commit_result(&mut self, key: Key, ballot: Ballot) -> StorageResult {
+        // Nothing waits for the write, so it reaches the log with the next one.
+        let needs_log_write = self.database.needs_log_write;
+        self.update_entry(key, |entry, _| {
+            if let Some(outcome) = &mut entry.outcome
+                && outcome.header.ballot == ballot
+                && outcome.header.kind == OutcomeKind::Result
+            {
+                Arc::make_mut(outcome).header.is_committed = true;
+            }
+        })?;
+        self.database.needs_log_write = needs_log_write;
+        Ok(())
     }
 
     /// Marks every unfinished claim in `shards` as possibly saved on lost disks.
@@ -160,42 +187,6 @@ impl<S: Storage> Replica<S> {
         old_grants
     }
 
-    /// Deletes one batch of expired outcomes, and returns whether more remain.
-    pub fn expire_outcomes(&mut self, unix_seconds: u64) -> StorageResult<bool> {
-        let expired = self.database.delete_expired_outcomes(
-            self.expiry_start,
-            unix_seconds,
-            DELETE_BATCH_SIZE,
-        )?;
-        self.expiry_start = expired.resume_seconds.unwrap_or(unix_seconds);
-        for (key, ballot) in expired.deleted {
-            self.expired_counter = self.expired_counter.max(ballot.counter);
-            if let Some(entry) = self.entries.get_mut(&key) {
-                entry.outcome = None;
-            }
-        }
-        Ok(expired.resume_seconds.is_some())
-    }
-
-    /// Deletes the records of `shards` and one batch of their outcomes from `start`. Returns the
-    /// key at which to continue, if outcomes remain.
-    pub fn delete_shards(
-        &mut self,
-        shards: &Range<Shard>,
-        start: Key,
-    ) -> StorageResult<Option<Key>> {
-        self.update_records(shards, |record| *record = ClaimRecord::default())?;
-        let listing = self
-            .database
-            .list_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
-        for (key, _) in &listing.entries {
-            if self.database.delete_outcome(*key)? {
-                return Ok(Some(*key));
-            }
-        }
-        Ok(listing.get_resume_key())
-    }
-
     fn update_records(
         &mut self,
         shards: &Range<Shard>,
@@ -210,44 +201,57 @@ impl<S: Storage> Replica<S> {
     fn update_entry<T>(
         &mut self,
         key: Key,
-        update: impl FnOnce(&mut Entry) -> T,
+        update: impl FnOnce(&mut Entry, Expiries) -> T,
     ) -> StorageResult<T> {
-        let mut slot = match self.entries.entry(key) {
-            MapEntry::Occupied(slot) => slot,
-            MapEntry::Vacant(slot) => slot.insert_entry(Entry {
+        let mut entry = match self.entries.get(&key) {
+            Some(entry) => entry.clone(),
+            None => Entry {
                 outcome: self.database.read_outcome(key)?.map(Arc::new),
                 ..Entry::default()
-            }),
+            },
         };
-        let entry = slot.get_mut();
+        if let Some(ended) = entry
+            .outcome
+            .take_if(|outcome| self.lifetimes.has_ended(outcome))
+        {
+            self.delete_ended_outcome(key, &ended)?;
+        }
         let previous = entry.clone();
-        let result = update(entry);
+        let expiries = Expiries {
+            lifetimes: &self.lifetimes,
+            expired_counter: self.expired_counter,
+        };
+        let result = update(&mut entry, expiries);
         entry.record.discard_up_to(entry.get_outcome_ballot());
 
         // The outcome is written first, so that a crash cannot lose both it and its grant.
-        if let Some(outcome) = &entry.outcome
-            && outcome.header.ballot != previous.get_outcome_ballot()
+        let previous_header = previous.outcome.as_ref().map(|outcome| outcome.header);
+        if let Some(outcome) = entry
+            .outcome
+            .as_deref()
+            .filter(|outcome| Some(outcome.header) != previous_header)
         {
+            if outcome.header.ballot != previous.get_outcome_ballot() {
+                self.index_expiry(key, outcome)?;
+            }
             self.database
                 .write_outcome(key, outcome, previous.outcome.as_deref())?;
-            self.expiry_start = self
-                .expiry_start
-                .min(outcome.header.expires_at.unwrap_or(u64::MAX));
         }
-        if entry.record.has_promise() {
-            if entry.record != previous.record {
+        if entry.record != previous.record {
+            if entry.record.has_promise() {
                 self.database.write(Table::Claims, &key.0, &entry.record)?;
                 entry.sync = self.database.get_next_sync();
+            } else if previous.record.has_promise() {
+                self.database.delete(Table::Claims, &key.0)?;
             }
-        } else if previous.record.has_promise() {
-            self.database.delete(Table::Claims, &key.0)?;
+            if let Some(position) = self.tracked_claims.get_mut(&key) {
+                *position = self.database.get_log_end();
+            }
         }
         if entry.record.is_empty() {
-            slot.swap_remove();
-        } else if let Some(position) = self.tracked_claims.get_mut(&key)
-            && entry.record != previous.record
-        {
-            *position = self.database.get_log_end();
+            self.entries.swap_remove(&key);
+        } else {
+            self.entries.insert(key, entry);
         }
         Ok(result)
     }

@@ -1,11 +1,12 @@
 //! How a replica answers lookups, claims, prepares and stores.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use nearfield_control::ClusterMap;
 use nearfield_wire::Key;
 
-use super::{Entry, Replica};
+use super::{Entry, Expiries, Replica};
 use crate::database::StorageResult;
 use crate::message::{HeldClaim, Reply, Request, Vote};
 use crate::rule::Rule;
@@ -16,8 +17,9 @@ use crate::{Ballot, Storage, SyncId};
 struct Conditions<'a> {
     map: &'a ClusterMap,
     has_missing_disks: bool,
+    has_deferred_copy: bool,
     is_full: bool,
-    expired_counter: u64,
+    expiries: Expiries<'a>,
 }
 
 impl<S: Storage> Replica<S> {
@@ -52,14 +54,18 @@ impl<S: Storage> Replica<S> {
         if let Err(vote) = check_configuration(topology, key, ballot) {
             return Ok(Some((create_reply(VoterSet::ALL, vote), SyncId::default())));
         }
-        let conditions = Conditions {
-            map: &topology.map,
-            has_missing_disks: topology.has_missing_disks(shard),
-            is_full: self.database.is_full(),
-            expired_counter: self.expired_counter,
+        let is_full = self.database.is_full();
+        let cast_vote = |entry: &mut Entry, expiries: Expiries| {
+            let conditions = Conditions {
+                map: &topology.map,
+                has_missing_disks: topology.has_missing_disks(shard),
+                has_deferred_copy: topology.has_deferred_copy(shard),
+                is_full,
+                expiries,
+            };
+            entry.cast_vote(request, &conditions)
         };
-        let Some(vote) = self.update_entry(key, |entry| entry.cast_vote(request, &conditions))?
-        else {
+        let Some(vote) = self.update_entry(key, cast_vote)? else {
             return Ok(None);
         };
         if vote == Vote::Accepted && request.is_tracked_claim() {
@@ -137,10 +143,10 @@ impl Entry {
             {
                 refusal
             }
-            Request::Claim { .. } if ballot.counter <= conditions.expired_counter => {
+            Request::Claim { .. } if ballot.counter <= conditions.expiries.expired_counter => {
                 Vote::Refused {
                     promise: Ballot {
-                        counter: conditions.expired_counter,
+                        counter: conditions.expiries.expired_counter,
                         ..ballot
                     },
                     dead_attempt,
@@ -181,10 +187,16 @@ impl Entry {
         })
     }
 
-    /// Returns the holder, doubt or outcome that answers `request` whatever its ballot is.
+    /// Returns the result, holder, doubt or outcome that answers `request` whatever its ballot is.
     fn find_conflict(&self, request: &Request, conditions: &Conditions) -> Option<Vote> {
         if request.is_store() {
             return None;
+        }
+        if let Some(record) = &self.outcome
+            && conditions.expiries.lifetimes.is_final(record)
+            && !conditions.has_deferred_copy
+        {
+            return Some(Vote::Committed(Arc::clone(record)));
         }
         let is_prepare = matches!(request, Request::Prepare { .. });
         if let Some(holder) = self

@@ -25,7 +25,8 @@ pub enum Table {
     Claims,
     /// A few thousand small entries at most, rarely written.
     Metadata,
-    /// Outcomes that have a retention period, ordered by expiry time. It is only scanned.
+    /// Outcomes that have a retention period, ordered by expiry time, and then those that are failures.
+    /// It is only scanned.
     Expiry,
 }
 

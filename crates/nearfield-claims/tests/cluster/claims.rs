@@ -47,9 +47,10 @@ fn start_hedging_cluster(hedge_delay_ms: u64) -> Cluster {
     Cluster::start_with_settings(3, settings, 0)
 }
 
+/// Two of them share later writes: the commits, or one commit and the third copy.
 #[test]
-fn new_request_on_a_replica_takes_eight_messages_or_five_with_hedging() {
-    for (hedge_delay_ms, expected_count) in [(0, 8), (20, 5)] {
+fn new_request_on_a_replica_takes_ten_messages_or_six_with_hedging() {
+    for (hedge_delay_ms, expected_count) in [(0, 10), (20, 6)] {
         let mut cluster = start_hedging_cluster(hedge_delay_ms);
         let count_messages = |cluster: &mut Cluster| {
             (0..3)
@@ -193,6 +194,32 @@ fn silent_replica_delays_only_the_first_request() {
         let start = cluster.now;
         cluster.expect_outcome(Call::Claim, 0, request);
         assert!(cluster.now - start <= Duration::from_millis(max_millis));
+    }
+}
+
+#[test]
+fn replica_with_a_slow_disk_delays_only_the_first_requests() {
+    for slow_node in 0..3 {
+        let mut cluster = Cluster::start(3);
+        let measure_latency = |cluster: &mut Cluster, request| {
+            let start = cluster.now;
+            cluster.expect_outcome(Call::Claim, 0, request);
+            cluster.now - start
+        };
+        let normal_latency = (0..20)
+            .map(|request| measure_latency(&mut cluster, request))
+            .min()
+            .unwrap();
+        cluster.nodes[slow_node].sync_interval_ms = Some(45);
+        cluster.expect_outcomes(Call::Claim, 0, 20..25);
+        cluster.expect_outcomes(Call::Claim, 0, 25..30);
+        for request in 30..100 {
+            let latency = measure_latency(&mut cluster, request);
+            assert!(
+                latency <= normal_latency,
+                "request {request} took {latency:?}"
+            );
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod claims;
+mod committed_results;
 mod harness;
 mod history;
 mod large_outcomes;
@@ -10,6 +11,7 @@ mod node;
 mod random_faults;
 mod replica_loss;
 mod scenario;
+mod search;
 mod stale_disks;
 mod unknown_attempts;
 mod worker_failures;

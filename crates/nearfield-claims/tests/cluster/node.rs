@@ -84,6 +84,8 @@ pub struct Node {
     pub is_paused: bool,
     pub is_isolated: bool,
     pub is_sync_stalled: bool,
+    /// If set, syncs complete only at multiples of this many milliseconds.
+    pub sync_interval_ms: Option<u64>,
 }
 
 impl Node {

@@ -159,7 +159,7 @@ impl<S: Storage> Engine<S> {
         key: Key,
         record: Arc<OutcomeRecord>,
     ) -> StorageResult<bool> {
-        if self.maintenance.has_expired(self.now, record.header) {
+        if self.replica.lifetimes.has_ended(&record) {
             return Ok(false);
         }
         self.counters.outcomes_copied += 1;

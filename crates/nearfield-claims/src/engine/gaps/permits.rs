@@ -17,6 +17,8 @@ struct Permit {
     /// The number of the latest report.
     number: u64,
     expiry: Time,
+    /// When an operation last asked for the permit. Those of a slow replica ask all the time.
+    request_time: Time,
     report: Option<PendingReport>,
 }
 
@@ -66,8 +68,10 @@ impl Permits {
             gap,
             number: 0,
             expiry: Time::ZERO,
+            request_time: now,
             report: None,
         });
+        permit.request_time = now;
         if now + GAP_REPORT_VALIDITY / 2 < permit.expiry {
             return;
         }
@@ -126,10 +130,11 @@ impl Permits {
     }
 
     /// Gives up the permits for replicas that answer again, so that they can close their gaps.
-    pub fn end_unneeded_permits(&mut self, topology: &Topology, links: &mut Links) {
+    pub fn end_unneeded_permits(&mut self, now: Time, topology: &Topology, links: &mut Links) {
         self.permits.retain(|(replica, _), permit| {
             let is_needed = permit.report.is_some()
                 || links.is_suspected(replica.node)
+                || now < permit.request_time + TIMER_GRANULARITY
                 || topology.is_evicted(*replica);
             if !is_needed {
                 links.send(replica.node, permit.create_message(GapMessage::Ended));

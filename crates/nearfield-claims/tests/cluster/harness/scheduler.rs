@@ -148,6 +148,10 @@ impl Cluster {
         if let Some(id) = engine
             .get_storage()
             .get_pending_sync()
+            .filter(|_| {
+                node.sync_interval_ms
+                    .is_none_or(|interval| now.as_millis().is_multiple_of(interval))
+            })
             .filter(|_| !node.is_sync_stalled && !is_delayed())
         {
             engine.get_storage_mut().complete_sync(id);

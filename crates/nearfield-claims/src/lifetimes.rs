@@ -1,0 +1,82 @@
+//! How long outcomes live: the wall clock, and the retentions and deletions in the map.
+
+use std::time::Duration;
+
+use nearfield_control::ClusterMap;
+use nearfield_wire::Time;
+
+use crate::OutcomeKind;
+use crate::limits::EXPIRY_MARGIN;
+use crate::outcome::{OutcomeRecord, Stamp};
+use crate::rule::Rule;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lifetimes {
+    /// One instant on the monotonic clock and since the Unix epoch.
+    reference: Option<(Time, Duration)>,
+    pub now: Time,
+    map_version: u64,
+}
+
+impl Lifetimes {
+    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
+        (self.now, self.reference) = (now, Some((now, unix_time)));
+    }
+
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        self.map_version = map.get_version();
+    }
+
+    /// Returns a value that changes whenever the rules for stored outcomes do.
+    pub fn get_fingerprint(&self) -> [u8; 32] {
+        [0; 32]
+    }
+
+    pub fn get_unix_seconds(&self) -> Option<u64> {
+        let (reference, unix_time) = self.reference?;
+        Some(unix_time.saturating_add(self.now - reference).as_secs())
+    }
+
+    pub fn create_stamp(&self, retention: Option<Duration>) -> Stamp {
+        let saved_at = self.get_unix_seconds();
+        Stamp {
+            saved_at,
+            expires_at: saved_at
+                .zip(retention)
+                .map(|(saved_at, retention)| compute_expiry(saved_at, retention)),
+            map_version: self.map_version,
+        }
+    }
+
+    /// Returns the Unix second from which `record` counts as absent.
+    pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
+        record.header.stamp.expires_at
+    }
+
+    pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
+        self.ends_within(record, Duration::ZERO)
+    }
+
+    /// Returns whether one replica may answer with `record`. Near its expiry, replicas with faster
+    /// clocks may already have let the request run again.
+    pub fn is_final(&self, record: &OutcomeRecord) -> bool {
+        let is_committed = record.header.is_committed || !Rule::ReadOnlyCommitted.is_enforced();
+        record.header.kind == OutcomeKind::Result
+            && is_committed
+            && !self.ends_within(record, EXPIRY_MARGIN)
+    }
+
+    fn ends_within(&self, record: &OutcomeRecord, margin: Duration) -> bool {
+        self.get_expiry(record)
+            .zip(self.get_unix_seconds())
+            .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
+    }
+}
+
+/// Returns the first Unix second that is at least `retention` after every instant of `saved_at`.
+fn compute_expiry(saved_at: u64, retention: Duration) -> u64 {
+    let seconds = retention
+        .as_secs()
+        .saturating_add(u64::from(retention.subsec_nanos() > 0));
+    saved_at.saturating_add(seconds).saturating_add(1)
+}

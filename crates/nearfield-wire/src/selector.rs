@@ -1,0 +1,77 @@
+//! The set of saved outcomes that an operator's command applies to.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SHARD_COUNT;
+use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
+
+/// Selects the outcomes of one function that satisfy every condition. Times are Unix seconds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selector {
+    pub function: FunctionName,
+    pub version: Option<String>,
+    pub params_sha256: Option<Sha256Digest>,
+    /// The shard of those parameters, if it is known. It only shortens a search.
+    pub shard: Option<Shard>,
+    pub saved_since: Option<u64>,
+    pub saved_before: Option<u64>,
+    /// Whether the outcomes of release 0.3.0, which have no time, satisfy the conditions on it.
+    pub includes_undated: bool,
+}
+
+impl Selector {
+    /// Selects every outcome of `function`.
+    pub fn new(function: FunctionName) -> Self {
+        Self {
+            function,
+            version: None,
+            params_sha256: None,
+            shard: None,
+            saved_since: None,
+            saved_before: None,
+            includes_undated: false,
+        }
+    }
+
+    pub fn get_shards(&self) -> Range<Shard> {
+        let shard = self.shard.filter(|shard| usize::from(*shard) < SHARD_COUNT);
+        shard.map_or(0..SHARD_COUNT as Shard, |shard| shard..shard + 1)
+    }
+
+    pub fn matches(&self, identity: IdentityRef, saved_at: Option<u64>) -> bool {
+        let matches_time = match saved_at {
+            Some(time) => self.get_times().contains(&time),
+            None => self.matches_undated(),
+        };
+        matches_time
+            && identity.function == self.function.as_bytes()
+            && self
+                .version
+                .as_ref()
+                .is_none_or(|version| version.as_bytes() == identity.version)
+            && self
+                .params_sha256
+                .is_none_or(|digest| digest == identity.compute_params_sha256())
+    }
+
+    /// Returns whether every outcome that `other` selects is selected by this one.
+    pub fn covers(&self, other: &Self) -> bool {
+        let (times, other_times) = (self.get_times(), other.get_times());
+        self.function == other.function
+            && (self.version.is_none() || self.version == other.version)
+            && (self.params_sha256.is_none() || self.params_sha256 == other.params_sha256)
+            && times.start <= other_times.start
+            && other_times.end <= times.end
+            && (self.matches_undated() || !other.matches_undated())
+    }
+
+    fn get_times(&self) -> Range<u64> {
+        self.saved_since.unwrap_or(0)..self.saved_before.unwrap_or(u64::MAX)
+    }
+
+    fn matches_undated(&self) -> bool {
+        self.includes_undated || self.saved_since.or(self.saved_before).is_none()
+    }
+}
