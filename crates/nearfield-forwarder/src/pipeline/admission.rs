@@ -22,7 +22,7 @@ use crate::table::demand::DEMAND_FLAGS;
 use crate::table::entry::Scope;
 use crate::table::face::Face;
 use crate::table::target::Target;
-use crate::table::waiter::{NameDigest, Waiter};
+use crate::table::waiter::{NameDigest, Requester, Waiter};
 use crate::{CallOptions, Observer};
 
 impl<O: Observer> Forwarder<O> {
@@ -226,8 +226,8 @@ impl<O: Observer> Forwarder<O> {
             let message = "the device's credential does not allow priority high";
             return Err((ErrorCode::Forbidden, message.into()));
         }
-        match (self.fib.find_route(function), options.version) {
-            (Some(route), None) => Ok(route.active.clone()),
+        match (self.fib.find_function(function), options.version) {
+            (Some(entry), None) => Ok(entry.active.clone()),
             (Some(_), Some(version)) => self
                 .fib
                 .find_deployed_target(function, version)
@@ -278,15 +278,7 @@ impl<O: Observer> Forwarder<O> {
                 out,
             );
         } else {
-            self.look_up_request(
-                now,
-                arrival,
-                Request {
-                    target,
-                    params: &params,
-                },
-                out,
-            );
+            self.select_version(now, arrival, target, &params, out);
         }
     }
 
@@ -307,15 +299,27 @@ impl<O: Observer> Forwarder<O> {
             length: params.len() as u32,
         };
         arrival.uploads.push((sha256, params));
-        self.look_up_request(
-            now,
-            arrival,
-            Request {
-                target,
-                params: &reference.encode(),
-            },
-            out,
-        );
+        self.select_version(now, arrival, target, &reference.encode(), out);
+    }
+
+    /// Moves a request that names no version to the canary, if `params` fall in its share.
+    #[inline]
+    fn select_version(
+        &mut self,
+        now: Time,
+        mut arrival: Arrival,
+        target: &Rc<Target>,
+        params: &[u8],
+        out: &mut impl Outbox,
+    ) {
+        let canary = (self.fib.find_function(target.function.as_bytes()))
+            .filter(|_| arrival.waiter.requester == Requester::Device)
+            .map(|entry| entry.select_target(params))
+            .filter(|selected| !Rc::ptr_eq(selected, target))
+            .cloned();
+        arrival.short_hash = arrival.short_hash.filter(|_| canary.is_none());
+        let target = canary.as_ref().unwrap_or(target);
+        self.look_up_request(now, arrival, Request { target, params }, out);
     }
 }
 
@@ -328,6 +332,9 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
         .set(InterestFlags::MAY_CANCEL_RUNNING, may_cancel_running);
     waiter.flags.set(InterestFlags::CHILD, peer.is_worker);
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
+    if options.version.is_some() {
+        waiter.requester = Requester::DeviceWithVersion;
+    }
     (waiter.method, waiter.priority) = (options.method, options.priority);
     waiter
 }

@@ -16,6 +16,7 @@ use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
 use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
+use crate::table::waiter::Requester;
 
 /// A result is cached for this fraction of its retention, so that a chain of three caches outlasts
 /// the stored copy only briefly.
@@ -197,7 +198,7 @@ impl<O: Observer> Forwarder<O> {
             && !entry.is_invalidated()
         {
             let route = self.fib.get_route(&entry.target);
-            let retention = route.and_then(|route| route.description.retention);
+            let retention = route.and_then(|route| route.retention);
             let expiry =
                 retention.map_or(Time::MAX, |retention| now + retention / RETENTION_DIVISOR);
             self.content_store.insert(
@@ -229,8 +230,11 @@ impl<O: Observer> Forwarder<O> {
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
-            if let Some(target) = &self.fib.find_successor(&entry.target, waiter.arrived_at)
-                && waiter.face.is_device()
+            if let Some(target) =
+                &self
+                    .fib
+                    .find_successor(&entry.target, &entry.params, waiter.arrived_at)
+                && waiter.requester == Requester::Device
             {
                 let arrival = Arrival {
                     waiter,

@@ -25,10 +25,10 @@ impl<O: Observer> Forwarder<O> {
     /// Clears the results that were cached under a longer retention than `announcement` sets.
     pub(super) fn apply_retention_changes(&mut self, announcement: &Announcement) {
         for announced in &announcement.functions {
-            if let Some(route) = self.fib.find_route(announced.function.as_bytes())
-                && announced.epoch >= route.description.epoch
+            if let Some(entry) = self.fib.find_function(announced.function.as_bytes())
+                && announced.epoch >= entry.description.epoch
                 && announced.retention.is_some_and(|retention| {
-                    retention < route.description.retention.unwrap_or(Duration::MAX)
+                    retention < entry.description.retention.unwrap_or(Duration::MAX)
                 })
             {
                 self.clear_cached_results(&announced.function);

@@ -44,7 +44,7 @@ impl<O: Observer> Forwarder<O> {
         (code, message): Refusal,
     ) -> Failure {
         let failure = self.replier.create_failure(code, message);
-        let target = self.fib.find_route(function).map(|route| &*route.active);
+        let target = self.fib.find_function(function).map(|entry| &*entry.active);
         self.replier
             .record_refusal(now, face, function, target, &failure);
         failure

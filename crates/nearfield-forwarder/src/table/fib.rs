@@ -9,37 +9,18 @@ use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE};
 use nearfield_wire::{FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
-use super::latency::RouteLatency;
 use super::next_hop::{Health, HopIndex, Locality, NextHop};
+pub use super::route::Route;
+use super::route::{FunctionEntry, find_cost};
 use super::target::Target;
-
-/// The next hops of one function.
-#[derive(Debug)]
-pub struct Route {
-    /// The announced description with the highest epoch. Its cost is unused.
-    pub description: FunctionRoute,
-    pub active: Rc<Target>,
-    /// The cost through each next hop, by hop index.
-    costs: Vec<Option<u8>>,
-    /// Whether any next hop lists the function, with or without a cost.
-    is_listed: bool,
-    is_listed_directly: bool,
-    latency: RouteLatency,
-}
-
-impl Route {
-    #[inline]
-    pub fn get_cost(&self, hop: HopIndex) -> Option<u8> {
-        *self.costs.get(hop.0 as usize)?
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Fib {
     hops: Vec<Option<NextHop>>,
     /// Routes are never removed, because pending entries refer to them by index.
     routes: Vec<Route>,
-    route_indexes: HashMap<FunctionName, usize>,
+    functions: Vec<FunctionEntry>,
+    function_indexes: HashMap<FunctionName, usize>,
     /// The same keys as text, so that an HTTP call parses no name.
     names: HashMap<String, FunctionName>,
     /// The next hops that replicate each shard. Empty on an edge router.
@@ -110,10 +91,10 @@ impl Fib {
             .map_or_else(|| text.parse(), |name| Ok(name.clone()))
     }
 
-    /// Finds the route of a function that some next hop lists.
+    /// Finds a function that some next hop lists.
     #[inline]
-    pub fn find_route(&self, function: &[u8]) -> Option<&Route> {
-        Some(&self.routes[*self.route_indexes.get(function)?]).filter(|route| route.is_listed)
+    pub fn find_function(&self, function: &[u8]) -> Option<&FunctionEntry> {
+        Some(&self.functions[*self.function_indexes.get(function)?]).filter(|entry| entry.is_listed)
     }
 
     #[inline]
@@ -124,15 +105,22 @@ impl Fib {
     /// Returns the target that replaces `target` for a device's request from `arrived_at`. There is
     /// one if the edge router then knew no version, or was out of contact during an activation.
     #[inline]
-    pub fn find_successor(&self, target: &Target, arrived_at: Time) -> Option<Rc<Target>> {
-        let route = match self.get_route(target) {
-            Some(route) => (arrived_at > target.superseded_at.get()).then_some(route),
-            None => self.find_route(target.function.as_bytes()),
-        };
-        Some(route?.active.clone())
+    pub fn find_successor(
+        &self,
+        target: &Target,
+        params: &[u8],
+        arrived_at: Time,
+    ) -> Option<Rc<Target>> {
+        if target.has_version() && arrived_at <= target.superseded_at.get() {
+            return None;
+        }
+        let successor = self
+            .find_function(target.function.as_bytes())?
+            .select_target(params);
+        (successor.version != target.version).then(|| successor.clone())
     }
 
-    /// Whether some function is not reachable through `hop`.
+    /// Whether some version is not reachable through `hop`.
     pub fn lacks_route(&self, hop: HopIndex) -> bool {
         self.routes
             .iter()
@@ -142,25 +130,32 @@ impl Fib {
     /// Returns the target for any `version` of a function that is or was listed.
     #[inline]
     pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
-        let route_index = *self.route_indexes.get(function)?;
-        let route = &self.routes[route_index];
-        if route.active.version.as_bytes() == version {
-            return Some(route.active.clone());
+        let entry = &self.functions[*self.function_indexes.get(function)?];
+        if let Some(route) = entry.find_route(&self.routes, version) {
+            return Some(route.target.clone());
         }
-        Some(Target::new(
+        let Target {
+            function,
+            class,
             route_index,
-            &route.description,
+            ..
+        } = &*entry.active;
+        Some(Target::new(
+            (*route_index)?,
+            function,
             str::from_utf8(version).ok()?,
+            *class,
         ))
     }
 
-    /// Returns the target of a request that names `version`. No activation supersedes it.
+    /// Returns the target of a request that names `version`.
     pub fn find_deployed_target(&self, function: &[u8], version: &str) -> Option<Rc<Target>> {
-        let route_index = *self.route_indexes.get(function)?;
-        let description = &self.routes[route_index].description;
+        let description = &self.find_function(function)?.description;
         let mut other_versions = description.other_versions.iter();
-        (description.version == version || other_versions.any(|other| other.version == version))
-            .then(|| Target::new(route_index, description, version))
+        let is_deployed =
+            description.version == version || other_versions.any(|other| other.version == version);
+        self.find_target(function, version.as_bytes())
+            .filter(|_| is_deployed)
     }
 
     #[inline]
@@ -171,7 +166,7 @@ impl Fib {
     }
 
     pub fn has_functions(&self) -> bool {
-        self.routes.iter().any(|route| route.is_listed)
+        self.functions.iter().any(|entry| entry.is_listed)
     }
 
     /// Lists the functions with the cost through this router. With `is_direct_only`, routes through
@@ -181,22 +176,22 @@ impl Fib {
             self.iter_hops()
                 .filter(|(_, hop)| !is_direct_only || hop.locality == Locality::Direct)
         };
-        self.routes
-            .iter()
-            .filter(|route| {
-                if is_direct_only {
-                    route.is_listed_directly
-                } else {
-                    route.is_listed
-                }
-            })
-            .map(|route| FunctionRoute {
-                cost: hops()
-                    .filter_map(|(index, _)| route.get_cost(index))
-                    .min()
-                    .map(|cost| cost.saturating_add(1)),
-                ..route.description.clone()
-            })
+        let describe_function = |entry: &FunctionEntry| {
+            let find_cost = |version: &str| {
+                let route = entry.find_route(&self.routes, version.as_bytes())?;
+                let costs = hops().filter_map(|(index, _)| route.get_cost(index));
+                Some(costs.min()?.saturating_add(1))
+            };
+            let mut description = entry.description.clone();
+            description.cost = find_cost(&description.version);
+            for other in &mut description.other_versions {
+                other.cost = find_cost(&other.version);
+            }
+            description
+        };
+        (self.functions.iter())
+            .filter(|entry| entry.is_listed_directly || entry.is_listed && !is_direct_only)
+            .map(describe_function)
             .collect()
     }
 
@@ -259,20 +254,30 @@ impl Fib {
     }
 
     fn rebuild(&mut self) {
-        for route in &mut self.routes {
-            route.costs.clear();
-            (route.is_listed, route.is_listed_directly) = (false, false);
+        for entry in &mut self.functions {
+            (entry.is_listed, entry.is_listed_directly) = (false, false);
         }
         let hops = std::mem::take(&mut self.hops);
-        for (hop_index, hop) in iter_hops(&hops) {
-            for description in &hop.announcement.functions {
-                if !(1..=MAX_VERSION_BYTES).contains(&description.version.len()) {
-                    continue;
-                }
-                let route = self.merge_description(description);
-                route.is_listed_directly |= hop.locality == Locality::Direct;
-                route.costs.resize(hops.len(), None);
-                route.costs[hop_index.0 as usize] = description.cost;
+        let descriptions = iter_hops(&hops).flat_map(|(index, hop)| {
+            (hop.announcement.functions.iter())
+                .filter(|description| (1..=MAX_VERSION_BYTES).contains(&description.version.len()))
+                .map(move |description| (index, hop.locality, description))
+        });
+        let merged = Vec::from_iter(descriptions.map(|(hop, locality, description)| {
+            (
+                hop,
+                description,
+                self.merge_description(description, locality),
+            )
+        }));
+        for route in &mut self.routes {
+            route.costs.clear();
+            route.costs.resize(hops.len(), None);
+        }
+        for (hop, description, function_index) in merged {
+            for index in &self.functions[function_index].route_indexes {
+                let route = &mut self.routes[*index];
+                route.costs[hop.0 as usize] = find_cost(description, &route.target.version);
             }
         }
         self.hops = hops;
@@ -280,42 +285,26 @@ impl Fib {
 
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last
     /// next hop, because the first node to return may have missed an activation.
-    fn merge_description(&mut self, description: &FunctionRoute) -> &mut Route {
-        let index = *self
-            .route_indexes
-            .entry(description.function.clone())
-            .or_insert(self.routes.len());
-        let create_target = || Target::new(index, description, &description.version);
-        if index == self.routes.len() {
-            self.names.insert(
-                description.function.to_string(),
-                description.function.clone(),
+    fn merge_description(&mut self, description: &FunctionRoute, locality: Locality) -> usize {
+        let function = &description.function;
+        let index =
+            *(self.function_indexes.entry(function.clone())).or_insert(self.functions.len());
+        if index == self.functions.len() {
+            self.names.insert(function.to_string(), function.clone());
+            self.functions
+                .push(FunctionEntry::new(description, &mut self.routes));
+        }
+        let entry = &mut self.functions[index];
+        entry.is_listed = true;
+        entry.is_listed_directly |= locality == Locality::Direct;
+        if description.epoch >= entry.description.epoch {
+            entry.set_description(
+                description,
+                &mut self.routes,
+                self.confirmed_at + VERSION_LEASE,
             );
-            self.routes.push(Route {
-                description: description.clone(),
-                active: create_target(),
-                costs: Vec::new(),
-                is_listed: false,
-                is_listed_directly: false,
-                latency: RouteLatency::default(),
-            });
         }
-        let route = &mut self.routes[index];
-        route.is_listed = true;
-        if description.epoch >= route.description.epoch {
-            let is_new_version = description.version != route.description.version;
-            if is_new_version {
-                route
-                    .active
-                    .superseded_at
-                    .set(self.confirmed_at + VERSION_LEASE);
-            }
-            if is_new_version || description.class != route.description.class {
-                route.active = create_target();
-            }
-            route.description = description.clone();
-        }
-        route
+        index
     }
 }
 

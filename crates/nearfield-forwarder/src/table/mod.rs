@@ -11,6 +11,7 @@ mod lists;
 pub mod next_hop;
 pub mod pit;
 mod prefetch;
+mod route;
 mod slots;
 pub mod target;
 mod timer_wheel;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use nearfield_wire::link::{FunctionClass, FunctionRoute};
+use nearfield_wire::link::FunctionClass;
 use nearfield_wire::{FunctionName, IdentityRef, Time};
 
 /// One version of one function, shared by its PIT entries.
@@ -13,20 +13,25 @@ pub struct Target {
     pub function_text: String,
     pub version: Rc<str>,
     pub class: FunctionClass,
-    /// Once another version is active: the time after which its activation may have been reported
-    /// as complete.
+    /// Once the requests are divided among the versions differently: the time after which that
+    /// activation may have been reported as complete.
     pub superseded_at: Cell<Time>,
     /// `None` for a target without a version.
     pub(super) route_index: Option<usize>,
 }
 
 impl Target {
-    pub(super) fn new(route_index: usize, route: &FunctionRoute, version: &str) -> Rc<Self> {
+    pub(super) fn new(
+        route_index: usize,
+        function: &FunctionName,
+        version: &str,
+        class: FunctionClass,
+    ) -> Rc<Self> {
         Rc::new(Self {
-            function: route.function.clone(),
-            function_text: route.function.to_string(),
+            function: function.clone(),
+            function_text: function.to_string(),
             version: version.into(),
-            class: route.class,
+            class,
             superseded_at: Cell::new(Time::MAX),
             route_index: Some(route_index),
         })

@@ -25,6 +25,15 @@ pub enum NameDigest {
     Absent,
 }
 
+/// Who sent a request, which decides who chooses its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requester {
+    Router,
+    /// This router chooses the version, and chooses again after an activation that it had missed.
+    Device,
+    DeviceWithVersion,
+}
+
 /// Not `Clone`: sending the reply consumes it.
 #[derive(Debug)]
 #[must_use = "every waiter gets a reply"]
@@ -34,7 +43,7 @@ pub struct Waiter {
     pub arrived_at: Time,
     /// When a device gets `deadline-exceeded`. A router's waiter outlives it.
     pub deadline: Time,
-    is_device: bool,
+    pub requester: Requester,
     pub method: Method,
     pub priority: Priority,
     pub caller: u64,
@@ -62,7 +71,11 @@ impl Waiter {
             Err(_) => ([0; 8], Some(Box::new(pad_token(token)))),
         };
         Self {
-            is_device: face.is_device(),
+            requester: if face.is_device() {
+                Requester::Device
+            } else {
+                Requester::Router
+            },
             caller: face.caller,
             method: Method::Call,
             priority: Priority::Normal,
@@ -89,7 +102,7 @@ impl Waiter {
     /// Returns when to send `deadline-exceeded`.
     #[inline]
     pub fn get_expiry(&self) -> Time {
-        if self.is_device {
+        if self.requester != Requester::Router {
             self.deadline
         } else {
             Time::MAX

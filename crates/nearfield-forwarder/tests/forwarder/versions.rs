@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nearfield_wire::ErrorCode;
-use nearfield_wire::link::VERSION_LEASE;
+use nearfield_wire::link::{Announcement, FunctionClass, VERSION_LEASE, VersionRoute};
+use nearfield_wire::{ErrorCode, compute_sha256};
 
 use crate::network::Network;
 use crate::peers::*;
@@ -139,4 +139,53 @@ fn cleared_results_are_neither_cached_nor_merged() {
             },
         );
     }
+}
+
+/// Announces version 1 as active, and version 2 with `share_ppm`. The sender runs only `own_version`.
+fn announce_canary(share_ppm: u32, epoch: u64, own_version: &str) -> Announcement {
+    let mut announcement = create_announcement("1", epoch);
+    announcement.functions[0].cost = (own_version == "1").then_some(0);
+    announcement.functions[0].other_versions.push(VersionRoute {
+        version: "2".into(),
+        class: FunctionClass::Short,
+        cost: (own_version == "2").then_some(0),
+        share_ppm,
+    });
+    announcement
+}
+
+#[test]
+fn a_canary_gets_the_digests_below_its_share_on_the_nodes_that_run_it() {
+    let (mut network, zone) = create_zone(1, 2);
+    for (epoch, share_ppm, first_canary_miss) in [(2, 250_000, 64), (3, 500_000, 128), (4, 0, 0)] {
+        for (node, own_version) in zone.computes.iter().zip(["1", "2"]) {
+            network.send_announcement(*node, announce_canary(share_ppm, epoch, own_version));
+        }
+        for id in (0..60).map(|index| 100 * epoch as usize + index) {
+            let job = network.start_job(&zone, &Call::new(id));
+            let is_canary = compute_sha256(&encode_params(id))[0] < first_canary_miss;
+            assert_eq!(
+                job.identity.as_ref().version,
+                if is_canary { b"2" } else { b"1" }
+            );
+            assert_eq!(job.node, zone.computes[usize::from(is_canary)]);
+            network.send_result(&job);
+            network.assert_result(zone.devices[0], id);
+        }
+    }
+}
+
+#[test]
+fn a_named_version_survives_a_switch_that_the_edge_missed() {
+    let (mut network, mut zone) = create_zone(1, 1);
+    network.remove_forwarder(zone.routers[0]);
+    zone.computes = zone.routers.clone();
+    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    let mut call = Call::new(1);
+    call.options.version = b"1";
+    let job = network.start_job(&zone, &call);
+    network.send_announcement(zone.routers[0], create_announcement("2", 2));
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
 }

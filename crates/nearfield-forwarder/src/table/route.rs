@@ -1,0 +1,175 @@
+//! The FIB's entry for one function, and its route to each version.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use nearfield_wire::link::{FunctionClass, FunctionRoute};
+use nearfield_wire::{IdentityRef, Time};
+
+use super::latency::RouteLatency;
+use super::next_hop::HopIndex;
+use super::target::Target;
+
+const FULL_SHARE_PPM: u64 = 1_000_000;
+
+/// The next hops of one version of a function.
+#[derive(Debug)]
+pub struct Route {
+    /// How long compute nodes retain a result, if an operator limits it.
+    pub retention: Option<Duration>,
+    pub(super) target: Rc<Target>,
+    /// The cost through each next hop, by hop index.
+    pub(super) costs: Vec<Option<u8>>,
+    pub(super) latency: RouteLatency,
+}
+
+impl Route {
+    #[inline]
+    pub fn get_cost(&self, hop: HopIndex) -> Option<u8> {
+        *self.costs.get(hop.0 as usize)?
+    }
+}
+
+#[derive(Debug)]
+pub struct FunctionEntry {
+    /// The announced description with the highest epoch. Its costs are unused.
+    pub description: FunctionRoute,
+    pub active: Rc<Target>,
+    /// The version that gets a share of the requests, and that share in parts per million.
+    canary: Option<(Rc<Target>, u32)>,
+    /// The route of every version that was ever listed.
+    pub(super) route_indexes: Vec<usize>,
+    /// Whether any next hop lists the function, with or without a cost.
+    pub(super) is_listed: bool,
+    pub(super) is_listed_directly: bool,
+}
+
+fn find_canary(description: &FunctionRoute) -> Option<(&str, u32)> {
+    let canary = description
+        .other_versions
+        .iter()
+        .find(|other| other.share_ppm > 0)?;
+    Some((&canary.version, canary.share_ppm))
+}
+
+/// Returns the cost of `version` in a next hop's `description`. A hop that does not list it has
+/// missed its deployment or seen its retirement, and can still answer from storage.
+pub(super) fn find_cost(description: &FunctionRoute, version: &str) -> Option<u8> {
+    let other = description
+        .other_versions
+        .iter()
+        .find(|other| other.version == version);
+    other.map_or(description.cost, |other| other.cost)
+}
+
+impl FunctionEntry {
+    pub(super) fn new(description: &FunctionRoute, routes: &mut Vec<Route>) -> Self {
+        let mut entry = Self {
+            description: description.clone(),
+            active: Target::without_version(description.function.clone()),
+            canary: None,
+            route_indexes: Vec::new(),
+            is_listed: false,
+            is_listed_directly: false,
+        };
+        entry.update_routes(routes);
+        entry
+    }
+
+    /// Adopts `description`. If it divides the requests differently, the targets that have had them
+    /// are superseded at `superseded_at`.
+    pub(super) fn set_description(
+        &mut self,
+        description: &FunctionRoute,
+        routes: &mut Vec<Route>,
+        superseded_at: Time,
+    ) {
+        if self.description == *description {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.description, description.clone());
+        if (&previous.version, find_canary(&previous))
+            != (&description.version, find_canary(description))
+        {
+            for target in self
+                .canary
+                .iter()
+                .map(|canary| &canary.0)
+                .chain([&self.active])
+            {
+                target.superseded_at.set(superseded_at);
+            }
+        }
+        self.update_routes(routes);
+    }
+
+    /// Returns the target of a request that names no version. The choice depends only on the
+    /// canonical `params`, so identical requests merge on every router.
+    #[inline]
+    pub fn select_target(&self, params: &[u8]) -> &Rc<Target> {
+        match &self.canary {
+            Some((canary, share_ppm)) if is_in_share(canary.to_identity(params), *share_ppm) => {
+                canary
+            }
+            _ => &self.active,
+        }
+    }
+
+    pub(super) fn find_route<'a>(&self, routes: &'a [Route], version: &[u8]) -> Option<&'a Route> {
+        let mut routes = self.route_indexes.iter().rev().map(|index| &routes[*index]);
+        routes.find(|route| route.target.version.as_bytes() == version)
+    }
+
+    fn update_routes(&mut self, routes: &mut Vec<Route>) {
+        let FunctionRoute {
+            version,
+            class,
+            other_versions,
+            ..
+        } = self.description.clone();
+        self.active = self.update_route(routes, &version, class);
+        self.canary = None;
+        for other in other_versions {
+            let target = self.update_route(routes, &other.version, other.class);
+            if other.share_ppm > 0 {
+                self.canary.get_or_insert((target, other.share_ppm));
+            }
+        }
+    }
+
+    /// Returns a target for `version` that is not superseded.
+    fn update_route(
+        &mut self,
+        routes: &mut Vec<Route>,
+        version: &str,
+        class: FunctionClass,
+    ) -> Rc<Target> {
+        let existing = self.find_route(routes, version.as_bytes());
+        let index = existing
+            .and_then(|route| route.target.route_index)
+            .unwrap_or(routes.len());
+        let create_target = || Target::new(index, &self.description.function, version, class);
+        if index == routes.len() {
+            let (target, latency) = (create_target(), RouteLatency::default());
+            routes.push(Route {
+                retention: None,
+                target,
+                costs: Vec::new(),
+                latency,
+            });
+            self.route_indexes.push(index);
+        }
+        let route = &mut routes[index];
+        if route.target.class != class || route.target.superseded_at.get() != Time::MAX {
+            route.target = create_target();
+        }
+        route.retention = self.description.retention;
+        route.target.clone()
+    }
+}
+
+/// Compares the first 32 bits of `params_sha256`, as a fraction, with the share.
+fn is_in_share(identity: IdentityRef<'_>, share_ppm: u32) -> bool {
+    let [a, b, c, d, ..] = identity.compute_params_sha256();
+    (u64::from(u32::from_be_bytes([a, b, c, d])) * FULL_SHARE_PPM) >> 32 < u64::from(share_ppm)
+}
