@@ -8,6 +8,7 @@ use std::time::Duration;
 use nearfield_config::ClusterArguments;
 use serde::{Deserialize, Serialize};
 
+use crate::images::ImageShape;
 use crate::schedule::synthetic::{LONGEST_PLAN, Workload, WorkloadName};
 
 pub const DEFAULT_DEVICE_COUNT: u32 = 500;
@@ -38,6 +39,8 @@ pub struct BenchArguments {
     /// Runtime of the longest stack plan; 0s omits plans [default: 3 times the duration, at most 90s]
     #[arg(long, value_name = "DURATION", value_parser = parse_plan_runtime)]
     pub longest_plan: Option<Duration>,
+    #[command(flatten)]
+    pub image_shape: ImageShape,
     /// Write every request, execution and process exit as JSON Lines
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -73,6 +76,7 @@ impl BenchArguments {
             seed: self.seed.unwrap_or_else(|| rand::random::<u64>() >> 11),
             rate: self.rate.get(),
             duration: self.duration,
+            image_shape: self.image_shape,
             longest_plan: self
                 .longest_plan
                 .unwrap_or(self.duration.saturating_mul(3).min(LONGEST_PLAN)),

@@ -11,6 +11,8 @@ mod clock;
 mod coordinator;
 mod executions;
 mod host;
+mod image_worker;
+mod images;
 mod load;
 mod recording;
 mod report;
@@ -37,12 +39,16 @@ pub enum Command {
     /// One load process of `bench`
     #[command(hide = true, name = load::COMMAND_NAME)]
     BenchLoad,
+    /// The worker that `bench --workload port-images` calls
+    #[command(hide = true, name = image_worker::COMMAND_NAME)]
+    BenchWorker,
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Bench(arguments) => run_bench(&arguments),
+            Self::BenchWorker => image_worker::run_worker().map(|()| ExitCode::SUCCESS),
             Self::BenchLoad => load::run_load_process().map(|()| ExitCode::SUCCESS),
         }
     }

@@ -9,10 +9,24 @@ use nearfield_local::FaultAction;
 use nearfield_wire::FunctionName;
 use serde::{Deserialize, Serialize};
 
+use crate::images::ImageShape;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
     Workload(synthetic::Workload),
     Trace(PathBuf),
+}
+
+impl Source {
+    /// Returns `None` unless the requests carry generated images.
+    pub fn get_image_shape(&self) -> Option<ImageShape> {
+        match self {
+            Self::Workload(workload) if workload.name == synthetic::WorkloadName::PortImages => {
+                Some(workload.image_shape)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// What the coordinator needs to know about a schedule.

@@ -1,4 +1,4 @@
-//! Generates inputs for the two stand-in functions, and inspects their results.
+//! Generates inputs for the stand-in functions, and inspects their results.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -13,15 +13,24 @@ use nearfield_wire::{FunctionName, compute_sha256};
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::images::read_container_number;
+
 pub const PLAN_RUNTIME_PER_CONTAINER: Duration = Duration::from_millis(3);
 const CHUNK_COUNT: usize = 4;
 /// The requests for the crops of one photograph differ in one byte, which tests for loose merging.
 const CROPS_PER_PHOTOGRAPH: u32 = 4;
 
-/// The OCR function, then the planner.
-pub static FUNCTIONS: LazyLock<[FunctionName; 2]> = LazyLock::new(|| {
-    [OCR_STAND_IN_NAME, STACK_PLAN_STAND_IN_NAME]
-        .map(|name| name.parse().expect("the name is valid"))
+pub const IMAGE_FUNCTION_NAME: &str = "/port/read-image";
+pub const IMAGE_FUNCTION_INDEX: usize = 2;
+
+/// The OCR function, the planner, and the function of the image request.
+pub static FUNCTIONS: LazyLock<[FunctionName; 3]> = LazyLock::new(|| {
+    [
+        OCR_STAND_IN_NAME,
+        STACK_PLAN_STAND_IN_NAME,
+        IMAGE_FUNCTION_NAME,
+    ]
+    .map(|name| name.parse().expect("the name is valid"))
 });
 
 /// A request that is ready to send.
@@ -29,8 +38,16 @@ pub static FUNCTIONS: LazyLock<[FunctionName; 2]> = LazyLock::new(|| {
 pub struct PreparedInput {
     pub request: Request,
     pub identity: IdentityId,
-    /// Present for a stack plan with a well-formed manifest.
-    pub containers: Option<ContainerSet>,
+    pub expected: Option<ExpectedAnswer>,
+}
+
+/// What the check of an answer needs beside the request's identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpectedAnswer {
+    /// The containers of a well-formed manifest.
+    Plan(ContainerSet),
+    /// The checksum of a generated image.
+    Image(u64),
 }
 
 /// An order-independent summary of the containers in a manifest or a plan.
@@ -82,11 +99,10 @@ impl PreparedInput {
         ))
     }
 
-    fn from_canonical(function: &FunctionName, index: usize, params: Vec<u8>) -> Self {
+    pub fn from_canonical(function: &FunctionName, index: usize, params: Vec<u8>) -> Self {
         let is_plan = *function == FUNCTIONS[1];
-        let containers = is_plan
-            .then(|| ContainerSet::from_manifest(&params))
-            .flatten();
+        let containers = is_plan.then(|| ContainerSet::from_manifest(&params));
+        let expected = containers.flatten().map(ExpectedAnswer::Plan);
         let request = Request::from_canonical(function.clone(), params.into());
         let identity = IdentityId {
             params_sha256: request.get_params_sha256(),
@@ -95,7 +111,7 @@ impl PreparedInput {
         Self {
             request,
             identity,
-            containers,
+            expected,
         }
     }
 }
@@ -185,7 +201,7 @@ struct Slot {
 /// Any other function's content is opaque, so only the identity on its Data packet is known.
 pub fn inspect_result(
     result: &CallResult,
-    manifest: Option<ContainerSet>,
+    expected: Option<ExpectedAnswer>,
     has_stand_ins: bool,
 ) -> Outcome {
     let mut record = ResultRecord {
@@ -195,12 +211,13 @@ pub fn inspect_result(
         content_hash: hash_bytes(&result.content),
         version_hash: hash_bytes(result.version.as_bytes()) as u32,
     };
-    if has_stand_ins && FUNCTIONS.contains(&result.function) {
+    let is_stand_in = has_stand_ins && FUNCTIONS[..IMAGE_FUNCTION_INDEX].contains(&result.function);
+    if is_stand_in || matches!(expected, Some(ExpectedAnswer::Image(_))) {
         let content = serde_json::from_slice::<StandInResult>(&result.content);
         record.is_answer_correct = content.is_ok_and(|content| {
             record.execution_id = hash_bytes(content.execution_id.as_bytes());
             hex::decode_to_slice(content.params_sha256, &mut record.params_sha256).is_ok()
-                && has_correct_answer(&content, result, manifest)
+                && has_correct_answer(&content, result, expected)
         });
     }
     Outcome::Result(record)
@@ -209,17 +226,20 @@ pub fn inspect_result(
 fn has_correct_answer(
     content: &StandInResult,
     result: &CallResult,
-    manifest: Option<ContainerSet>,
+    expected: Option<ExpectedAnswer>,
 ) -> bool {
-    if result.function == FUNCTIONS[0] {
-        return content.container_id == Some(&derive_container_number(&result.params_sha256));
+    match expected {
+        Some(ExpectedAnswer::Image(checksum)) => {
+            content.container_id == Some(&read_container_number(checksum))
+        }
+        Some(ExpectedAnswer::Plan(manifest)) => content.slots.as_ref().is_some_and(|slots| {
+            manifest == ContainerSet::from_ids(slots.iter().map(|slot| slot.id.as_str()))
+        }),
+        None => {
+            result.function == FUNCTIONS[0]
+                && content.container_id == Some(&derive_container_number(&result.params_sha256))
+        }
     }
-    content.slots.as_ref().is_some_and(|slots| {
-        manifest
-            == Some(ContainerSet::from_ids(
-                slots.iter().map(|slot| slot.id.as_str()),
-            ))
-    })
 }
 
 #[cfg(test)]
@@ -237,7 +257,7 @@ mod tests {
             version: "1".into(),
             params_sha256: input.identity.params_sha256,
         };
-        match inspect_result(&result, input.containers, true) {
+        match inspect_result(&result, input.expected, true) {
             Outcome::Result(record) => record,
             Outcome::Failure(code) => panic!("unexpected {code}"),
         }
@@ -270,6 +290,25 @@ mod tests {
             (true, [7; 32])
         );
         assert!(!inspect_content(&input, json!({"container_id": "CSQU3054383"})).is_answer_correct);
+    }
+
+    #[test]
+    fn detects_the_answer_for_another_image() {
+        let shape = crate::images::ImageShape {
+            chunk_count: 4.try_into().unwrap(),
+            chunk_bytes: 100,
+        };
+        let inputs = [0, 1].map(|image_index| shape.generate_input(7, image_index));
+        for (index, other) in inputs.iter().enumerate() {
+            let Some(ExpectedAnswer::Image(checksum)) = other.expected else {
+                panic!("an image has a checksum")
+            };
+            let content = json!({"container_id": read_container_number(checksum)});
+            assert_eq!(
+                inspect_content(&inputs[0], content).is_answer_correct,
+                index == 0
+            );
+        }
     }
 
     #[test]

@@ -126,3 +126,26 @@ fn a_second_execution_in_the_log_fails_the_run() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn port_images_run_in_workers_and_every_answer_matches_its_image() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let functions_path = directory.path().join("functions.toml");
+    let functions = include_str!("../../../benchmarks/port-images.toml");
+    let binary = json!(env!("CARGO_BIN_EXE_nearfield")).to_string();
+    fs::write(
+        &functions_path,
+        functions.replace(r#""nearfield""#, &binary),
+    )?;
+    let cluster = start_cluster(&[
+        "--secure",
+        &format!("--functions={}", functions_path.display()),
+    ])?;
+    let report = run_bench(
+        &cluster,
+        "--workload port-images --rate 100 --devices 20 --duration 2s --longest-plan 0s --seed 1",
+    )?;
+    assert_eq!(report["results"], 200, "{report}");
+    assert!(report["first_seen_latency_ms"]["/port/read-image"]["p50"].as_f64() >= Some(20.0));
+    Ok(())
+}

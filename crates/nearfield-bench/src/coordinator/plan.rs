@@ -18,6 +18,8 @@ use crate::topology::Topology;
 const MAX_DEVICES_PER_PROCESS: u64 = 5_000;
 /// At this rate, with a system call per request, a load process uses well under one core.
 const REQUESTS_PER_SECOND_PER_PROCESS: u64 = 10_000;
+/// The same for the image bytes that a load process encrypts.
+const IMAGE_BYTES_PER_SECOND_PER_PROCESS: u64 = 200_000_000;
 /// The peak memory per request, over the load processes and the coordinator.
 const MEMORY_BYTES_PER_REQUEST: u64 = 400;
 
@@ -39,6 +41,7 @@ impl RunPlan {
                     arguments.part.is_none() || arguments.seed.is_some(),
                     "--part needs --seed, so that every part generates the same workload"
                 );
+                arguments.image_shape.validate()?;
                 let workload = arguments.build_workload();
                 let summary = ScheduleSummary {
                     request_count: workload.get_request_count(),
@@ -124,8 +127,11 @@ impl RunPlan {
         let rate = self.estimate_request_count() / (self.summary.duration_us / 1_000_000).max(1);
         // Past a quarter of the cores, larger batches serve the rate better than more processes.
         let core_share = std::thread::available_parallelism()?.get() as u64 / 4;
+        let image_bytes =
+            (self.assignment.source.get_image_shape()).map_or(0, |shape| shape.get_image_bytes());
         let count_for_rate = rate
             .div_ceil(REQUESTS_PER_SECOND_PER_PROCESS + 1)
+            .max((rate * image_bytes).div_ceil(IMAGE_BYTES_PER_SECOND_PER_PROCESS))
             .min(core_share);
         let default_count = count_for_rate.max(device_count.div_ceil(devices_per_process));
         Ok(requested_count

@@ -10,7 +10,7 @@ use nearfield_wire::Time;
 
 use super::protocol::{Counters, StartTime};
 use crate::schedule::ScheduledRequest;
-use crate::stand_ins::{ContainerSet, PreparedInput, inspect_result};
+use crate::stand_ins::{ExpectedAnswer, PreparedInput, inspect_result};
 
 /// Results above this size are parsed and hashed on another thread.
 const MAX_INLINE_INSPECTION_BYTES: usize = 4096;
@@ -24,7 +24,7 @@ pub struct Recorder {
     /// Indexed by call ID.
     records: Vec<RequestRecord>,
     has_stand_ins: bool,
-    pending_plans: HashMap<u64, ContainerSet, foldhash::fast::RandomState>,
+    expected_answers: HashMap<u64, ExpectedAnswer, foldhash::fast::RandomState>,
     /// Per resent call, how many more replies its Interests allow.
     allowed_extra_replies: HashMap<u64, u32>,
     inspector: Option<Inspector>,
@@ -36,14 +36,15 @@ pub struct Recorder {
 
 /// The thread that inspects large results. Its queue has no bound, so that it never delays a send.
 struct Inspector {
-    results: Sender<(u64, CallResult, Option<ContainerSet>)>,
+    results: Sender<(u64, CallResult, Option<ExpectedAnswer>)>,
     thread: JoinHandle<Vec<(u64, Outcome)>>,
 }
 
 impl Inspector {
     fn spawn(has_stand_ins: bool) -> Self {
         let (results, receiver) = channel();
-        let inspect = move |(id, result, plan)| (id, inspect_result(&result, plan, has_stand_ins));
+        let inspect =
+            move |(id, result, expected)| (id, inspect_result(&result, expected, has_stand_ins));
         Self {
             results,
             thread: std::thread::spawn(move || receiver.iter().map(inspect).collect()),
@@ -69,7 +70,7 @@ impl Recorder {
             start: None,
             records,
             has_stand_ins,
-            pending_plans: HashMap::default(),
+            expected_answers: HashMap::default(),
             allowed_extra_replies: HashMap::new(),
             inspector: None,
             counters: Counters::default(),
@@ -106,13 +107,14 @@ impl Recorder {
             is_repeat: scheduled.is_repeat,
             ..RequestRecord::new(input.identity, scheduled.device, sent_us, deadline_us)
         });
-        if let Some(containers) = input.containers {
+        if let Some(ExpectedAnswer::Plan(containers)) = input.expected {
             self.plan_runtimes.insert(
                 input.identity,
                 containers.get_plan_runtime().as_millis() as u64,
             );
-            self.pending_plans.insert(id, containers);
         }
+        self.expected_answers
+            .extend(input.expected.map(|expected| (id, expected)));
         self.counters.sent += 1;
         id
     }
@@ -155,7 +157,7 @@ impl Recorder {
         origin: ReplyOrigin,
     ) {
         self.counters.replied += 1;
-        let plan = self.pending_plans.remove(&id);
+        let expected = self.expected_answers.remove(&id);
         if let (Err(failure), ReplyOrigin::EdgeLost | ReplyOrigin::EdgeOverdue) = (&reply, origin) {
             *self.allowed_extra_replies.entry(id).or_default() += 1;
             match origin {
@@ -178,7 +180,10 @@ impl Recorder {
         match reply {
             Err(failure) => record.record_reply(now_us, Outcome::Failure(failure.code)),
             Ok(result) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
-                record.record_reply(now_us, inspect_result(&result, plan, self.has_stand_ins));
+                record.record_reply(
+                    now_us,
+                    inspect_result(&result, expected, self.has_stand_ins),
+                );
             }
             Ok(result) => {
                 // `take_records` replaces this outcome with the inspector's.
@@ -188,7 +193,7 @@ impl Recorder {
                     .get_or_insert_with(|| Inspector::spawn(self.has_stand_ins));
                 inspector
                     .results
-                    .send((id, result, plan))
+                    .send((id, result, expected))
                     .expect("the inspector is running");
             }
         }

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::{Input, ScheduledRequest};
+use crate::images::ImageShape;
 use crate::stand_ins::PLAN_RUNTIME_PER_CONTAINER;
 use crate::topology::Attachment;
 
@@ -31,6 +32,8 @@ const GOLDEN_RATIO_CONJUGATE: f64 = 0.618_033_988_749_895;
 pub enum WorkloadName {
     /// OCR, half first-seen and half bursts and repeats, uneven across edges; one stack plan a second
     Port,
+    /// The same, but each OCR request carries a fresh image and runs in a worker process
+    PortImages,
     /// First-seen OCR requests only, evenly from all devices
     Distinct,
 }
@@ -44,6 +47,7 @@ pub struct Workload {
     pub duration: Duration,
     /// The runtime of the longest stack plan. Zero omits the plans.
     pub longest_plan: Duration,
+    pub image_shape: ImageShape,
 }
 
 impl Workload {
@@ -83,7 +87,7 @@ impl Workload {
 
     fn get_plan_count(&self) -> u32 {
         match self.name {
-            WorkloadName::Port if !self.longest_plan.is_zero() => {
+            WorkloadName::Port | WorkloadName::PortImages if !self.longest_plan.is_zero() => {
                 self.duration.as_secs_f64().ceil() as u32
             }
             _ => 0,
@@ -104,7 +108,9 @@ impl Workload {
         let mut edge_ranks: Vec<u32> = (1..=attachment.edge_count).collect();
         edge_ranks.shuffle(random);
         let weights = (0..attachment.device_count).map(|device| match self.name {
-            WorkloadName::Port => f64::from(edge_ranks[attachment.get_edge(device)]).powf(-0.5),
+            WorkloadName::Port | WorkloadName::PortImages => {
+                f64::from(edge_ranks[attachment.get_edge(device)]).powf(-0.5)
+            }
             WorkloadName::Distinct => 1.0,
         });
         WeightedIndex::new(weights).expect("there is a device, and every weight is positive")
@@ -118,7 +124,7 @@ impl Workload {
         random: &mut SmallRng,
         emit: &mut impl FnMut(ScheduledRequest),
     ) -> f64 {
-        let is_port = self.name == WorkloadName::Port;
+        let is_port = self.name != WorkloadName::Distinct;
         let requests_per_arrival = if is_port {
             REQUESTS_PER_PORT_ARRIVAL
         } else {
@@ -211,6 +217,10 @@ mod tests {
         rate: 5_000,
         duration: Duration::from_secs(60),
         longest_plan: LONGEST_PLAN,
+        image_shape: ImageShape {
+            chunk_count: std::num::NonZeroU32::MIN,
+            chunk_bytes: 16,
+        },
     };
 
     #[test]

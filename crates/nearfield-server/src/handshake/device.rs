@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use nearfield_config::Listener;
 use nearfield_security::{SecurityError, get_role_name};
 use nearfield_wire::{Failure, Role};
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
@@ -40,6 +41,7 @@ pub(crate) async fn accept_device(
             }
             .write(&mut stream)
             .await?;
+            stream.shutdown().await?;
             Err(io::Error::other(refusal.failure))
         }
     }

@@ -214,6 +214,9 @@ impl Links {
             };
             let outcome = link.poll_write(&mut self.spare_buffers);
             if link.state == LinkState::Closed {
+                // TLS sends its close_notify here, if the socket accepts it at once.
+                let _ = Pin::new(&mut link.stream)
+                    .poll_shutdown(&mut Context::from_waker(Waker::noop()));
                 self.links.remove(face);
                 return false;
             }
