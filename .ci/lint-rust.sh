@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Lints the workspace, the Python extension module, and the fuzz targets, which are outside it.
+# Lints the workspace, the Python extension module, and the two packages outside the workspace.
 set -euo pipefail
 
 export CARGO_TARGET_DIR=$PWD/target/lint CARGO_INCREMENTAL=0
 cargo clippy --quiet --workspace --all-targets --locked -- -D warnings
 cargo clippy --quiet --workspace --features nearfield-python/extension-module -- -D warnings
-cargo fmt --manifest-path fuzz/Cargo.toml --check
-cargo clippy --quiet --manifest-path fuzz/Cargo.toml -- -D warnings
+for manifest in fuzz/Cargo.toml benchmarks/images/Cargo.toml; do
+    cargo fmt --manifest-path "$manifest" --check
+    cargo clippy --quiet --manifest-path "$manifest" -- -D warnings
+done
