@@ -4,8 +4,8 @@
 
 Release 0.3.0 had its own executor, its own TLS record layer, a `madvise` override, a SIGURG timer, huge-page and linker
 tuning, and interval polling. Each had been measured with 560 nodes on one host, where every wake-up starts with cold
-caches (`event-loop.md`, `tls-records.md`, `code-layout.md`). No port runs that way. Together they were about 2,300 lines
-with 19 `unsafe` sites, and the record layer had already had two denial-of-service defects.
+caches (`event-loop.md`, `tls-records.md`, `code-layout.md`). No port runs that way. Deleting them removed about 2,100 lines
+and 16 `unsafe` sites. The record layer had already had two denial-of-service defects.
 
 ## The executor
 

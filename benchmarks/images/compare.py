@@ -75,10 +75,8 @@ def read_cpu_seconds_by_role(cluster: Cluster) -> dict[str, float]:
     processes = {}
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with contextlib.suppress(OSError):
-            name, _, fields = (
-                Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(")")
-            )
-            processes[pid] = (name, fields.split())
+            name, _, text = Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(")")
+            processes[pid] = (name, text.split())
     cpu_seconds: dict[str, float] = collections.defaultdict(float)
     for pid, (name, fields) in processes.items():
         ancestor_pid = pid

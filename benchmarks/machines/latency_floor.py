@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times sequential TCP round trips followed by one disk sync: a new request's latency floor."""
+"""Times the image request's floor: four bare round trips, two with the image, and two syncs."""
 
 import argparse
 import json
@@ -14,7 +14,8 @@ from contextlib import ExitStack
 MESSAGE_BYTES = 300
 RECORD_BYTES = 600
 LOG_BYTES = 2000 * RECORD_BYTES
-ROUND_TRIP_COUNT = 5
+SYNC_COUNT = 2
+LENGTH_BYTES = 4
 SOCKET_TIMEOUT_S = 10
 
 
@@ -22,8 +23,9 @@ class EchoHandler(socketserver.StreamRequestHandler):
     disable_nagle_algorithm = True
 
     def handle(self) -> None:
-        while message := self.rfile.read(MESSAGE_BYTES):
-            self.wfile.write(message)
+        while length := self.rfile.read(LENGTH_BYTES):
+            self.rfile.read(int.from_bytes(length, "big"))
+            self.wfile.write(bytes(MESSAGE_BYTES))
 
 
 class EchoServer(socketserver.ThreadingTCPServer):
@@ -39,21 +41,24 @@ def parse_address(text: str) -> tuple[str, int]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    serve = commands.add_parser("serve", help="echo the messages of `measure`")
+    serve = commands.add_parser("serve", help="answer the messages of `measure`")
     serve.add_argument("address", type=parse_address, metavar="HOST:PORT")
     measure = commands.add_parser("measure", help="print each sample as a JSON object")
     measure.add_argument("peers", type=parse_address, nargs="+", metavar="HOST:PORT")
+    measure.add_argument("--image-bytes", type=int, default=65536, help="to the first two peers")
     measure.add_argument("--directory", default=".", help="selects the disk")
     measure.add_argument("--duration", type=float, default=15, help="seconds")
     measure.add_argument("--mean-interval", type=float, default=0.05, help="seconds")
     return parser.parse_args()
 
 
-def measure_sample(connections: list[socket.socket], log_fd: int, offset: int) -> dict[str, float]:
+def measure_sample(
+    connections: list[socket.socket], image_bytes: int, log_fd: int, offset: int
+) -> dict[str, float]:
     unix_s, start_time = time.time(), time.perf_counter()
-    for index in range(ROUND_TRIP_COUNT):
+    for index, byte_count in enumerate(2 * [MESSAGE_BYTES + image_bytes] + 2 * [MESSAGE_BYTES]):
         connection = connections[index % len(connections)]
-        connection.sendall(bytes(MESSAGE_BYTES))
+        connection.sendall(byte_count.to_bytes(LENGTH_BYTES, "big") + bytes(byte_count))
         remaining_bytes = MESSAGE_BYTES
         while remaining_bytes:
             chunk = connection.recv(remaining_bytes)
@@ -61,8 +66,9 @@ def measure_sample(connections: list[socket.socket], log_fd: int, offset: int) -
                 raise ConnectionError(f"peer {connection.getpeername()} closed the connection")
             remaining_bytes -= len(chunk)
     sync_start_time = time.perf_counter()
-    os.pwrite(log_fd, random.randbytes(RECORD_BYTES), offset)
-    os.fdatasync(log_fd)
+    for _ in range(SYNC_COUNT):
+        os.pwrite(log_fd, random.randbytes(RECORD_BYTES), offset)
+        os.fdatasync(log_fd)
     end_time = time.perf_counter()
     return {
         "unix_s": unix_s,
@@ -88,7 +94,7 @@ def print_samples(arguments: argparse.Namespace) -> None:
         offset = 0
         while time.monotonic() < end_time:
             time.sleep(random.uniform(0, 2 * arguments.mean_interval))
-            print(json.dumps(measure_sample(connections, log_fd, offset)))
+            print(json.dumps(measure_sample(connections, arguments.image_bytes, log_fd, offset)))
             offset = (offset + RECORD_BYTES) % LOG_BYTES
 
 
