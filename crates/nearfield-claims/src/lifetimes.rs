@@ -1,14 +1,25 @@
 //! How long outcomes live: the wall clock, and the retentions and deletions in the map.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_control::ClusterMap;
-use nearfield_wire::Time;
+use nearfield_control::{ClusterMap, Deletion};
+use nearfield_wire::{FunctionName, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::OutcomeKind;
 use crate::limits::EXPIRY_MARGIN;
 use crate::outcome::{OutcomeRecord, Stamp};
 use crate::rule::Rule;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retention {
+    results: Option<Duration>,
+    failures: Option<Duration>,
+}
+
+/// By encoded function name, and then by version.
+pub(crate) type Retentions = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Retention>>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lifetimes {
@@ -16,6 +27,8 @@ pub(crate) struct Lifetimes {
     reference: Option<(Time, Duration)>,
     pub now: Time,
     map_version: u64,
+    pub retentions: Retentions,
+    pub deletions: Vec<Deletion>,
 }
 
 impl Lifetimes {
@@ -25,11 +38,23 @@ impl Lifetimes {
 
     pub fn set_map(&mut self, map: &ClusterMap) {
         self.map_version = map.get_version();
-    }
-
-    /// Returns a value that changes whenever the rules for stored outcomes do.
-    pub fn get_fingerprint(&self) -> [u8; 32] {
-        [0; 32]
+        self.deletions = map.get_deletions().to_vec();
+        let functions = map.get_functions().iter().filter_map(|(name, function)| {
+            let versions = function.versions.iter().map(|version| {
+                (
+                    version.version.clone().into_bytes(),
+                    Retention {
+                        results: version.retention,
+                        failures: version.error_retention,
+                    },
+                )
+            });
+            Some((
+                name.parse::<FunctionName>().ok()?.as_bytes().to_vec(),
+                versions.collect(),
+            ))
+        });
+        self.retentions = functions.collect();
     }
 
     pub fn get_unix_seconds(&self) -> Option<u64> {
@@ -48,9 +73,21 @@ impl Lifetimes {
         }
     }
 
-    /// Returns the Unix second from which `record` counts as absent.
+    /// Returns the Unix second at which `record` expires under its version's current retention.
     pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
-        record.header.stamp.expires_at
+        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+        let versions = self.retentions.get(identity.function);
+        let Some((saved_at, retention)) = stamp
+            .saved_at
+            .zip(versions.and_then(|versions| versions.get(identity.version)))
+        else {
+            return stamp.expires_at;
+        };
+        let retention = match record.header.kind {
+            OutcomeKind::Result => retention.results,
+            _ => retention.failures,
+        };
+        Some(compute_expiry(saved_at, retention?))
     }
 
     pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
@@ -67,7 +104,18 @@ impl Lifetimes {
     }
 
     fn ends_within(&self, record: &OutcomeRecord, margin: Duration) -> bool {
-        self.get_expiry(record)
+        let stamp = record.header.stamp;
+        let mut later_deletions = self
+            .deletions
+            .iter()
+            .rev()
+            .take_while(|deletion| deletion.number > stamp.map_version);
+        later_deletions.any(|deletion| {
+            deletion
+                .selector
+                .matches(record.identity.as_ref(), stamp.saved_at)
+        }) || self
+            .get_expiry(record)
             .zip(self.get_unix_seconds())
             .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
     }

@@ -40,6 +40,7 @@ impl<S: Storage> Engine<S> {
 
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.replica.lifetimes.set_map(&self.topology.map);
+        self.replica.plan_sweep()?;
         self.links.update_dials(&self.topology.map);
         self.resolve_faces()?;
         if let Some(previous) = previous {

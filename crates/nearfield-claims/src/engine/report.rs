@@ -67,6 +67,11 @@ impl<S: Storage> Engine<S> {
         matches!(self.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
     }
 
+    /// Returns the version of the map whose deletions and retentions this node applies.
+    pub fn get_map_version(&self) -> u64 {
+        self.topology.map.get_version()
+    }
+
     /// Returns whether this node votes on every shard that the map assigns to it.
     pub fn is_ready(&self) -> bool {
         self.storage_error.is_none() && self.count_joining_shards() == 0

@@ -2,6 +2,7 @@
 
 mod record;
 mod removal;
+mod sweep;
 mod voting;
 
 use std::collections::BTreeMap;

@@ -1,28 +1,14 @@
-//! Deletes outcomes that have expired, that an operator has deleted, or whose shards have moved.
+//! Deletes outcomes that have expired, or whose shards have moved.
 
 use std::ops::Range;
 
-use nearfield_control::SHARD_COUNT;
 use nearfield_wire::{Key, Shard};
 
 use super::{ClaimRecord, Replica};
-use crate::database::{MetadataTag, StorageResult, get_first_key, get_next_key};
-use crate::limits::{DELETE_BATCH_SIZE, SCAN_BATCH_SIZE};
+use crate::Storage;
+use crate::database::StorageResult;
+use crate::limits::DELETE_BATCH_SIZE;
 use crate::outcome::OutcomeRecord;
-use crate::{Storage, Table};
-
-const SWEEP_KEY: [u8; 1] = [MetadataTag::Sweep as u8];
-
-/// A pass over all outcomes, which applies changed rules and fills the indexes of an older disk.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub(super) struct Sweep {
-    /// That of the `Lifetimes` which are being applied.
-    fingerprint: [u8; 32],
-    /// `None` once the pass is complete.
-    next_key: Option<Key>,
-    /// Whether any pass has been completed, so that every failure is indexed.
-    has_indexes: bool,
-}
 
 impl<S: Storage> Replica<S> {
     /// Reads the outcome of `key`, unless its lifetime has ended.
@@ -55,48 +41,6 @@ impl<S: Storage> Replica<S> {
             self.expiry_start = now;
         }
         Ok(entries.len() == DELETE_BATCH_SIZE)
-    }
-
-    /// Applies the current lifetimes to one batch of outcomes, and returns whether more remain.
-    pub fn sweep_outcomes(&mut self) -> StorageResult<bool> {
-        let (fingerprint, previous) = (self.lifetimes.get_fingerprint(), self.read_sweep()?);
-        let start = match previous.filter(|sweep| sweep.fingerprint == fingerprint) {
-            Some(Sweep { next_key: None, .. }) => return Ok(false),
-            Some(Sweep {
-                next_key: Some(key),
-                ..
-            }) => key,
-            None => get_first_key(0),
-        };
-        let records = self
-            .database
-            .read_outcomes(start, SHARD_COUNT as Shard, SCAN_BATCH_SIZE)?;
-        let mut next_key = records
-            .get(SCAN_BATCH_SIZE - 1)
-            .map(|(key, _)| get_next_key(*key));
-        for (key, record) in records {
-            if !self.lifetimes.has_ended(&record) {
-                self.index_expiry(key, &record)?;
-                if record.header.is_failure() {
-                    self.database.add_failure(key, None)?;
-                }
-            } else if self.delete_ended_outcome(key, &record)? {
-                next_key = Some(key);
-                break;
-            }
-        }
-        let has_indexes = next_key.is_none() || previous.is_some_and(|sweep| sweep.has_indexes);
-        let sweep = Sweep {
-            fingerprint,
-            next_key,
-            has_indexes,
-        };
-        self.database.write(Table::Metadata, &SWEEP_KEY, &sweep)?;
-        Ok(next_key.is_some())
-    }
-
-    pub fn has_failure_index(&self) -> StorageResult<bool> {
-        Ok(self.read_sweep()?.is_some_and(|sweep| sweep.has_indexes))
     }
 
     /// Deletes the records of `shards` and one batch of their outcomes from `start`. Returns the
@@ -137,9 +81,5 @@ impl<S: Storage> Replica<S> {
             entry.outcome = None;
         }
         self.database.delete_outcome(key, record)
-    }
-
-    fn read_sweep(&self) -> StorageResult<Option<Sweep>> {
-        self.database.read(Table::Metadata, &SWEEP_KEY)
     }
 }

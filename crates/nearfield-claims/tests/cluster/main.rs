@@ -3,6 +3,7 @@
 mod catch_up;
 mod claims;
 mod committed_results;
+mod deletion;
 mod harness;
 mod history;
 mod large_outcomes;

@@ -1,5 +1,6 @@
 //! Changes to the map that an operator requests.
 
+use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
 use super::FunctionChange;
@@ -22,6 +23,11 @@ pub enum Operation {
         function: String,
         change: FunctionChange,
     },
+    /// Deletes outcomes. It does nothing if that has been done since `map_version`, so it may be repeated.
+    Delete {
+        selector: Selector,
+        map_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +38,10 @@ pub enum OperationError {
     MapProblem(super::MapProblem),
     #[error("the cluster map has no compute node named {0:?}")]
     UnknownNode(String),
+    #[error(
+        "the cluster map holds {MAX_DELETIONS} deletions, which is its limit; deleting a whole version or function frees those within it"
+    )]
+    TooManyDeletions,
     #[error("{0}")]
     Function(String),
     #[error(
@@ -46,6 +56,9 @@ pub enum OperationError {
 impl Operation {
     pub(super) fn validate(&self, map: &ClusterMap) -> Result<(), OperationError> {
         let name = match self {
+            Self::Delete { selector, .. } if !map.has_room_for_deletion(selector) => {
+                return Err(OperationError::TooManyDeletions);
+            }
             Self::Drain { node } | Self::Remove { node, .. } => node,
             Self::Activate { function, version } if map.get_functions().contains_key(function) => {
                 return map
@@ -87,7 +100,16 @@ impl Operation {
     /// Does nothing if the map has changed so that the operation is no longer valid.
     pub(super) fn apply_to(&self, draft: &mut Draft) {
         let (name, state, liveness) = match self {
-            Self::Activate { .. } if self.validate(draft).is_err() => return,
+            Self::Activate { .. } | Self::Delete { .. } if self.validate(draft).is_err() => return,
+            Self::Delete {
+                selector,
+                map_version,
+            } => {
+                if draft.find_deletion(selector, *map_version).is_none() {
+                    draft.add_deletion(selector.clone());
+                }
+                return;
+            }
             Self::Activate { function, version } => {
                 draft.set_active_version(function, version);
                 return FunctionChange::SetCanary(None).apply_to_draft(draft, function);

@@ -3,6 +3,8 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use nearfield_wire::Selector;
+
 use super::*;
 
 /// An edited copy of a map that already has the next version number.
@@ -104,6 +106,11 @@ impl<'a> Draft<'a> {
             .insert(function.to_owned(), version.to_owned());
     }
 
+    pub fn add_deletion(&mut self, selector: Selector) {
+        let number = self.map.version;
+        self.map.append_deletion(Deletion { number, selector });
+    }
+
     pub fn set_function(&mut self, name: &str, function: Function) {
         self.map
             .functions
@@ -117,6 +124,9 @@ impl<'a> Draft<'a> {
             .retain(|name, version| self.base.active_versions.get(name) != Some(version));
         (self.map.functions)
             .retain(|name, function| self.base.functions.get(name) != Some(function));
+        self.map
+            .deletions
+            .retain(|deletion| deletion.number == self.map.version);
         let delta = MapDelta {
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
@@ -126,12 +136,14 @@ impl<'a> Draft<'a> {
             copysets: select_changed(&self.base.copysets, self.map.copysets),
             active_versions: self.map.active_versions,
             functions: self.map.functions,
+            deletions: self.map.deletions,
         };
         let is_empty = delta.controllers.is_none()
             && delta.nodes.is_empty()
             && delta.copysets.is_empty()
             && delta.active_versions.is_empty()
-            && delta.functions.is_empty();
+            && delta.functions.is_empty()
+            && delta.deletions.is_empty();
         (!is_empty).then_some(delta)
     }
 }

@@ -2,6 +2,7 @@
 
 mod controllers;
 mod copyset;
+mod deletion;
 mod draft;
 mod function;
 mod lineage;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use controllers::ControllerSet;
 pub use copyset::*;
+pub use deletion::{Deletion, MAX_DELETIONS};
 pub(crate) use draft::Draft;
 pub use function::*;
 use lineage::Lineage;
@@ -74,6 +76,8 @@ pub struct MapDelta {
     pub active_versions: BTreeMap<String, String>,
     #[serde(default)]
     pub functions: BTreeMap<String, Arc<Function>>,
+    #[serde(default)]
+    pub deletions: Vec<Deletion>,
 }
 
 /// Incarnations, shard configurations and function versions.
@@ -95,6 +99,8 @@ pub struct ClusterMap {
     active_versions: BTreeMap<String, String>,
     #[serde(default)]
     functions: BTreeMap<String, Arc<Function>>,
+    #[serde(default)]
+    deletions: Vec<Deletion>,
 }
 
 impl ClusterMap {
@@ -124,6 +130,7 @@ impl ClusterMap {
             shard_index: Vec::new(),
             active_versions: BTreeMap::new(),
             functions: BTreeMap::new(),
+            deletions: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -346,6 +353,9 @@ impl ClusterMap {
         }
         self.active_versions.extend(delta.active_versions.clone());
         self.functions.extend(delta.functions.clone());
+        for deletion in &delta.deletions {
+            self.append_deletion(deletion.clone());
+        }
         Ok(())
     }
 

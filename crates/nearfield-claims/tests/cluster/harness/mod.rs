@@ -11,8 +11,9 @@ use nearfield_claims::{
     read_stored_map,
 };
 use nearfield_control::{
-    Agent, AgentConfig, ClusterId, ClusterMap, Command, ControlSettings, Controller, Copyset,
-    DEFAULT_COPYSET_WIDTH, HostLockId, Launch, Operation, OperationError,
+    Agent, AgentConfig, ClusterId, ClusterMap, CodeSource, Command, ControlSettings, Controller,
+    Copyset, DEFAULT_COPYSET_WIDTH, FunctionVersion, HostLockId, Launch, MapDelta, Operation,
+    OperationError, VersionState,
 };
 use nearfield_wire::Time;
 use rand::SeedableRng;
@@ -190,6 +191,34 @@ impl Cluster {
 
     pub fn submit_operation(&mut self, operation: Operation) -> Result<(), OperationError> {
         self.controller.submit_operation(self.now, operation)
+    }
+
+    /// Commits a map in which version 1 of the function has `retention`.
+    pub fn set_retention(&mut self, retention: Option<Duration>) {
+        let version = FunctionVersion {
+            version: "1".into(),
+            digest: [0; 32],
+            declaration: String::new(),
+            files_digest: None,
+            retention,
+            error_retention: retention,
+            source: CodeSource::Package,
+            state: VersionState::Published,
+        };
+        let function = nearfield_control::Function {
+            versions: vec![version],
+            canary: None,
+        };
+        let position = self.get_map().get_position();
+        let delta = MapDelta {
+            version: position.version + 1,
+            parent_branch: position.branch,
+            branch: position.branch,
+            functions: [("/ocr".into(), function.into())].into(),
+            ..MapDelta::default()
+        };
+        self.controller
+            .handle_commit(self.now, &Command::Update(delta.into()));
     }
 
     /// Starts an operation, unless the node is not running or has one for `request`.

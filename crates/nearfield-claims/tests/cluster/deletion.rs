@@ -1,0 +1,128 @@
+//! Deletions and changes of retention, which apply to the outcomes that are already saved.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nearfield_claims::{Event, Table};
+use nearfield_control::Operation;
+use nearfield_wire::{Selector, Time};
+
+use crate::harness::{Call, Cluster};
+use crate::node::{compute_key, create_identity};
+use crate::search::select_all;
+
+fn delete_outcomes(cluster: &mut Cluster, selector: Selector) {
+    let map_version = cluster.get_map().get_version();
+    cluster
+        .submit_operation(Operation::Delete {
+            selector,
+            map_version,
+        })
+        .unwrap();
+    cluster.wait_until(1, |cluster| cluster.get_map().get_version() > map_version);
+    cluster.run_for_millis(5);
+}
+
+#[track_caller]
+fn expect_absent(cluster: &mut Cluster, node: usize, requests: Range<u32>) {
+    for request in requests {
+        let event = cluster.run_call(Call::Lookup, node, request);
+        assert_eq!(
+            event,
+            Event::NotFound {
+                key: compute_key(request)
+            }
+        );
+        cluster.history.forget_request(request);
+    }
+}
+
+#[track_caller]
+fn wait_for_entry_count(cluster: &mut Cluster, table: Table, expected: usize) {
+    cluster.wait_until(5, |cluster| {
+        (0..3).all(|node| {
+            cluster
+                .get_engine(node)
+                .get_storage()
+                .get_entry_count(table)
+                == expected
+        })
+    });
+}
+
+#[test]
+fn deleted_results_never_return_from_a_replica_that_was_down() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1500);
+    cluster.function.result_bytes = Some(200_000);
+    cluster.expect_outcomes(Call::Claim, 0, 1500..1503);
+    cluster.function.result_bytes = Some(64);
+    cluster.run_for_millis(1500);
+    cluster.kill_node(2);
+    delete_outcomes(
+        &mut cluster,
+        Selector {
+            version: Some("2".into()),
+            ..select_all()
+        },
+    );
+    cluster.expect_outcomes(Call::Lookup, 0, 0..10);
+
+    delete_outcomes(&mut cluster, select_all());
+    assert_eq!(cluster.get_map().get_deletions().len(), 1);
+    expect_absent(&mut cluster, 0, 0..10);
+    cluster.expect_outcomes(Call::Claim, 1, 0..5);
+    cluster.start_node(2);
+    cluster.wait_until_replicated();
+    cluster.expect_outcomes(Call::Lookup, 2, 0..5);
+    expect_absent(&mut cluster, 2, 5..50);
+    wait_for_entry_count(&mut cluster, Table::Outcomes, 5);
+    wait_for_entry_count(&mut cluster, Table::Segments, 0);
+}
+
+#[test]
+fn deletion_by_digest_or_age_spares_the_other_results() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..10);
+    cluster.wait_until(10, |cluster| {
+        cluster.now >= Time::ZERO + Duration::from_secs(5)
+    });
+    cluster.expect_outcomes(Call::Claim, 0, 10..20);
+    let params_sha256 = Some(create_identity(10).as_ref().compute_params_sha256());
+    let shard = Some(compute_key(10).get_shard());
+    delete_outcomes(
+        &mut cluster,
+        Selector {
+            params_sha256,
+            shard,
+            ..select_all()
+        },
+    );
+    wait_for_entry_count(&mut cluster, Table::Outcomes, 19);
+    delete_outcomes(
+        &mut cluster,
+        Selector {
+            saved_before: Some(1_800_000_005),
+            ..select_all()
+        },
+    );
+    expect_absent(&mut cluster, 1, 0..11);
+    cluster.expect_outcomes(Call::Lookup, 1, 11..20);
+}
+
+#[test]
+fn changed_retention_applies_to_saved_results() {
+    let mut cluster = Cluster::start(3);
+    cluster.function.retention = Some(Duration::from_secs(3));
+    cluster.set_retention(cluster.function.retention);
+    cluster.expect_outcomes(Call::Claim, 0, 0..600);
+    cluster.set_retention(None);
+    cluster.run_for_millis(10_000);
+    cluster.expect_outcomes(Call::Lookup, 1, 0..600);
+
+    cluster.set_retention(Some(Duration::from_secs(15)));
+    cluster.run_for_millis(3000);
+    cluster.expect_outcomes(Call::Lookup, 1, 0..600);
+    wait_for_entry_count(&mut cluster, Table::Outcomes, 0);
+    wait_for_entry_count(&mut cluster, Table::Expiry, 0);
+}
