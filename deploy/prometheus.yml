@@ -12,7 +12,9 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: credentials/authority.pem
-    authorization:
-      credentials_file: credentials/monitor.token
+      # A node cannot replay a certificate, unlike a token. It accepts one only under this name.
+      server_name: node.nearfield.internal
+      cert_file: credentials/monitor.pem
+      key_file: credentials/monitor.pem
     file_sd_configs:
       - files: [prometheus-targets.json]

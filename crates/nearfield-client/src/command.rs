@@ -200,7 +200,7 @@ impl QueryArguments {
             Some(path) => read_text(path)?,
             None => directory
                 .context("--ca-file needs --token-file")?
-                .read_admin_token()?,
+                .read_call_token()?,
         };
         Ok(config.with_credentials(DeviceCredentials::new(&authority, &token)?))
     }

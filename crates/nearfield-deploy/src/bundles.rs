@@ -42,17 +42,19 @@ pub(crate) fn write_bundles(
         std::fs::remove_dir_all(&bundle)
             .with_context(|| format!("cannot replace {}", bundle.display()))?;
     }
+    let data_directory = config.data_directory.to_string_lossy();
+    let quoted_directory = format!("'{}'", data_directory.replace('\'', r"'\''"));
     for node in &config.nodes {
         let bundle = get_bundle(node);
         write_private_file(
             &bundle.join("install.sh"),
-            include_str!("../templates/install.sh"),
+            &include_str!("../templates/install.sh").replace("@DATA_DIRECTORY@", &quoted_directory),
         )?;
         write_private_file(
             &bundle.join(format!("nearfield-{}.service", node.name)),
             &format_unit(node, config),
         )?;
-        // A host gets its own nodes' keys, and never the authority's key or a token.
+        // A host gets its own nodes' keys, and never the authority's key or an operator's.
         let node_files = CredentialsDirectory::list_node_files(&node.name)
             .map(|file| Path::new(CREDENTIALS_DIRECTORY).join(file));
         for file in node_files

@@ -12,6 +12,7 @@ elif [ ! -x /usr/local/bin/nearfield ]; then
 fi
 id nearfield >/dev/null 2>&1 ||
     useradd --system --user-group --home-dir /var/lib/nearfield --shell /usr/sbin/nologin nearfield
+install -d -m 750 -o nearfield -g nearfield @DATA_DIRECTORY@
 
 (cd etc && find . -type f) | while read -r file; do
     install -D -m 640 -g nearfield "etc/$file" "/etc/nearfield/$file"

@@ -58,7 +58,7 @@ impl Dashboard {
             return None;
         }
         let mut response = match request.uri().path() {
-            OVERVIEW_PATH => match self.get_overview(request, context).await {
+            OVERVIEW_PATH => match self.get_overview(context).await {
                 Ok(json) => create_response(StatusCode::OK, "application/json", json),
                 Err(error) => create_failure_response(&Failure::new(
                     ErrorCode::Unavailable,
@@ -80,14 +80,14 @@ impl Dashboard {
         Some(response)
     }
 
-    async fn get_overview(&self, request: &Request, context: &NodeContext) -> io::Result<Bytes> {
+    async fn get_overview(&self, context: &NodeContext) -> io::Result<Bytes> {
         let mut last_poll = self.last_poll.clone().lock_owned().await;
         if let Some(poll) = &*last_poll
             && poll.end_time.elapsed() < CACHE_LIFETIME
         {
             return Ok(poll.json.clone());
         }
-        let client = AdminClient::for_caller(context, request).with_timeout(NODE_TIMEOUT);
+        let client = AdminClient::for_node(context).with_timeout(NODE_TIMEOUT);
         let nodes = context.config.nodes.clone();
         // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
         let task = tokio::task::spawn_blocking(move || {

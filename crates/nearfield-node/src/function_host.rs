@@ -78,6 +78,10 @@ fn list_variables(context: &NodeContext) -> anyhow::Result<Vec<(&'static str, Os
     if let Some(path) = find_authority_file(context) {
         variables.push(("NEARFIELD_CA_FILE", path.into()));
     }
+    let credentials = config.credentials.as_ref().map(CredentialsDirectory::new);
+    if let Some(token) = credentials.and_then(|directory| directory.read_worker_token(&node.name)) {
+        variables.push(("NEARFIELD_TOKEN", token.into()));
+    }
     if config.stand_ins.is_some() {
         let directory = config.get_executions_directory();
         std::fs::create_dir_all(&directory)?;

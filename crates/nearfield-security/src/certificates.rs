@@ -1,4 +1,4 @@
-//! Creates the authority's and the nodes' certificates, and reads the latter.
+//! Creates the certificates of the authority, the nodes and the operators, and reads them.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -13,7 +13,7 @@ use rustls::CertificateError;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 
-use crate::{SecurityError, get_role_name, get_server_name};
+use crate::{Access, Grant, SecurityError, get_role_name, get_server_name};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(20 * 365);
@@ -23,6 +23,10 @@ pub const NODE_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(730);
 /// Validity starts this long before the issue time, so that a host whose clock is behind accepts a
 /// new certificate. Revocation derives the issue time from it, so it must never change.
 const BACKDATING: Duration = DAY.saturating_mul(30);
+
+/// An operator's certificate has one of these roles and its epoch as its organizational unit.
+const OPERATOR_ROLES: [(&str, Access); 2] =
+    [("admin", Access::Admin), ("monitor", Access::Monitor)];
 
 /// A node's certificate, without its key.
 #[derive(Clone, Debug)]
@@ -66,6 +70,37 @@ impl NodeCertificate {
     fn verify_name(&self, name: &ServerName) -> Result<(), rustls::Error> {
         rustls::client::verify_server_name(&ParsedCertificate::try_from(&self.der)?, name)
     }
+}
+
+/// Returns what the holder of the validated client certificate `der` may do over HTTP.
+pub fn read_client_grant(der: &CertificateDer<'_>) -> Option<Grant> {
+    let certificate = NodeCertificate::parse(der).ok()?;
+    let (name, issued_unix_us) = (&certificate.name, certificate.issued_unix_us);
+    let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
+    // Only an operator's certificate has a unit. A node's host name could imitate a role's name.
+    let Some(unit) = parsed.subject().iter_organizational_unit().next() else {
+        // A controller polls the nodes for its dashboard.
+        certificate.verify_node(name, Role::Controller).ok()?;
+        return Some(Grant::for_node(name, Access::Monitor, issued_unix_us));
+    };
+    let (role, epoch) = unit.as_str().ok()?.split_once(' ')?;
+    Some(Grant {
+        name: name.clone(),
+        access: OPERATOR_ROLES
+            .into_iter()
+            .find(|(label, _)| *label == role)?
+            .1,
+        issued_unix_us,
+        epoch: epoch.parse().ok()?,
+        rights: Default::default(),
+        expiry_unix_seconds: Some(
+            certificate
+                .expiry
+                .duration_since(UNIX_EPOCH)
+                .ok()?
+                .as_secs(),
+        ),
+    })
 }
 
 fn list_hosts(node: &NodeConfig) -> impl Iterator<Item = &str> {
@@ -129,6 +164,41 @@ pub(crate) fn create_node_certificate(
         ExtendedKeyUsagePurpose::ServerAuth,
         ExtendedKeyUsagePurpose::ClientAuth,
     ];
+    sign_new_key(&params, issuer)
+}
+
+/// Returns a client certificate for an administrator's or monitor's `grant`, followed by its key.
+///
+/// It has no DNS name, so it is no node's. A node that sees it cannot replay it, unlike a token.
+pub(crate) fn create_operator_certificate(
+    grant: &Grant,
+    issuer: &Issuer<'_, KeyPair>,
+) -> Result<String, SecurityError> {
+    let (role, _) = OPERATOR_ROLES
+        .into_iter()
+        .find(|(_, access)| *access == grant.access)
+        .ok_or(SecurityError::DeviceCertificate)?;
+    let lifetime = grant
+        .get_remaining_lifetime()
+        .unwrap_or(NODE_CERTIFICATE_LIFETIME);
+    let mut params = create_params(
+        &grant.name,
+        Vec::new(),
+        SystemTime::now(),
+        lifetime.min(AUTHORITY_LIFETIME),
+    )?;
+    let unit = format!("{role} {}", grant.epoch);
+    params
+        .distinguished_name
+        .push(DnType::OrganizationalUnitName, unit);
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    sign_new_key(&params, issuer)
+}
+
+fn sign_new_key(
+    params: &CertificateParams,
+    issuer: &Issuer<'_, KeyPair>,
+) -> Result<String, SecurityError> {
     let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     Ok(params.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
 }

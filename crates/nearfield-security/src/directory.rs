@@ -1,20 +1,21 @@
 //! The files of a credentials directory.
 
 use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use nearfield_config::{NodeConfig, is_valid_label};
-use rcgen::KeyPair;
+use nearfield_wire::Role;
+use rcgen::{Issuer, KeyPair};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::tokens::get_unix_us;
 use crate::{
-    Access, NodeCertificate, NodeTls, RevokedNodes, SecurityError, TokenIssuer, TokenVerifier,
-    certificates,
+    Access, Grant, NodeCertificate, NodeTls, RevokedNodes, Rights, SecurityError, TokenIssuer,
+    TokenVerifier, certificates,
 };
 
 const AUTHORITY_CERTIFICATE: &str = "authority.pem";
@@ -22,6 +23,12 @@ const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_PUBLIC_KEY: &str = "token.pub";
 const TOKEN_KEY: &str = "token.key";
 const ADMIN_TOKEN: &str = "admin.token";
+const CALL_TOKEN: &str = "call.token";
+const ADMIN_CERTIFICATE: &str = "admin.pem";
+const MONITOR_CERTIFICATE: &str = "monitor.pem";
+const REVOKED_NAMES: &str = "revoked-names.txt";
+/// Starts a line of a compute node's file, outside its PEM blocks.
+const WORKER_TOKEN_PREFIX: &str = "Worker token: ";
 
 /// The directory that the cluster file's `credentials` key names. The operator's copy is complete;
 /// a host needs only [`list_node_files`](Self::list_node_files).
@@ -33,9 +40,9 @@ impl CredentialsDirectory {
         Self(path.into())
     }
 
-    /// Creates whichever is missing of the authority, the token key, the administrator's token and
+    /// Creates whichever is missing of the authority, the token key, the operators' credentials and
     /// the certificates of `nodes`. It replaces a certificate that is revoked or lacks its node's
-    /// host, and with `renew` every node certificate.
+    /// host, and with `renew` every certificate but the authority's.
     pub fn create(&self, nodes: &[NodeConfig], renew: bool) -> Result<(), SecurityError> {
         // Each public file is written after its key, so an interrupted run can be repeated.
         if !self.0.join(AUTHORITY_CERTIFICATE).exists() {
@@ -49,35 +56,65 @@ impl CredentialsDirectory {
             let key = self.load_or_create_key(TOKEN_KEY, &rcgen::PKCS_ED25519)?;
             self.write(TOKEN_PUBLIC_KEY, &key.public_key_pem())?;
         }
-        if !self.0.join(ADMIN_TOKEN).exists() {
-            self.write(
-                ADMIN_TOKEN,
-                &self
-                    .load_token_issuer()?
-                    .issue_token("admin", Access::Admin)?,
-            )?;
+        let tokens = self.load_token_issuer()?;
+        let any_function = Access::Device(vec!["/".parse().expect("the root is a name")]);
+        for (file_name, name, access) in [
+            (ADMIN_TOKEN, "admin", Access::Admin),
+            (CALL_TOKEN, "nearfield-call", any_function),
+        ] {
+            if !self.0.join(file_name).exists() {
+                let grant = tokens.create_grant(name, access, Rights::ALL, None)?;
+                self.write(file_name, &tokens.sign_grant(&grant)?)?;
+            }
         }
-        let authority_key = KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?;
-        let authority = self.read_authority()?;
-        let issuer = rcgen::Issuer::from_ca_cert_pem(&authority, authority_key)?;
-        let revoked_nodes = RevokedNodes::from_authority_pem(&authority)?;
+        for (file_name, name, access) in [
+            (ADMIN_CERTIFICATE, "nearfield-admin", Access::Admin),
+            (MONITOR_CERTIFICATE, "nearfield-monitor", Access::Monitor),
+        ] {
+            if renew || !self.0.join(file_name).exists() {
+                let grant = tokens.create_grant(name, access, Rights::default(), None)?;
+                self.write(file_name, &self.issue_certificate(&grant)?)?;
+            }
+        }
+        let issuer = self.load_authority()?;
+        let revoked_nodes = RevokedNodes::from_authority_pem(&self.read_authority()?)?;
         for node in nodes {
-            let is_usable = self.load_certificate(&node.name).is_ok_and(|certificate| {
+            let previous = self.load_certificate(&node.name).ok();
+            let has_workers = node.role == Role::Compute;
+            let is_usable = previous.as_ref().is_some_and(|certificate| {
                 certificate.covers_node(node)
-                    && revoked_nodes.check_certificate(&certificate).is_ok()
+                    && revoked_nodes.check_certificate(certificate).is_ok()
+                    && (!has_workers || self.read_worker_token(&node.name).is_some())
             });
             if renew || !is_usable {
                 // A certificate's times are truncated to seconds, and it must follow the revocation.
+                // It must not precede the previous one, or a revocation of it could miss that one.
                 let revoked_unix_us = revoked_nodes.get_revocation_time(&node.name).unwrap_or(0);
-                let issued_unix_us = get_unix_us().max(revoked_unix_us.saturating_add(1_000_000));
-                let issued = UNIX_EPOCH + Duration::from_micros(issued_unix_us);
-                self.write(
-                    &get_node_file_name(&node.name),
-                    &certificates::create_node_certificate(node, &issuer, issued)?,
-                )?;
+                let issued_unix_us = get_unix_us()
+                    .max(revoked_unix_us.saturating_add(1_000_000))
+                    .max(previous.map_or(0, |certificate| certificate.issued_unix_us));
+                let issued = Duration::from_secs(issued_unix_us / 1_000_000);
+                let mut content =
+                    certificates::create_node_certificate(node, &issuer, UNIX_EPOCH + issued)?;
+                if has_workers {
+                    let grant =
+                        Grant::for_node(&node.name, Access::Worker, issued.as_micros() as u64);
+                    content += &format!("{WORKER_TOKEN_PREFIX}{}\n", tokens.sign_grant(&grant)?);
+                }
+                self.write(&get_node_file_name(&node.name), &content)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns a client certificate and its key for an administrator's or a monitor's `grant`.
+    pub fn issue_certificate(&self, grant: &Grant) -> Result<String, SecurityError> {
+        certificates::create_operator_certificate(grant, &self.load_authority()?)
+    }
+
+    fn load_authority(&self) -> Result<Issuer<'static, KeyPair>, SecurityError> {
+        let key = KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?;
+        Ok(Issuer::from_ca_cert_pem(&self.read_authority()?, key)?)
     }
 
     /// Revokes every certificate issued to the node `name` so far. Records that in `authority.pem`,
@@ -124,8 +161,52 @@ impl CredentialsDirectory {
         Ok(self.read(ADMIN_TOKEN)?.trim().into())
     }
 
+    /// Returns the certificate and key with which commands authenticate, in PEM.
+    pub fn read_admin_certificate(&self) -> Result<String, SecurityError> {
+        self.read_created(ADMIN_CERTIFICATE)
+    }
+
+    /// Returns the token of `nearfield call`, which can only call functions.
+    pub fn read_call_token(&self) -> Result<String, SecurityError> {
+        Ok(self.read_created(CALL_TOKEN)?.trim().into())
+    }
+
+    /// Returns the token with which the functions on the compute node `name` call others. A file of
+    /// release 0.3.0 has none.
+    pub fn read_worker_token(&self, name: &str) -> Option<String> {
+        let content = self.read(&get_node_file_name(name)).ok()?;
+        let mut lines = content.lines();
+        lines.find_map(|line| line.strip_prefix(WORKER_TOKEN_PREFIX).map(String::from))
+    }
+
+    /// Returns each file that has an administrator's credential, with the name in that.
+    pub fn list_admin_names(&self) -> Vec<(&'static str, String)> {
+        let certificate = || {
+            let der = CertificateDer::from_pem_slice(self.read(ADMIN_CERTIFICATE).ok()?.as_bytes())
+                .ok()?;
+            certificates::read_client_grant(&der)
+        };
+        let token = || {
+            self.load_token_verifier()
+                .ok()?
+                .verify_token(&self.read_admin_token().ok()?)
+                .ok()
+        };
+        [(ADMIN_CERTIFICATE, certificate()), (ADMIN_TOKEN, token())]
+            .into_iter()
+            .filter_map(|(file_name, grant)| Some((file_name, grant?.name)))
+            .collect()
+    }
+
     pub fn load_token_issuer(&self) -> Result<TokenIssuer, SecurityError> {
-        TokenIssuer::from_pem(&self.read(TOKEN_KEY)?)
+        let has_revoked = self.0.join(REVOKED_NAMES).exists();
+        let revoked_names = has_revoked.then(|| self.read(REVOKED_NAMES)).transpose()?;
+        TokenIssuer::new(&self.read(TOKEN_KEY)?, &revoked_names.unwrap_or_default())
+    }
+
+    /// Records the revocations of `issuer`, so that they do not cover later tokens.
+    pub fn save_revoked_names(&self, issuer: &TokenIssuer) -> Result<(), SecurityError> {
+        self.write(REVOKED_NAMES, &issuer.format_revoked_names())
     }
 
     pub fn load_token_verifier(&self) -> Result<TokenVerifier, SecurityError> {
@@ -152,6 +233,16 @@ impl CredentialsDirectory {
             )?;
         }
         Ok(KeyPair::from_pem(&self.read(file_name)?)?)
+    }
+
+    /// Reads a file that release 0.3.0 did not create.
+    fn read_created(&self, file_name: &str) -> Result<String, SecurityError> {
+        self.read(file_name).map_err(|error| match error {
+            SecurityError::File { path, error } if error.kind() == ErrorKind::NotFound => {
+                SecurityError::NotCreated(path)
+            }
+            error => error,
+        })
     }
 
     fn read(&self, file_name: &str) -> Result<String, SecurityError> {

@@ -8,8 +8,8 @@ use crate::tokens::{NODE_NAME_PREFIX, Revocation};
 use crate::{Grant, RevokedNodes, SecurityError, TokenVerifier};
 
 pub struct RevocationList {
-    /// The time and signed text of the latest revocation of each name.
-    latest: BTreeMap<String, (u64, String)>,
+    /// The epoch and time, and the signed text, of the latest revocation of each name.
+    latest: BTreeMap<String, ((u64, u64), String)>,
     /// The XOR of the SHA-256 of every signed text in `latest`.
     digest: Sha256Digest,
     nodes: RevokedNodes,
@@ -35,14 +35,20 @@ impl RevocationList {
         let Revocation {
             revoked_name,
             revoked_unix_us,
+            epoch,
         } = jsonwebtoken::dangerous::insecure_decode(signed)?.claims;
-        if self.covers_timestamp(&revoked_name, revoked_unix_us) {
+        let order = (epoch, revoked_unix_us);
+        if self
+            .latest
+            .get(&revoked_name)
+            .is_some_and(|(latest, _)| order <= *latest)
+        {
             return Ok(None);
         }
         verifier.verify::<Revocation>(signed)?;
         let replaced = self
             .latest
-            .insert(revoked_name.clone(), (revoked_unix_us, signed.into()));
+            .insert(revoked_name.clone(), (order, signed.into()));
         for text in replaced
             .iter()
             .map(|(_, text)| text.as_str())
@@ -62,14 +68,27 @@ impl RevocationList {
         &self.nodes
     }
 
-    pub fn is_revoked(&self, grant: &Grant) -> bool {
-        self.covers_timestamp(&grant.name, grant.issued_unix_us)
-    }
-
-    fn covers_timestamp(&self, name: &str, unix_us: u64) -> bool {
-        self.latest
-            .get(name)
-            .is_some_and(|(revoked_unix_us, _)| unix_us <= *revoked_unix_us)
+    /// Fails if `grant` is revoked or has expired.
+    pub fn check_grant(&self, grant: &Grant) -> Result<(), SecurityError> {
+        let is_revoked = match (
+            grant.name.strip_prefix(NODE_NAME_PREFIX),
+            self.latest.get(&grant.name),
+        ) {
+            (Some(node), _) => self.nodes.get_revocation_time(node) >= Some(grant.issued_unix_us),
+            (None, Some(((0, unix_us), _))) => grant.issued_unix_us <= *unix_us,
+            (None, Some(((epoch, _), _))) => grant.epoch < *epoch,
+            (None, None) => false,
+        };
+        if is_revoked {
+            Err(SecurityError::Revoked(grant.name.clone()))
+        } else if grant
+            .get_remaining_lifetime()
+            .is_some_and(|lifetime| lifetime.is_zero())
+        {
+            Err(SecurityError::Expired(grant.name.clone()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns a value that is equal for equal lists.

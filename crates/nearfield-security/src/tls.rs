@@ -24,6 +24,8 @@ pub struct NodeTls {
     pub device_server: Arc<ServerConfig>,
     /// Accepts HTTPS clients in the same way, with any cipher suite.
     pub http_server: Arc<ServerConfig>,
+    /// Also asks for an optional client certificate, which would make some browsers show a dialog.
+    pub operator_server: Arc<ServerConfig>,
     pub certificate: NodeCertificate,
 }
 
@@ -32,10 +34,14 @@ impl NodeTls {
         let roots = load_roots(authority_pem)?;
         let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(node_pem.as_bytes())?;
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_link_provider())
-                .build()
-                .map_err(|_| rustls::Error::from(CertificateError::BadEncoding))?;
+        let builder =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_link_provider());
+        let [verifier, optional_verifier] =
+            [builder.clone(), builder.allow_unauthenticated()].map(|builder| {
+                builder
+                    .build()
+                    .map_err(|_| rustls::Error::from(CertificateError::BadEncoding))
+            });
         let create_server = |provider, verifier| {
             ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
@@ -54,9 +60,10 @@ impl NodeTls {
             node_client: Arc::new(
                 client.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?,
             ),
-            node_server: create_link_server(verifier)?,
+            node_server: create_link_server(verifier?)?,
             device_server: create_link_server(no_verifier.clone())?,
             http_server: create_server(default_provider().into(), no_verifier)?.into(),
+            operator_server: create_server(default_provider().into(), optional_verifier?)?.into(),
             certificate: NodeCertificate::parse(&certificate)?,
         })
     }
@@ -90,6 +97,24 @@ pub fn create_client_config(authority_pem: &str) -> Result<Arc<ClientConfig>, Se
     Ok(Arc::new(
         start_client_config(load_roots(authority_pem)?)?.with_no_client_auth(),
     ))
+}
+
+/// Creates the configuration of a client that presents the certificate and key in `operator_pem`.
+pub fn create_operator_config(
+    authority_pem: &str,
+    operator_pem: &str,
+) -> Result<Arc<ClientConfig>, SecurityError> {
+    let certificate = CertificateDer::from_pem_slice(operator_pem.as_bytes())?;
+    let key = PrivateKeyDer::from_pem_slice(operator_pem.as_bytes())?;
+    let builder = start_client_config(load_roots(authority_pem)?)?;
+    Ok(Arc::new(
+        builder.with_client_auth_cert(vec![certificate], key)?,
+    ))
+}
+
+/// Returns whether `server_name` is one of the names below, rather than a host's.
+pub fn is_cluster_name(server_name: &str) -> bool {
+    server_name.ends_with(".nearfield.internal")
 }
 
 /// Returns the certificate name that every node of `role` has. Every node also has the role `node`.

@@ -1,8 +1,8 @@
 //! Bearer tokens and revocations, both JSON Web Tokens signed with the cluster's Ed25519 key.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use nearfield_wire::{FunctionName, Peer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,33 +15,83 @@ use crate::SecurityError;
 pub enum Access {
     /// Call the functions under these name prefixes.
     Device(Vec<FunctionName>),
+    /// Call any function from within another.
+    Worker,
     /// Read metrics, status and the dashboard.
     Monitor,
     /// Call any function, read everything and administer.
     Admin,
 }
 
-/// The content of a token.
+/// The call options that need permission. An administrator has them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Rights {
+    pub high_priority: bool,
+    pub cancel_running: bool,
+}
+
+impl Rights {
+    pub const ALL: Self = Self {
+        high_priority: true,
+        cancel_running: true,
+    };
+}
+
+/// The content of a token, or of a client's certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     #[serde(rename = "sub")]
     pub name: String,
     pub access: Access,
     pub issued_unix_us: u64,
+    /// The number of the latest revocation of `name` when this was issued.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub epoch: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rights: Rights,
+    #[serde(default, rename = "exp", skip_serializing_if = "is_default")]
+    pub expiry_unix_seconds: Option<u64>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Grant {
+    /// Creates the grant of a node, which ends with the node's certificates.
+    pub(crate) fn for_node(name: &str, access: Access, issued_unix_us: u64) -> Self {
+        Self {
+            name: format!("{NODE_NAME_PREFIX}{name}"),
+            access,
+            issued_unix_us,
+            epoch: 0,
+            rights: Rights::default(),
+            expiry_unix_seconds: None,
+        }
+    }
+
     /// Returns the holder as the forwarder sees it. No token confers a node's role.
     pub fn to_peer(&self) -> Peer {
-        let prefixes = match &self.access {
-            Access::Device(prefixes) => Some(prefixes.clone()),
-            Access::Monitor => Some(Vec::new()),
-            Access::Admin => None,
+        let (prefixes, rights) = match &self.access {
+            Access::Device(prefixes) => (Some(prefixes.clone()), self.rights),
+            Access::Worker => (None, self.rights),
+            Access::Monitor => (Some(Vec::new()), Rights::default()),
+            Access::Admin => (None, Rights::ALL),
         };
         Peer {
             prefixes,
+            may_use_high_priority: rights.high_priority,
+            may_cancel_running: rights.cancel_running,
+            is_worker: self.access == Access::Worker,
             ..Peer::new_device(&self.name)
         }
+    }
+
+    /// Returns the time until the expiry, which is zero after it, or `None` if there is no expiry.
+    pub fn get_remaining_lifetime(&self) -> Option<Duration> {
+        let expiry = Duration::from_secs(self.expiry_unix_seconds?);
+        Some(expiry.saturating_sub(Duration::from_micros(get_unix_us())))
     }
 }
 
@@ -53,61 +103,10 @@ pub(crate) const NODE_NAME_PREFIX: &str = "node:";
 pub(crate) struct Revocation {
     pub revoked_name: String,
     pub revoked_unix_us: u64,
-}
-
-pub struct TokenIssuer(EncodingKey);
-
-impl TokenIssuer {
-    pub(crate) fn from_pem(private_key: &str) -> Result<Self, SecurityError> {
-        Ok(Self(EncodingKey::from_ed_pem(private_key.as_bytes())?))
-    }
-
-    pub fn issue_token(&self, name: &str, access: Access) -> Result<String, SecurityError> {
-        self.sign(&Grant {
-            name: validate_name(name)?,
-            access,
-            issued_unix_us: get_unix_us(),
-        })
-    }
-
-    /// Signs a revocation of every token issued to `name` so far.
-    pub fn issue_revocation(&self, name: &str) -> Result<String, SecurityError> {
-        self.sign(&Revocation {
-            revoked_name: validate_name(name)?,
-            revoked_unix_us: get_unix_us(),
-        })
-    }
-
-    pub(crate) fn issue_node_revocation(
-        &self,
-        name: &str,
-        revoked_unix_us: u64,
-    ) -> Result<String, SecurityError> {
-        self.sign(&Revocation {
-            revoked_name: format!("{NODE_NAME_PREFIX}{name}"),
-            revoked_unix_us,
-        })
-    }
-
-    fn sign(&self, claims: &impl Serialize) -> Result<String, SecurityError> {
-        Ok(jsonwebtoken::encode(
-            &Header::new(Algorithm::EdDSA),
-            claims,
-            &self.0,
-        )?)
-    }
-}
-
-fn validate_name(name: &str) -> Result<String, SecurityError> {
-    let is_valid = (1..=64).contains(&name.len())
-        && name
-            .bytes()
-            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    if is_valid {
-        Ok(name.into())
-    } else {
-        Err(SecurityError::InvalidName(name.into()))
-    }
+    /// Instead ends those whose [`Grant::epoch`] is lower, whatever the clocks said. It is 0 for a
+    /// node, and from release 0.3.0.
+    #[serde(default)]
+    pub epoch: u64,
 }
 
 pub(crate) fn get_unix_us() -> u64 {
@@ -124,9 +123,10 @@ pub struct TokenVerifier {
 
 impl TokenVerifier {
     pub(crate) fn from_pem(public_key: &str) -> Result<Self, SecurityError> {
-        // A token ends by revocation, not by time, so a node's clock cannot lock devices out.
         let mut validation = Validation::new(Algorithm::EdDSA);
         validation.required_spec_claims.clear();
+        // The revocation list checks the expiry, since it also ends open connections.
+        validation.validate_exp = false;
         Ok(Self {
             key: DecodingKey::from_ed_pem(public_key.as_bytes())?,
             validation,

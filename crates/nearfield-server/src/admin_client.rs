@@ -1,21 +1,24 @@
 //! The HTTP client of status and administration commands.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::header::{self, HeaderValue};
+use hyper::header;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::{ClusterConfig, NodeConfig};
-use nearfield_security::{CredentialsDirectory, SecurityError, get_server_name};
+use nearfield_security::{
+    CredentialsDirectory, RevokedNodes, SecurityError, create_operator_config, get_server_name,
+};
 use nearfield_wire::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
 use crate::tls::ClientTls;
-use crate::{BoxedStream, NodeContext, http, spawn_task};
+use crate::{BoxedStream, NodeContext, spawn_task};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,6 +29,8 @@ pub enum AdminError {
         node: String,
         address: String,
         reason: String,
+        /// The host refused the connection, so the node is not running.
+        is_stopped: bool,
     },
     #[error("{node} answered {failure}")]
     Refused {
@@ -41,34 +46,33 @@ pub enum AdminError {
 }
 
 /// Sends JSON requests to the `http_address` of nodes, one connection per request.
+///
+/// It sends no token, which the node could replay to another.
 #[derive(Clone)]
 pub struct AdminClient {
     tls: Option<ClientTls>,
-    authorization: Option<HeaderValue>,
     timeout: Duration,
 }
 
 impl AdminClient {
-    /// Creates the operator's client, which reads `admin.token` if the cluster has credentials.
+    /// Creates the operator's client, which presents `admin.pem` if the cluster has credentials.
     pub fn new(config: &ClusterConfig) -> Result<Self, SecurityError> {
-        let mut client = Self {
-            tls: None,
-            authorization: None,
-            timeout: DEFAULT_TIMEOUT,
+        let load_tls = |path| {
+            let credentials = CredentialsDirectory::new(path);
+            let authority = credentials.read_authority()?;
+            Ok::<_, SecurityError>(ClientTls {
+                config: create_operator_config(&authority, &credentials.read_admin_certificate()?)?,
+                revoked_nodes: RevokedNodes::from_authority_pem(&authority)?.into(),
+            })
         };
-        if let Some(credentials) = config.credentials.as_ref().map(CredentialsDirectory::new) {
-            client.tls = Some(ClientTls::from_authority_pem(
-                &credentials.read_authority()?,
-            )?);
-            client.authorization = format!("Bearer {}", credentials.read_admin_token()?)
-                .try_into()
-                .ok();
-        }
-        Ok(client)
+        Ok(Self {
+            tls: config.credentials.as_ref().map(load_tls).transpose()?,
+            timeout: DEFAULT_TIMEOUT,
+        })
     }
 
-    /// Creates a client with which a node acts for the sender of `request`. Nodes hold no token.
-    pub fn for_caller(context: &NodeContext, request: &http::Request) -> Self {
+    /// Creates a client that presents the node's certificate. A controller's has a monitor's rights.
+    pub fn for_node(context: &NodeContext) -> Self {
         Self {
             tls: context
                 .authenticator
@@ -77,7 +81,6 @@ impl AdminClient {
                     config: authenticator.tls.node_client.clone(),
                     revoked_nodes: authenticator.get_revoked_nodes().clone().into(),
                 }),
-            authorization: request.headers().get(header::AUTHORIZATION).cloned(),
             timeout: DEFAULT_TIMEOUT,
         }
     }
@@ -134,32 +137,29 @@ impl AdminClient {
                     Box::new(tls.connect(server_name, stream).await?)
                 }
             };
-            let mut request = Request::builder()
+            let request = Request::builder()
                 .method(method)
                 .uri(path)
                 .header(header::HOST, &node.http_address)
                 .header(header::CONTENT_TYPE, "application/json")
                 .body(Full::<Bytes>::from(body))?;
-            request.headers_mut().extend(
-                self.authorization
-                    .clone()
-                    .map(|value| (header::AUTHORIZATION, value)),
-            );
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
             spawn_task(connection);
             let response = sender.send_request(request).await?;
             anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
         };
-        let reason = match tokio::time::timeout(self.timeout, exchange).await {
+        let error = match tokio::time::timeout(self.timeout, exchange).await {
             Ok(Ok(response)) => return Ok(response),
-            Ok(Err(error)) => format!("{error:#}"),
-            Err(_) => format!("timed out after {:?}", self.timeout),
+            Ok(Err(error)) => error,
+            Err(_) => anyhow::anyhow!("timed out after {:?}", self.timeout),
         };
         Err(AdminError::Unreachable {
             node: node.name.clone(),
             address: node.http_address.clone(),
-            reason,
+            reason: format!("{error:#}"),
+            is_stopped: error.downcast_ref().map(io::Error::kind)
+                == Some(io::ErrorKind::ConnectionRefused),
         })
     }
 }

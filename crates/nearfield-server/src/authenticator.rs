@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::Duration;
 
 use nearfield_config::NodeConfig;
 use nearfield_security::{
@@ -20,6 +21,8 @@ use crate::http::Refusal;
 
 /// Keeps one faulty device from using up a node's file descriptors.
 pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
+/// Timers do not follow a step of the wall clock.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const REVOCATIONS_FILE_NAME: &str = "revocations-v1.txt";
 
 type RefusalObserver = Box<dyn Fn(&Refusal)>;
@@ -90,16 +93,19 @@ impl Authenticator {
     }
 
     pub fn authenticate_token(self: &Rc<Self>, token: &str, ip: IpAddr) -> Result<Caller, Refusal> {
-        let refuse =
-            |error: SecurityError| Failure::new(ErrorCode::Unauthenticated, error.to_string());
         let grant = self
             .verifier
             .verify_token(token)
-            .map_err(|error| Refusal::new_anonymous(ip, refuse(error)))?;
-        if self.revocations.borrow().is_revoked(&grant) {
+            .map_err(|error| Refusal::new_anonymous(ip, to_failure(&error)))?;
+        self.admit_grant(grant)
+    }
+
+    /// Admits the holder of an authentic token or certificate.
+    pub fn admit_grant(self: &Rc<Self>, grant: Grant) -> Result<Caller, Refusal> {
+        if let Err(error) = self.revocations.borrow().check_grant(&grant) {
             return Err(Refusal {
-                device: grant.name.clone(),
-                failure: refuse(SecurityError::Revoked(grant.name)),
+                device: grant.name,
+                failure: to_failure(&error),
             });
         }
         let mut connections = self.connections.borrow_mut();
@@ -216,17 +222,27 @@ impl Caller {
     pub(crate) fn is_revoked(&self) -> bool {
         self.credential.as_ref().is_some_and(|credential| {
             let revocations = credential.authenticator.revocations.borrow();
-            revocations.is_revoked(&credential.grant)
+            revocations.check_grant(&credential.grant).is_err()
         })
     }
 
-    /// Returns when the caller's credential is revoked, which for an anonymous caller is never.
+    /// Returns when the caller's credential is revoked or expires, which for an anonymous caller is never.
     pub async fn wait_until_revoked(&self) {
         let Some(credential) = &self.credential else {
             return std::future::pending().await;
         };
         while !self.is_revoked() {
-            credential.signal.notified().await;
+            let revocation = credential.signal.notified();
+            match credential.grant.get_remaining_lifetime() {
+                None => revocation.await,
+                Some(lifetime) => {
+                    _ = Box::pin(tokio::time::timeout(
+                        lifetime.min(CLOCK_CHECK_INTERVAL),
+                        revocation,
+                    ))
+                    .await
+                }
+            }
         }
     }
 }
@@ -240,6 +256,10 @@ impl Drop for Credential {
                 .remove(&self.grant.name);
         }
     }
+}
+
+fn to_failure(error: &SecurityError) -> Failure {
+    Failure::new(ErrorCode::Unauthenticated, error.to_string())
 }
 
 fn count_connections(signal: &Rc<Notify>) -> usize {

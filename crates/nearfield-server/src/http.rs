@@ -4,7 +4,7 @@ mod access;
 mod body;
 mod refusal;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
@@ -17,6 +17,7 @@ use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_config::Listener;
+use nearfield_security::{Grant, read_client_grant};
 use nearfield_wire::{ErrorCode, Failure};
 
 pub use body::{
@@ -27,7 +28,7 @@ pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
-use crate::tls::accept_tls;
+use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, NodeContext, spawn_task};
 
 /// Takes a JSON array of signed revocations.
@@ -82,7 +83,10 @@ struct Connection {
     refusal_observer: RefusalObserver,
     context: Rc<NodeContext>,
     anonymous: Rc<Caller>,
-    /// The last token and its holder, so that a connection costs one signature check.
+    /// What the client's certificate permits.
+    certificate_grant: OnceCell<Box<Grant>>,
+    /// The last token, or an empty one for a certificate, and its holder, so that a connection costs
+    /// one signature check.
     authenticated: RefCell<Option<(String, Rc<Caller>)>>,
 }
 
@@ -97,6 +101,7 @@ impl Connection {
             refusal_observer,
             anonymous: Rc::new(Caller::new_anonymous(&context.node, address)),
             context,
+            certificate_grant: OnceCell::new(),
             authenticated: RefCell::default(),
         }
     }
@@ -109,8 +114,13 @@ impl Connection {
         let stream: BoxedStream = match &self.context.authenticator {
             None => stream,
             Some(authenticator) => {
-                let accept = accept_tls(authenticator.tls.http_server.clone(), stream);
-                Box::new(Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??)
+                let accept = accept_https(&authenticator.tls, stream);
+                let stream = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??;
+                let certificate = get_peer_certificates(&stream).and_then(<[_]>::first);
+                if let Some(grant) = certificate.and_then(read_client_grant) {
+                    self.certificate_grant.get_or_init(|| grant.into());
+                }
+                Box::new(stream)
             }
         };
         let service = service_fn(|request| async move {
@@ -210,13 +220,19 @@ impl Connection {
         let Some(authenticator) = self.context.authenticator.as_ref().filter(|_| !is_public) else {
             return Ok(self.anonymous.clone());
         };
-        let token = access::find_token(request)
-            .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?;
+        let token = match self.certificate_grant.get() {
+            Some(_) => String::new(),
+            None => access::find_token(request)
+                .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?,
+        };
         let mut authenticated = self.authenticated.borrow_mut();
         let (_, caller) = match &*authenticated {
             Some(known) if known.0 == token && !known.1.is_revoked() => known,
             _ => {
-                let caller = Rc::new(authenticator.authenticate_token(&token, self.ip)?);
+                let caller = Rc::new(match self.certificate_grant.get() {
+                    Some(grant) => authenticator.admit_grant(Grant::clone(grant))?,
+                    None => authenticator.authenticate_token(&token, self.ip)?,
+                });
                 &*authenticated.insert((token, caller))
             }
         };

@@ -102,8 +102,10 @@ impl NodeContext {
             .map(|authenticator| authenticator.tls.certificate.expiry)
     }
 
-    /// Handles SIGTERM and SIGINT from this call on. The future ends at the first of them.
+    /// Handles SIGTERM and SIGINT from this call on. The future ends at the first of them. SIGHUP
+    /// is ignored, since a service manager would take that exit for a clean one.
     pub fn watch_termination(&self) -> io::Result<impl Future<Output = ()> + use<>> {
+        drop(signal(SignalKind::hangup())?);
         let (mut terminate, mut interrupt) = (
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,

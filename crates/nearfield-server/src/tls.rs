@@ -3,10 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use nearfield_security::{RevokedNodes, SecurityError, create_client_config};
+use nearfield_security::{
+    NodeTls, RevokedNodes, SecurityError, create_client_config, is_cluster_name,
+};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
 use crate::Stream;
 use crate::read_ahead::ReadAhead;
@@ -39,13 +41,26 @@ pub(crate) async fn accept_tls<S: Stream>(
     Ok(handshake.await?.into())
 }
 
+/// Accepts an HTTPS client. One that asks for a name of the cluster may present a certificate.
+pub(crate) async fn accept_https<S: Stream>(tls: &NodeTls, socket: S) -> io::Result<TlsStream<S>> {
+    let handshake = LazyConfigAcceptor::new(Default::default(), ReadAhead::new(socket)).await?;
+    let config = match handshake.client_hello().server_name() {
+        Some(name) if is_cluster_name(name) => &tls.operator_server,
+        _ => &tls.http_server,
+    };
+    let handshake = handshake.into_stream_with(config.clone(), |connection| {
+        connection.set_buffer_limit(MAX_UNSENT_RECORD_BYTES)
+    });
+    Ok(handshake.await?.into())
+}
+
 pub(crate) fn get_peer_certificates<S>(
     stream: &TlsStream<S>,
 ) -> Option<&[CertificateDer<'static>]> {
     stream.get_ref().1.peer_certificates()
 }
 
-/// The TLS client of devices and operators, which send a token once they trust the node.
+/// The TLS client of devices and operators.
 #[derive(Clone)]
 pub(crate) struct ClientTls {
     pub config: Arc<ClientConfig>,
@@ -77,7 +92,7 @@ impl ClientTls {
 mod tests {
     use anyhow::Result;
     use nearfield_config::NodeConfig;
-    use nearfield_security::{CredentialsDirectory, NodeTls, get_role_name};
+    use nearfield_security::{CredentialsDirectory, get_role_name};
     use nearfield_wire::Role;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use nearfield_config::{ClusterArguments, ClusterConfig};
-use nearfield_security::{Access, CredentialsDirectory, write_private_file};
+use nearfield_security::{Access, CredentialsDirectory, RevokedNodes, Rights, write_private_file};
 use nearfield_server::http::REVOCATIONS_PATH;
-use nearfield_server::{AdminClient, create_runtime, raise_file_limit};
-use nearfield_wire::{FunctionName, Role};
+use nearfield_server::{AdminClient, AdminError, create_runtime, raise_file_limit};
+use nearfield_wire::FunctionName;
 
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -21,7 +21,7 @@ pub enum Command {
     Create {
         #[command(flatten)]
         cluster: ClusterArguments,
-        /// Also replace the node certificates that exist
+        /// Also replace the nodes' and the operators' certificates that exist
         #[arg(long)]
         renew: bool,
     },
@@ -33,6 +33,18 @@ pub enum Command {
         names: Names,
         #[command(flatten)]
         access: AccessArguments,
+        /// Let the devices call with `priority=high`
+        #[arg(long, conflicts_with = "monitor")]
+        high_priority: bool,
+        /// Let the devices cancel running work, and work that other devices have requested
+        #[arg(long, conflicts_with = "monitor")]
+        cancel_running: bool,
+        /// End the credentials after this long, such as 90d [default: never for a token]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
+        /// Issue a client certificate and its key in PEM, as in admin.pem, instead of a token
+        #[arg(long, conflicts_with_all = ["prefixes", "names_file"])]
+        certificate: bool,
         /// Write the lines to a new file that only its owner can read, not to standard output
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -102,15 +114,29 @@ impl Command {
             Self::Issue {
                 names,
                 access,
+                high_priority,
+                cancel_running,
+                expires_in,
+                certificate,
                 output,
                 ..
             } => {
                 let (issuer, access) = (directory.load_token_issuer()?, access.into_access());
+                ensure!(
+                    !certificate || names.names.len() == 1,
+                    "--certificate takes one name"
+                );
+                let rights = Rights {
+                    high_priority,
+                    cancel_running,
+                };
                 let lines = names.sign_each(|name| {
-                    Ok(format!(
-                        "{name},{}\n",
-                        issuer.issue_token(name, access.clone())?
-                    ))
+                    let grant = issuer.create_grant(name, access.clone(), rights, expires_in)?;
+                    Ok(if certificate {
+                        directory.issue_certificate(&grant)?
+                    } else {
+                        format!("{name},{}\n", issuer.sign_grant(&grant)?)
+                    })
                 })?;
                 match output {
                     Some(path) => {
@@ -125,7 +151,7 @@ impl Command {
                 }
             }
             Self::Revoke { names, .. } => revoke_tokens(&config, &directory, &names)?,
-            Self::RevokeNode { nodes, .. } => revoke_nodes(config, &directory, &nodes)?,
+            Self::RevokeNode { nodes, .. } => revoke_nodes(&config, &directory, &nodes)?,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -190,19 +216,17 @@ fn revoke_tokens(
     directory: &CredentialsDirectory,
     names: &Names,
 ) -> anyhow::Result<()> {
-    let issuer = directory.load_token_issuer()?;
-    let operator = directory
-        .load_token_verifier()?
-        .verify_token(&directory.read_admin_token()?)
-        .context("admin.token must hold only a token, without its name")?;
+    let (mut issuer, admin_names) = (directory.load_token_issuer()?, directory.list_admin_names());
     let mut node_name = None;
     let revocations = names.sign_each(|name| {
-node_name = node_name.or(config.find_node(name).map(|node| &node.name));
-                    // Nodes would close this command's connections in the middle of its list.
-                    ensure!(name != operator.name, "{name:?} is the name in admin.token; first put an --admin token of another name in that file");
-                    Ok(issuer.issue_revocation(name)?)
-                })?;
-    create_runtime()?.block_on(send_revocations(config, &revocations))?;
+        node_name = node_name.or(config.find_node(name).map(|node| &node.name));
+        if let Some((file_name, _)) = admin_names.iter().find(|(_, admin)| admin == name) {
+            bail!("{name:?} is the name in {file_name}; first put an --admin credential of another name in that file");
+        }
+        Ok(issuer.issue_revocation(name)?)
+    })?;
+    directory.save_revoked_names(&issuer)?;
+    create_runtime()?.block_on(send_revocations(config, directory, &revocations))?;
     if let Some(name) = node_name {
         bail!(
             "{name:?} is also a node, whose certificate stays valid; to end that, run `nearfield credentials revoke-node {name}`"
@@ -212,7 +236,7 @@ node_name = node_name.or(config.find_node(name).map(|node| &node.name));
 }
 
 fn revoke_nodes(
-    mut config: ClusterConfig,
+    config: &ClusterConfig,
     directory: &CredentialsDirectory,
     names: &[String],
 ) -> anyhow::Result<()> {
@@ -224,20 +248,25 @@ fn revoke_nodes(
         .iter()
         .map(|name| directory.revoke_node(name))
         .collect::<Result<Vec<_>, _>>()?;
-    config.nodes.retain(|node| !names.contains(&node.name));
-    create_runtime()?.block_on(send_revocations(&config, &revocations))?;
+    create_runtime()?.block_on(send_revocations(config, directory, &revocations))?;
     println!("Devices refuse these nodes once they have the updated authority.pem.");
     Ok(())
 }
 
-/// One node suffices, because nodes relay revocations. Asking every edge confirms the effect.
-async fn send_revocations(config: &ClusterConfig, revocations: &[String]) -> anyhow::Result<()> {
+/// Succeeds only if every running node has saved `revocations`. A stopped one gets them from its
+/// neighbours before any route.
+async fn send_revocations(
+    config: &ClusterConfig,
+    directory: &CredentialsDirectory,
+    revocations: &[String],
+) -> anyhow::Result<()> {
     raise_file_limit()?;
     let client = AdminClient::new(config)?.with_timeout(REVOCATION_TIMEOUT);
-    let nodes = config
-        .nodes
-        .iter()
-        .filter(|node| node.role != Role::Compute);
+    let revoked_nodes = RevokedNodes::from_authority_pem(&directory.read_authority()?)?;
+    let nodes = config.nodes.iter().filter(|node| {
+        let certificate = directory.load_certificate(&node.name);
+        !certificate.is_ok_and(|certificate| revoked_nodes.check_certificate(&certificate).is_err())
+    });
     let outcomes =
         join_all(nodes.map(|node| client.post_json::<()>(node, REVOCATIONS_PATH, &revocations)))
             .await;
@@ -248,8 +277,22 @@ async fn send_revocations(config: &ClusterConfig, revocations: &[String]) -> any
     errors.iter().for_each(|error| eprintln!("{error}"));
     let confirmed_count = outcomes.len() - errors.len();
     ensure!(confirmed_count > 0, "no node confirmed the revocation");
+    let is_stopped = |error: &&&AdminError| {
+        matches!(
+            error,
+            AdminError::Unreachable {
+                is_stopped: true,
+                ..
+            }
+        )
+    };
+    let unconfirmed_count = errors.len() - errors.iter().filter(is_stopped).count();
+    ensure!(
+        unconfirmed_count == 0,
+        "{unconfirmed_count} node(s) may be running without the revocation; {confirmed_count} saved it and relay it when the others reconnect"
+    );
     println!(
-        "{confirmed_count} of {} routers and controllers saved {} revocation(s)",
+        "{confirmed_count} of {} nodes saved {} revocation(s)",
         outcomes.len(),
         revocations.len()
     );

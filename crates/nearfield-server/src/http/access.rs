@@ -138,9 +138,10 @@ pub(super) fn check_access(caller: &Caller, request: &Request) -> Result<(), Fai
     let is_permitted = match caller.get_access() {
         None | Some(Access::Admin) => true,
         Some(Access::Monitor) => {
-            request.method() == Method::GET && !request.uri().path().starts_with("/v1/admin/")
+            matches!(*request.method(), Method::GET | Method::HEAD)
+                && !request.uri().path().starts_with("/v1/admin/")
         }
-        Some(Access::Device(_)) => is_device_path(request.uri().path()),
+        Some(Access::Device(_) | Access::Worker) => is_device_path(request.uri().path()),
     };
     if is_permitted {
         return Ok(());

@@ -6,6 +6,7 @@ mod listeners;
 mod node_revocation;
 mod revocation;
 mod roles;
+mod scope;
 mod support;
 mod tokens;
 

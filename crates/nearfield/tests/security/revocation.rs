@@ -130,7 +130,7 @@ fn a_revocation_is_relayed_before_the_effect_of_any_later_frame() -> Result<()> 
     let tls = cluster.credentials.load_node_tls(EDGE)?.node_client;
     let mut link = connect_as_node(&router, &tls, EDGE, Role::Edge)?;
 
-    let issuer = cluster.credentials.load_token_issuer()?;
+    let mut issuer = cluster.credentials.load_token_issuer()?;
     let hello = Hello::Revocation(issuer.issue_revocation("crane-17")?);
     let [mut revocation, mut probe, mut probe_reply] = [const { Vec::new() }; 3];
     encode_message(&mut revocation, Channel::Hello, &(WIRE_VERSION, hello));
