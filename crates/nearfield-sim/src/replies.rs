@@ -28,12 +28,6 @@ pub struct Replies {
 }
 
 impl Replies {
-    /// A device closes its connection to a fallback edge router once it awaits nothing from it.
-    pub fn record_close(&mut self, host: HostId, remote: HostId) {
-        self.outstanding
-            .retain(|&(edge, device, _)| (edge, device) != (host, remote));
-    }
-
     /// Notes a delivered frame. `roles` are those of its sender and its receiver.
     pub fn record_frame(&mut self, link: Link, roles: [Role; 2], frame: &[u8]) {
         if roles == [Role::Device, Role::Edge]
@@ -65,6 +59,19 @@ impl Simulation {
         if self.peers[host].role == Role::Edge {
             let since = self.recorder.replies.healthy_since.entry(host).or_default();
             *since = (*since).max(self.timeline.now + duration + LINK_RECOVERY_TIME);
+        }
+    }
+
+    /// Notes that the process on `host` has lost its connection to `remote`.
+    pub fn record_close(&mut self, host: HostId, remote: HostId) {
+        // A device closes its connection to a fallback edge router once it awaits nothing from it.
+        let replies = &mut self.recorder.replies;
+        replies
+            .outstanding
+            .retain(|&(edge, device, _)| (edge, device) != (host, remote));
+        // An idle device notices that an earlier fault has broken its connection only with its next call.
+        if self.peers[host].role == Role::Device && replies.healthy_since.contains_key(&remote) {
+            self.record_edge_fault(remote, Duration::ZERO);
         }
     }
 

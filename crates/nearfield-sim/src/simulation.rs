@@ -226,8 +226,8 @@ impl Simulation {
             (Some(Input::Close(face)), process) => {
                 if let Some(remote) = out.release_face(face) {
                     trace!(self at time, "{name} closes a face to {}", self.peers[remote].name);
-                    self.recorder.replies.record_close(host, remote);
                     with_endpoint!(process, |endpoint| endpoint.handle_close(now, face, out));
+                    self.record_close(host, remote);
                 }
             }
             (Some(Input::Call { id, request }), Process::Device(device)) => {

@@ -33,6 +33,11 @@ impl Simulation {
             FaultKind::CoordinatorCrash => {
                 self.apply_fault(FaultKind::Crash, self.list_non_replicas(shard), duration)
             }
+            FaultKind::ReplicaDrain => {
+                let replicas = self.list_replicas(shard);
+                let host = choose_value(&mut self.timeline.rng, &replicas);
+                self.apply_fault(FaultKind::Drain, vec![host], duration)
+            }
             FaultKind::TwoReplicaLoss => self.inject_two_replica_loss(shard, executor),
             FaultKind::ReplicaFaults => self.inject_replica_faults(shard),
             FaultKind::OneWayLink => self.inject_one_way_links(shard, executor, duration),

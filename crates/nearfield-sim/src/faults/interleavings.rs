@@ -33,6 +33,9 @@ const FILTERED_KINDS: &[(MessageKind, f64, &[u64])] = &[
     (MessageKind::Holder, 0.1, &[50, 100]),
 ];
 
+/// The mean number of rounds in which an identity is called.
+const ACTIVE_ROUND_COUNT: usize = 8;
+
 const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::Crash,
     FaultKind::Kill,
@@ -42,9 +45,6 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::Partition,
     FaultKind::OneWayLink,
     FaultKind::ControllerPartition,
-    FaultKind::TwoReplicaLoss,
-    FaultKind::TwoReplicaLoss,
-    FaultKind::TwoReplicaLoss,
     FaultKind::ReplicaFaults,
     FaultKind::SlowDisk,
     FaultKind::FailedSync,
@@ -101,11 +101,18 @@ impl Scenario {
             ];
             scenario.fault_kinds.push(choose_value(rng, &kinds));
         }
-        scenario.fault_count = choose_value(rng, &[4, 8, 12, 20]);
+        for kind in [FaultKind::TwoReplicaLoss, FaultKind::ReplicaDrain] {
+            if rng.random_ratio(2, 5) {
+                scenario
+                    .fault_kinds
+                    .extend(vec![kind; scenario.fault_kinds.len().div_ceil(3)]);
+            }
+        }
+        scenario.fault_count = choose_value(rng, &[4, 8, 12]);
         let filtered_count = FILTERED_KINDS.len() - choose_value(rng, &[0, 0, 2, 4]);
         scenario.interleavings = Some(Interleavings {
             shard: rng.random_range(0..nearfield_control::SHARD_COUNT as Shard),
-            max_identities_per_round: choose_value(rng, &[1, 3, 8, 8]),
+            max_identities_per_round: choose_value(rng, &[1, 2, 4, 12]),
             filtered_kinds: FILTERED_KINDS
                 .choose_multiple(rng, filtered_count)
                 .copied()
@@ -132,7 +139,10 @@ impl Simulation {
         interleavings.reaction_count = 3 * interleavings.max_identities_per_round;
         let (shard, max_count) = (interleavings.shard, interleavings.max_identities_per_round);
 
-        for subject_index in 0..self.workload.subjects.len() {
+        let subject_count = self.workload.subjects.len();
+        for subject_index in
+            subject_count.saturating_sub(ACTIVE_ROUND_COUNT * max_count / 2)..subject_count
+        {
             let subject = &self.workload.subjects[subject_index];
             let (key, is_saved) = (subject.key, subject.is_saved);
             if self.timeline.rng.random_ratio(1, 3) {
@@ -150,6 +160,17 @@ impl Simulation {
             }
         }
         self.replace_shard_filter();
+        if !self
+            .consensus
+            .get_map()
+            .get_shard_copyset(shard)
+            .missing_disks
+            .is_empty()
+        {
+            self.recorder
+                .coverage
+                .increment("round", "with missing disks");
+        }
         if index < self.scenario.fault_count {
             for _ in 0..self.timeline.rng.random_range(1..=max_count) {
                 let subject_index = self.create_copyset_subject(shard);

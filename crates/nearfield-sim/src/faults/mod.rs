@@ -42,6 +42,8 @@ pub enum FaultKind {
     ReplicaFaults,
     /// SIGTERM, followed by a restart.
     Drain,
+    /// SIGTERM for one replica of a shard, which moves the shard while it serves.
+    ReplicaDrain,
     /// A request crashes every node that runs it.
     CrashingRequest,
     /// The targets lose both directions to all other hosts.
