@@ -63,3 +63,5 @@ counts that form too.
 
 One check was wrong. It required two process exits before `attempts-exhausted`. In one seed the second holder was cut off with its
 grant and declared dead, and exited only after the partition healed. The check now requires two incarnations that are dead in the map.
+
+Both exceptions were later removed: see [committed-results.md](committed-results.md) and [stale-disks.md](stale-disks.md).
