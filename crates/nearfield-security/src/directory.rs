@@ -6,6 +6,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::Ed25519KeyPair;
 use nearfield_config::{NodeConfig, is_valid_label};
 use nearfield_wire::Role;
 use rcgen::{Issuer, KeyPair};
@@ -46,14 +48,16 @@ impl CredentialsDirectory {
     pub fn create(&self, nodes: &[NodeConfig], renew: bool) -> Result<(), SecurityError> {
         // Each public file is written after its key, so an interrupted run can be repeated.
         if !self.0.join(AUTHORITY_CERTIFICATE).exists() {
-            let key = self.load_or_create_key(AUTHORITY_KEY, &rcgen::PKCS_ECDSA_P256_SHA256)?;
+            let key = self.load_or_create_key(AUTHORITY_KEY, || {
+                KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+            })?;
             self.write(
                 AUTHORITY_CERTIFICATE,
                 &certificates::create_authority(&key)?,
             )?;
         }
         if !self.0.join(TOKEN_PUBLIC_KEY).exists() {
-            let key = self.load_or_create_key(TOKEN_KEY, &rcgen::PKCS_ED25519)?;
+            let key = self.load_or_create_key(TOKEN_KEY, generate_token_key)?;
             self.write(TOKEN_PUBLIC_KEY, &key.public_key_pem())?;
         }
         let tokens = self.load_token_issuer()?;
@@ -224,13 +228,10 @@ impl CredentialsDirectory {
     fn load_or_create_key(
         &self,
         file_name: &str,
-        algorithm: &'static rcgen::SignatureAlgorithm,
+        generate_key: impl FnOnce() -> Result<KeyPair, rcgen::Error>,
     ) -> Result<KeyPair, SecurityError> {
         if !self.0.join(file_name).exists() {
-            self.write(
-                file_name,
-                &KeyPair::generate_for(algorithm)?.serialize_pem(),
-            )?;
+            self.write(file_name, &generate_key()?.serialize_pem())?;
         }
         Ok(KeyPair::from_pem(&self.read(file_name)?)?)
     }
@@ -253,6 +254,13 @@ impl CredentialsDirectory {
     fn write(&self, file_name: &str, content: &str) -> Result<(), SecurityError> {
         write_private_file(&self.0.join(file_name), content)
     }
+}
+
+/// Generates PKCS #8 version 1, because OpenSSL cannot read rcgen's version 2.
+fn generate_token_key() -> Result<KeyPair, rcgen::Error> {
+    let document = Ed25519KeyPair::generate_pkcs8v1(&SystemRandom::new())
+        .map_err(|_| rcgen::Error::KeyGenerationUnavailable)?;
+    KeyPair::try_from(document.as_ref())
 }
 
 /// The certificate and its key share a file, so that a renewal replaces both atomically.
