@@ -20,12 +20,12 @@ const RESULTS_PER_SYNC: u64 = 1000;
 /// A store that exceeds `index_bytes` is never fully indexed.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
 /// An outcome with its key and header, as a value file holds it.
-const RECORD_BYTES: usize = 670;
+const RECORD_BYTES: usize = 330;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Each takes about 700 bytes of disk
-    #[arg(long, default_value_t = 20_000_000)]
+    /// Each takes about 430 bytes of disk
+    #[arg(long, default_value_t = 10_000_000)]
     results: u64,
     /// The lookups of each kind in each round
     #[arg(long, default_value_t = 20_000)]
@@ -134,6 +134,10 @@ impl Arguments {
 fn print_peak_memory() -> Result<()> {
     let peak_bytes = getrusage(UsageWho::RUSAGE_SELF)?.max_rss() * 1024;
     println!("peak resident memory: {} MB", peak_bytes / 1_000_000);
+    println!(
+        "descriptors: {}",
+        std::fs::read_dir("/proc/self/fd")?.count()
+    );
     Ok(())
 }
 

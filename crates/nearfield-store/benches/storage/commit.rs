@@ -13,7 +13,7 @@ use crate::workload::{Completions, Request, open_store, sample_interval};
 pub struct Arguments {
     #[arg(long, default_value_t = 150)]
     stores: usize,
-    /// Requests per second and store. Each is a lookup, a logged grant and a synced outcome
+    /// Requests per second and store. Each is a lookup, a synced grant and a synced outcome
     #[arg(long, default_value_t = 600.0)]
     rate: f64,
     #[arg(long, default_value_t = 40)]
@@ -22,7 +22,7 @@ pub struct Arguments {
 
 #[derive(Default)]
 struct Latencies {
-    /// From an outcome's scheduled arrival until the event loop learns that it is synced.
+    /// From a write's scheduled arrival until the event loop learns that it is synced.
     commits: Vec<Duration>,
     /// The time that the event loop spends in the store for one event.
     calls: Vec<Duration>,
@@ -60,31 +60,30 @@ impl Arguments {
         storage: &mut impl Storage,
         completions: &Completions,
     ) -> Result<Latencies> {
-        let request_count = self.get_request_count();
+        let write_count = 2 * self.get_request_count();
         let mut latencies = Latencies::default();
-        let mut outcome_times: Vec<Instant> = Vec::new();
+        let mut write_times: Vec<Instant> = Vec::new();
         let mut event_time = Instant::now();
-        while latencies.commits.len() < request_count {
+        while latencies.commits.len() < write_count {
             if let Ok(sync) = completions.recv_timeout(event_time - Instant::now()) {
-                let synced_times = &outcome_times[latencies.commits.len()..sync?.0 as usize];
+                let synced_times = &write_times[latencies.commits.len()..sync?.0 as usize];
                 latencies
                     .commits
                     .extend(synced_times.iter().map(Instant::elapsed));
                 continue;
             }
             // Events alternate between a request's grant and its outcome.
-            if outcome_times.len() < request_count {
-                let request = Request::new(outcome_times.len() as u64);
+            if write_times.len() < write_count {
+                let request = Request::new(write_times.len() as u64 / 2);
                 let call_start = Instant::now();
-                if latencies.calls.len().is_multiple_of(2) {
+                if write_times.len().is_multiple_of(2) {
                     request.write_grant(storage)?;
-                    storage.write_log()?;
                 } else {
                     request.write_outcome(storage)?;
-                    storage.write_log()?;
-                    outcome_times.push(event_time);
-                    storage.request_sync(SyncId(outcome_times.len() as u64));
                 }
+                storage.write_log()?;
+                write_times.push(event_time);
+                storage.request_sync(SyncId(write_times.len() as u64));
                 latencies.calls.push(call_start.elapsed());
             }
             event_time += sample_interval(2.0 * self.rate);

@@ -11,7 +11,9 @@ use nearfield_store::DiskStorage;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const OUTCOME_BYTES: usize = 600;
+#[path = "../../tests/store/ocr_outcome.rs"]
+mod ocr_outcome;
+
 const GRANT_BYTES: usize = 48;
 const CHANGE_LOG_CAPACITY: u64 = 1 << 22;
 /// The shards of one node among 150, with 4,096 shards of three replicas.
@@ -33,24 +35,22 @@ pub fn sample_interval(rate: f64) -> Duration {
     Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate)
 }
 
-/// A request whose key and incompressible outcome follow from its index.
+/// An OCR request whose key and outcome follow from its index.
 pub struct Request {
     index: u64,
     pub key: [u8; 32],
-    pub outcome: [u8; OUTCOME_BYTES],
+    pub outcome: Vec<u8>,
 }
 
 impl Request {
     pub fn new(index: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(index);
-        let (mut key, mut outcome) = ([0; 32], [0; OUTCOME_BYTES]);
-        random.fill(&mut key);
-        random.fill(&mut outcome);
+        let mut key: [u8; 32] = random.random();
         key[..2].fill(random.random_range(0..SHARD_COUNT));
         Self {
             index,
             key,
-            outcome,
+            outcome: ocr_outcome::build_outcome(&mut random),
         }
     }
 
@@ -65,7 +65,8 @@ impl Request {
 
     pub fn write_outcome(&self, storage: &mut impl Storage) -> Result<()> {
         let change_key = (self.index % CHANGE_LOG_CAPACITY).to_be_bytes();
-        storage.put(Table::Changes, &change_key, &self.key)?;
+        let change = postcard::to_stdvec(&(self.index, self.key, 1, self.index, 77, 1))?;
+        storage.put(Table::Changes, &change_key, &change)?;
         storage.put(Table::Outcomes, &self.key, &self.outcome)?;
         Ok(storage.delete(Table::Claims, &self.key)?)
     }
@@ -73,7 +74,7 @@ impl Request {
     pub fn verify_outcome(&self, storage: &impl Storage) -> Result<()> {
         let outcome = storage.get(Table::Outcomes, &self.key)?;
         ensure!(
-            outcome.as_deref() == Some(&self.outcome),
+            outcome.as_deref() == Some(&self.outcome[..]),
             "request {} has the wrong outcome",
             self.index
         );
