@@ -44,10 +44,14 @@ pub(crate) fn open_store(
     let directory = node_directory.join(STORE_DIRECTORY_NAME);
     salvage_stores(&directory, &settings)?;
     let status = Arc::new(SyncStatus::default());
-    let callback_status = status.clone();
-    let storage = DiskStorage::open(&directory, settings, move |result| {
-        callback_status.record_result(result)
-    })?;
+    let (sync_status, read_status) = (status.clone(), status.clone());
+    let storage = DiskStorage::open(
+        &directory,
+        settings,
+        move |result| sync_status.record_result(result),
+        // The node handles the latest sync again, in an event batch that also retries its reads.
+        move || read_status.changed.notify_one(),
+    )?;
     Ok((storage, status))
 }
 

@@ -1,11 +1,14 @@
-//! Locks and syncs directories.
+//! Locks, syncs and measures directories.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 
 use nearfield_claims::StorageError;
+use nix::libc::EIO;
+use walkdir::WalkDir;
 
-use crate::error::{PathContext, Result, is_out_of_space};
+use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 
 /// Creates `directory` if necessary, and locks it until the returned file is dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
@@ -29,4 +32,35 @@ pub(crate) fn resync_directory(directory: &Path) -> Result<()> {
         result => result.with_path(&path)?,
     }
     (File::open(directory).and_then(|file| file.sync_all())).with_path(directory)
+}
+
+/// Calls `read`, which only reads under `path`, and reports a bad sector as corruption.
+///
+/// A sector is bad if its read fails again after the disk has completed a sync. An outage of the
+/// whole disk must not count, because salvage would cost the node its place in every shard.
+pub(crate) fn read_with_diagnosis<T>(
+    path: &Path,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> Result<T> {
+    let is_device_error = |error: &io::Error| error.raw_os_error() == Some(EIO);
+    match read() {
+        Err(error) if is_device_error(&error) => {}
+        result => return result.with_path(path),
+    }
+    resync_directory(path.parent().unwrap_or(path))?;
+    match read() {
+        Err(error) if is_device_error(&error) => {
+            Err(build_corruption_error(path, &error.to_string()))
+        }
+        result => result.with_path(path),
+    }
+}
+
+pub(crate) fn sum_file_lengths(directory: &Path) -> u64 {
+    WalkDir::new(directory)
+        .into_iter()
+        .filter_map(|entry| entry.ok()?.metadata().ok())
+        .filter(|metadata| metadata.is_file())
+        .map(|metadata| metadata.len())
+        .sum()
 }

@@ -1,199 +1,157 @@
 //! The event loop's side of the store.
 
-use std::cell::Cell;
-use std::fs;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nearfield_claims::{ScanVisitor, Storage, StorageError, SyncId, Table};
+use nearfield_claims::{ScanVisitor, Storage, SyncId, Table};
 use nearfield_config::StoreSettings;
 
 use crate::DiskUsage;
 use crate::directory::lock_directory;
-use crate::error::{PathContext, Result, build_corruption_error};
-use crate::format::{check_format, finish_creation, is_incomplete, start_creation, write_format};
-use crate::key::{encode_key, get_prefix};
-use crate::log::{Checkpoint, LogFiles, LogWriter, recover_log};
+use crate::error::Result;
+use crate::format::open_or_create_files;
+use crate::key::{encode_key, encode_range};
+use crate::log::{LogWriter, Record, Syncer, recover_log};
 use crate::maintenance::Maintenance;
-use crate::space::SpaceMonitor;
-use crate::syncer::{SyncRequest, Syncer};
-use crate::tree::{Tree, TreeReader};
+use crate::prefetch::Prefetcher;
+use crate::threads::Threads;
+use crate::tree::Entry;
 
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.
 const MAX_SEGMENT_GROWTH: u64 = 4;
-/// A flush is urgent if it is still pending when the next segment reaches this fraction of its size.
-const URGENT_SEGMENT_DIVISOR: u64 = 4;
-/// The store is full unless the log has blocks for this much more. It exceeds the records of a
-/// grant, which is sent without a sync and so must never wait in memory.
-const MIN_LOG_RESERVE_BYTES: u64 = 16 << 10;
-/// While the other log file awaits its flush, the reserve is this fraction of a segment.
-const LOG_RESERVE_DIVISOR: u64 = 2;
+/// Writes that nobody syncs are logged once they reach this length, so the next sync stays short.
+const MAX_OPEN_FRAME_BYTES: u64 = 256 << 10;
+/// A segment with a deletion ends after this long, since only a flushed deletion releases space.
+const MAX_DELETION_DELAY: Duration = Duration::from_secs(30);
 
 /// A [`Storage`] in one directory, which only one process may use at a time.
-///
-/// If the disk and both log files are full, further writes stay in memory and their syncs wait.
-/// [`Storage::get_free_bytes`] is 0 before that happens, and until [`Storage::write_log`] has
-/// logged them.
 pub struct DiskStorage {
-    tree: Arc<TreeReader>,
-    /// Whether flushing the current segment may release disk space.
-    has_buffered_deletions: bool,
-    has_copied_segment: Cell<bool>,
     log: LogWriter,
-    has_log_reserve: bool,
-    /// Whether the last `write_log` had no disk space for its records.
-    is_log_blocked: bool,
-    /// The newest sync that was requested while the log was blocked.
-    deferred_sync: Option<SyncId>,
+    /// The time of the current segment's first deletion that may release disk space.
+    first_deletion_time: Option<Instant>,
     segment_bytes: u64,
     syncer: Arc<Syncer>,
     maintenance: Arc<Maintenance>,
-    threads: Vec<JoinHandle<()>>,
-    _directory_lock: fs::File,
+    prefetcher: Prefetcher,
+    threads: Threads,
+    _directory_lock: File,
 }
 
 impl DiskStorage {
     /// Opens the store in `directory`, or creates one there.
     ///
-    /// `on_synced` receives each completed sync, and any failure of a background thread. It is
-    /// called from the store's threads.
+    /// The store's threads call `on_synced` with each completed sync and with any failure, and
+    /// `on_prefetched` after each read that [`Storage::prefetch`] has started.
     pub fn open(
         directory: &Path,
         settings: StoreSettings,
         on_synced: impl Fn(Result<SyncId>) + Send + Sync + 'static,
+        on_prefetched: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self> {
         let directory_lock = lock_directory(directory)?;
-        let (tree, files) = if !is_incomplete(directory) && check_format(directory)? {
-            write_format(directory)?;
-            let tree = Tree::open(directory, &settings)?;
-            (tree, LogFiles::open(directory, settings.log_segment_bytes)?)
-        } else {
-            create_store(directory, &settings)?
-        };
-        let files = Arc::new(files);
-        let (log, sealed_segment) = recover_log(files.clone(), tree.read_checkpoint()?)?;
-        let syncer = Arc::new(Syncer::new(
-            files.clone(),
-            log.get_position(),
-            Box::new(on_synced),
-        ));
-        let space = SpaceMonitor::new(directory, settings.clone());
-        space.measure_usage(&tree)?;
-        let maintenance = Arc::new(Maintenance::new(&tree, space, files, syncer.clone()));
-        if let Some(segment) = sealed_segment {
-            maintenance.start_flush(segment);
+        let (tree, files) = open_or_create_files(directory, &settings)?;
+        let tree = Arc::new(tree);
+        let log = recover_log(&files, tree.read_checkpoint()?)?;
+        let needs_flush = log.needs_flush;
+        let syncer = Arc::new(Syncer::new(log.end, Box::new(on_synced)));
+        let log = LogWriter::new(log, settings.log_segment_bytes, syncer.clone());
+        let maintenance = Maintenance::new(directory, &settings, tree.clone(), syncer.clone())?;
+        let maintenance = Arc::new(maintenance);
+        if needs_flush {
+            maintenance.start_flush(log.get_previous_segment());
         }
-        let has_buffered_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none());
+        let has_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none());
         let mut storage = Self {
-            tree: tree.reader.clone(),
-            has_buffered_deletions,
-            has_copied_segment: Cell::new(false),
             log,
-            has_log_reserve: false,
-            is_log_blocked: false,
-            deferred_sync: None,
+            first_deletion_time: has_deletions.then(Instant::now),
             segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
-            threads: Vec::new(),
+            prefetcher: Prefetcher::new(tree, on_prefetched)?,
+            threads: Threads::default(),
             _directory_lock: directory_lock,
         };
-        storage.update_log_reserve()?;
-        storage.spawn_thread("store-sync", move || syncer.run_thread())?;
-        storage.spawn_thread("store-flush", move || maintenance.run_thread(tree))?;
+        (storage.threads).spawn("store-sync", move || syncer.run_thread(&files))?;
+        maintenance.spawn_threads(&mut storage.threads)?;
         Ok(storage)
     }
 
-    /// Returns whether the in-memory index covers all outcomes. It is built after the store opens,
-    /// and limited to `index_bytes`.
+    /// Returns whether the filter of outcomes, which is built after the store opens, is complete.
     pub fn is_fully_indexed(&self) -> bool {
-        self.tree.is_fully_indexed()
+        self.maintenance.tree.filter.is_complete()
     }
 
-    /// Returns whether a segment of a large outcome was read or written since the previous call.
-    pub fn take_segment_activity(&self) -> bool {
-        self.has_copied_segment.take()
+    /// Returns how often a read has waited for the tree, because nothing had prefetched it.
+    pub fn get_blocking_read_count(&self) -> u64 {
+        self.prefetcher.get_blocking_read_count()
     }
 
     pub fn get_usage(&self) -> DiskUsage {
         let mut usage = self.maintenance.space.get_usage();
-        if !self.has_log_reserve {
+        if self.syncer.is_blocked() {
             usage.free_bytes = 0;
         }
         usage
     }
 
-    fn spawn_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
-        let thread = thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(body)
-            .map_err(|error| StorageError::Io(format!("cannot start thread {name}: {error}")))?;
-        self.threads.push(thread);
-        Ok(())
-    }
-
-    fn record_access(&self, table: Table) {
-        if table == Table::Segments {
-            self.has_copied_segment.set(true);
-        }
-    }
-
-    fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+    fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
         let key = encode_key(table, key);
-        // Earlier records that fit in the file must not share a frame with one that does not.
-        if !self.log.reserve_record(&key, value)? && self.log.reserve_bytes(0)? {
-            self.log.write_records(self.syncer.get_synced_position())?;
-            if !self.maintenance.is_flushing() {
-                self.finish_segment()?;
-            }
+        if self.log.would_overflow(&key, value) {
+            self.finish_segment_unless_flushing();
         }
-        self.has_buffered_deletions |= value.is_none() && table != Table::Claims;
+        if value.is_none() && table != Table::Claims {
+            self.first_deletion_time.get_or_insert_with(Instant::now);
+        }
         self.log.append_record(&key, value);
-        self.update_log_reserve()
     }
 
-    fn finish_segment(&mut self) -> Result<()> {
-        self.has_buffered_deletions = false;
-        let segment = self.log.finish_segment(self.syncer.get_synced_position())?;
-        self.maintenance.start_flush(segment);
-        Ok(())
-    }
-
-    /// Allocates log space for running executions. Unlike the floor, no other program can take it.
-    fn update_log_reserve(&mut self) -> Result<()> {
-        let mut reserve_bytes = MIN_LOG_RESERVE_BYTES;
-        if self.maintenance.is_flushing() {
-            reserve_bytes = reserve_bytes.max(self.segment_bytes / LOG_RESERVE_DIVISOR);
+    fn finish_segment_unless_flushing(&mut self) {
+        if !self.maintenance.is_flushing() {
+            self.first_deletion_time = None;
+            self.maintenance.start_flush(self.log.finish_segment());
+            // Prefetched entries may predate the segment that has just left the write buffers.
+            self.prefetcher.clear_cache();
         }
-        self.has_log_reserve = !self.is_log_blocked && self.log.reserve_bytes(reserve_bytes)?;
-        Ok(())
+    }
+
+    fn find_record(&self, key: &[u8]) -> Option<Record<'_>> {
+        (self.log.buffer.find_record(key)).or_else(|| self.log.previous_buffer.find_record(key))
+    }
+
+    /// Returns `entries`, which the tree has in `start..end`, as modified by the buffered writes.
+    fn apply_writes<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
+        entries: impl Iterator<Item = Result<Entry>>,
+    ) -> impl Iterator<Item = Result<Entry>> {
+        // Applying the previous buffer after its flush changes nothing.
+        let entries = self.log.previous_buffer.apply_writes(start..end, entries);
+        self.log.buffer.apply_writes(start..end, entries)
     }
 }
 
 impl Storage for DiskStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
-        self.record_access(table);
         let key = encode_key(table, key);
-        let mut record = self.log.buffer.find_record(&key);
-        if record.is_none() && self.maintenance.is_flushing() {
-            record = self.log.previous_buffer.find_record(&key);
-        }
-        match record {
+        match self.find_record(&key) {
             Some((_, value)) => Ok(value.map(Bytes::copy_from_slice)),
-            None => self.tree.get(&key),
+            None => self.prefetcher.read_value(&key),
         }
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<()> {
-        self.record_access(table);
-        self.write_entry(table, key, Some(value))
+        self.write_entry(table, key, Some(value));
+        Ok(())
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) -> Result<()> {
-        self.write_entry(table, key, None)
+        self.write_entry(table, key, None);
+        Ok(())
     }
 
     fn scan(
@@ -206,12 +164,8 @@ impl Storage for DiskStorage {
         if start >= end {
             return Ok(());
         }
-        // A bound may be longer than any key.
-        let [start, end] = [start, end].map(|bound| [&[get_prefix(table)], bound].concat());
-        // Applying the previous buffer after its flush changes nothing.
-        let entries = self.tree.scan_range(&start..&end);
-        let entries = self.log.previous_buffer.apply_writes(&start..&end, entries);
-        for entry in self.log.buffer.apply_writes(&start..&end, entries) {
+        let [start, end] = encode_range(table, start, end);
+        for entry in self.apply_writes(&start, &end, self.prefetcher.iter_range(&start, &end)) {
             let (key, value) = entry?;
             if visit(&key[1..], &value).is_break() {
                 break;
@@ -220,44 +174,48 @@ impl Storage for DiskStorage {
         Ok(())
     }
 
+    fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
+        let key = encode_key(table, key);
+        self.find_record(&key).is_some() || self.prefetcher.prefetch_value(&key)
+    }
+
+    fn prefetch_range(&mut self, table: Table, start: &[u8], end: &[u8], limit: usize) -> bool {
+        if start >= end {
+            return true;
+        }
+        let [start, end] = encode_range(table, start, end);
+        self.prefetcher.collect_reads();
+        let (entries, cached_end) = self.prefetcher.find_cached_range(&start, &end);
+        if cached_end == end {
+            return true;
+        }
+        // A scan reads one entry of the tree ahead of those that it visits.
+        let last_key = entries.last().map_or(&start[..], |(key, _)| key);
+        let cached_count = (self.apply_writes(&start, last_key, entries.iter().cloned().map(Ok)))
+            .take_while(|entry| entry.as_ref().is_ok_and(|(key, _)| **key < *last_key))
+            .take(limit)
+            .count();
+        cached_count == limit || self.prefetcher.extend_range(&start, &end, limit)
+    }
+
     fn write_log(&mut self) -> Result<()> {
-        self.is_log_blocked = !self.log.reserve_bytes(0)?;
-        if self.is_log_blocked {
-            return Ok(());
+        // A full store takes no new work, so it cannot wait for space.
+        let must_reclaim = (self.first_deletion_time)
+            .is_some_and(|time| self.get_free_bytes() == 0 || time.elapsed() >= MAX_DELETION_DELAY);
+        if self.log.is_segment_full() || must_reclaim {
+            self.finish_segment_unless_flushing();
         }
-        self.update_log_reserve()?;
-        let synced_position = self.syncer.get_synced_position();
-        let previous_length = self.log.get_position().offset;
-        self.log.write_records(synced_position)?;
-        if let Some(id) = self.deferred_sync.take() {
-            self.request_sync(id);
-        }
-        let segment_length = self.log.get_position().offset;
-        let urgent_length = self.segment_bytes / URGENT_SEGMENT_DIVISOR;
-        if (previous_length..segment_length).contains(&urgent_length) || self.is_write_backlogged()
-        {
-            self.maintenance.update_urgency();
-        }
-        // A full store takes no new work, so its segment would never fill.
-        let must_reclaim = self.has_buffered_deletions && self.get_free_bytes() == 0;
-        if !self.log.is_segment_full() && !must_reclaim {
-            return Ok(());
-        }
-        if !self.maintenance.is_flushing() {
-            self.finish_segment()?;
-        } else if segment_length >= MAX_SEGMENT_GROWTH * self.segment_bytes {
+        if self.log.get_segment_length() >= MAX_SEGMENT_GROWTH * self.segment_bytes {
             self.maintenance.pause_syncs_until_flushed();
+        }
+        if self.log.get_open_frame_length() >= MAX_OPEN_FRAME_BYTES {
+            self.log.submit_records(None);
         }
         Ok(())
     }
 
     fn request_sync(&mut self, id: SyncId) {
-        if self.is_log_blocked {
-            self.deferred_sync = Some(id);
-            return;
-        }
-        let position = self.log.get_position();
-        self.syncer.request_sync(SyncRequest { id, position });
+        self.log.submit_records(Some(id));
     }
 
     fn is_write_backlogged(&self) -> bool {
@@ -274,30 +232,5 @@ impl Drop for DiskStorage {
     fn drop(&mut self) {
         self.syncer.stop();
         self.maintenance.stop();
-        for thread in self.threads.drain(..) {
-            let _ = thread.join();
-        }
     }
-}
-
-fn create_store(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
-    if Tree::exists(directory) {
-        if !is_incomplete(directory) {
-            return Err(build_corruption_error(
-                directory,
-                "the format file is missing",
-            ));
-        }
-        Tree::remove_directory(directory).with_path(directory)?;
-    }
-    start_creation(directory)?;
-    let files = LogFiles::create(directory, settings.log_segment_bytes)?;
-    let mut tree = Tree::open_or_create(directory, settings)?;
-    let checkpoint = Checkpoint {
-        next_segment: 1,
-        salt: rand::random(),
-    };
-    tree.flush_records(std::iter::empty(), checkpoint)?;
-    finish_creation(directory)?;
-    Ok((tree, files))
 }

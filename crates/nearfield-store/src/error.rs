@@ -1,4 +1,4 @@
-//! Classifies failures as corruption, which discards the store, or as I/O errors, which do not.
+//! Classifies failures as corruption, after which the store is salvaged and replaced, or as I/O errors.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -11,7 +11,9 @@ pub(crate) type JobResult<T> = std::result::Result<T, JobError>;
 
 /// Why a flush or compaction failed.
 pub(crate) enum JobError {
-    /// The job may be repeated after a rollback.
+    /// Another thread has failed, or is reopening or stopping the engine.
+    Interrupted,
+    /// The job may be repeated once the engine has been reopened.
     OutOfSpace(StorageError),
     Fatal(StorageError),
 }
@@ -20,7 +22,9 @@ impl JobError {
     /// Classifies `error` by its code. Free space says nothing, since it may have changed again.
     pub fn from_engine(error: impl Into<lsm_tree::Error>, path: &Path) -> Self {
         let error = convert_engine_error(error.into());
-        if is_out_of_space(&error) {
+        if error.kind() == ErrorKind::Interrupted {
+            Self::Interrupted
+        } else if is_out_of_space(&error) {
             Self::OutOfSpace(convert_io_error(&error, path))
         } else {
             Self::Fatal(convert_io_error(&error, path))
@@ -35,8 +39,11 @@ impl From<StorageError> for JobError {
 }
 
 impl From<JobError> for StorageError {
-    fn from((JobError::OutOfSpace(error) | JobError::Fatal(error)): JobError) -> Self {
-        error
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Interrupted => Self::Io("a compaction was interrupted".to_owned()),
+            JobError::OutOfSpace(error) | JobError::Fatal(error) => error,
+        }
     }
 }
 
@@ -60,7 +67,7 @@ fn convert_io_error(error: &io::Error, path: &Path) -> StorageError {
     }
 }
 
-fn convert_engine_error(error: lsm_tree::Error) -> io::Error {
+pub(crate) fn convert_engine_error(error: lsm_tree::Error) -> io::Error {
     match error {
         lsm_tree::Error::Io(error) => error,
         error => io::Error::new(ErrorKind::InvalidData, error),

@@ -1,31 +1,92 @@
-//! The file that marks a directory as a complete store and names its format version.
+//! Creates a store's files, and checks and upgrades their format version.
+//!
+//! Format 2 adds compressed outcomes to format 1, so an upgrade changes only the version number.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use nearfield_claims::StorageError;
+use nearfield_config::StoreSettings;
 
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result, build_corruption_error};
+use crate::log::{Checkpoint, LogFiles};
+use crate::tree::{self, Tree, TreeWriter};
 
 const FILE_NAME: &str = "format";
 const INCOMPLETE_FILE_NAME: &str = "incomplete";
 const PREFIX: &str = "nearfield-store ";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// Format 1 kept a tree without data here.
+const OBSOLETE_DIRECTORY_NAME: &str = "empty-tree";
+
+pub(crate) fn open_or_create_files(
+    directory: &Path,
+    settings: &StoreSettings,
+) -> Result<(Tree, LogFiles)> {
+    let tree_path = directory.join(tree::DIRECTORY_NAME);
+    if directory.join(INCOMPLETE_FILE_NAME).exists() {
+        remove_directory(&tree_path)?;
+        return create_files(directory, settings);
+    }
+    match (
+        check_format(directory)?,
+        tree_path.try_exists().with_path(&tree_path)?,
+    ) {
+        (true, true) => {
+            write_format(directory)?;
+            remove_directory(&directory.join(OBSOLETE_DIRECTORY_NAME))?;
+            let tree = Tree::open(directory, settings)?;
+            Ok((tree, LogFiles::open(directory, settings.log_segment_bytes)?))
+        }
+        (false, false) => create_files(directory, settings),
+        (false, true) => Err(build_corruption_error(
+            directory,
+            "the format file is missing",
+        )),
+        (true, false) => Err(build_corruption_error(directory, "the tree is missing")),
+    }
+}
+
+/// Marks the store as incomplete until the last step, so that the next start can begin again.
+fn create_files(directory: &Path, settings: &StoreSettings) -> Result<(Tree, LogFiles)> {
+    let marker_path = directory.join(INCOMPLETE_FILE_NAME);
+    File::create(&marker_path).with_path(&marker_path)?;
+    resync_directory(directory)?;
+    let files = LogFiles::create(directory, settings.log_segment_bytes)?;
+    let tree = Tree::open(directory, settings)?;
+    let checkpoint = Checkpoint {
+        next_segment: 1,
+        salt: rand::random(),
+    };
+    TreeWriter::new(&tree)?.flush_records(Vec::new(), checkpoint)?;
+    write_format(directory)?;
+    fs::remove_file(&marker_path).with_path(&marker_path)?;
+    resync_directory(directory)?;
+    Ok((tree, files))
+}
+
+fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path(path),
+    }
+}
 
 /// Returns whether `directory` has a format file, or an error if it names another format.
-pub(crate) fn check_format(directory: &Path) -> Result<bool> {
+fn check_format(directory: &Path) -> Result<bool> {
     let path = directory.join(FILE_NAME);
     if !path.try_exists().with_path(&path)? {
         return Ok(false);
     }
     let text = fs::read_to_string(&path).with_path(&path)?;
     match text.trim_end().strip_prefix(PREFIX).map(str::parse) {
-        Some(Ok(FORMAT_VERSION)) => Ok(true),
+        Some(Ok(1..=FORMAT_VERSION)) => Ok(true),
         // Not corruption: a rollback to an older binary must not discard a newer store.
         Some(Ok(version)) => Err(StorageError::Io(format!(
-            "{} has format version {version}, but this build reads only version {FORMAT_VERSION}",
+            "{} has format version {version}, but this build reads only versions up to {FORMAT_VERSION}",
             directory.display()
         ))),
         _ => Err(build_corruption_error(&path, "no format version")),
@@ -34,7 +95,7 @@ pub(crate) fn check_format(directory: &Path) -> Result<bool> {
 
 /// Writes the format file. Every start repeats this, in place,
 /// because the previous process may have failed to sync it.
-pub(crate) fn write_format(directory: &Path) -> Result<()> {
+fn write_format(directory: &Path) -> Result<()> {
     let path = directory.join(FILE_NAME);
     let mut options = File::options();
     let file = options.write(true).create(true).truncate(false).open(&path);
@@ -45,22 +106,4 @@ pub(crate) fn write_format(directory: &Path) -> Result<()> {
     .with_path(&path)?;
     resync_directory(directory)?;
     resync_directory(&directory.join(".."))
-}
-
-/// Marks `directory` as a store that has never been opened, until [`finish_creation`].
-pub(crate) fn start_creation(directory: &Path) -> Result<()> {
-    let path = directory.join(INCOMPLETE_FILE_NAME);
-    File::create(&path).with_path(&path)?;
-    resync_directory(directory)
-}
-
-pub(crate) fn finish_creation(directory: &Path) -> Result<()> {
-    write_format(directory)?;
-    let path = directory.join(INCOMPLETE_FILE_NAME);
-    fs::remove_file(&path).with_path(&path)?;
-    resync_directory(directory)
-}
-
-pub(crate) fn is_incomplete(directory: &Path) -> bool {
-    directory.join(INCOMPLETE_FILE_NAME).exists()
 }

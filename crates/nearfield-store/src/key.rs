@@ -26,3 +26,12 @@ pub(crate) fn encode_key(table: Table, key: &[u8]) -> ArrayVec<u8, MAX_STORED_KE
         .expect("keys are at most 64 bytes long");
     stored_key
 }
+
+/// Returns the stored bounds of a scan, which may be longer than any key.
+pub(crate) fn encode_range(table: Table, start: &[u8], end: &[u8]) -> [Vec<u8>; 2] {
+    [start, end].map(|bound| [&[get_prefix(table)], bound].concat())
+}
+
+pub(crate) fn has_table(stored_key: &[u8], table: Table) -> bool {
+    stored_key.first() == Some(&get_prefix(table))
+}

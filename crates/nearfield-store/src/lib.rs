@@ -1,9 +1,8 @@
 //! [`DiskStorage`], the durable implementation of [`nearfield_claims::Storage`].
 //!
-//! A write goes to an in-memory buffer and to a write-ahead log. A sync thread commits the log in
-//! groups. A maintenance thread flushes full buffers into an LSM tree, compacts it, and keeps an
-//! in-memory index of its outcomes. The event loop shares no lock with either thread that is held
-//! during a sync.
+//! The event loop works on memory only. A write goes to a write buffer, which a sync thread commits
+//! to a write-ahead log in groups. A flush thread moves full buffers into an LSM tree, a compaction
+//! thread merges the tree and reclaims space, and reader threads load what is not in memory.
 //!
 //! The crate depends on `nearfield-claims` for the trait and `nearfield-config` for its settings,
 //! and on no async runtime.
@@ -15,10 +14,10 @@ mod format;
 mod key;
 mod log;
 mod maintenance;
-mod pacer;
+mod prefetch;
 mod salvage;
 mod space;
-mod syncer;
+mod threads;
 mod tree;
 mod write_buffer;
 

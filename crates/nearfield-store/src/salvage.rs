@@ -15,7 +15,7 @@ use nearfield_config::StoreSettings;
 use crate::DiskStorage;
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result};
-use crate::key::get_prefix;
+use crate::key::{get_prefix, has_table};
 use crate::log::{decode_record, read_intact_payloads};
 use crate::tree::{DamagedTree, iter_intact_records};
 
@@ -88,7 +88,7 @@ impl SalvageTarget {
         let (sender, syncs) = mpsc::channel();
         let on_synced = move |result| drop(sender.send(result));
         Ok(Self {
-            storage: DiskStorage::open(directory, settings.clone(), on_synced)?,
+            storage: DiskStorage::open(directory, settings.clone(), on_synced, || {})?,
             syncs,
             unsynced_bytes: 0,
         })
@@ -104,10 +104,14 @@ impl SalvageTarget {
         }
         sync_storage(&mut self.storage, &self.syncs)?;
         for path in tree.list_value_files() {
-            let (contents, is_complete) = read_damaged_file(&path);
+            let (contents, mut is_complete) = read_damaged_file(&path);
             for (key, value) in iter_intact_records(&contents) {
-                if !tree.is_superseded(key, value) {
-                    self.copy_record(key, Some(value))?;
+                if tree.is_superseded(key, value) {
+                    continue;
+                }
+                match tree.decode_value(key, value)? {
+                    Some(value) => self.copy_record(key, Some(&value))?,
+                    None => is_complete = false,
                 }
             }
             sync_storage(&mut self.storage, &self.syncs)?;
@@ -126,8 +130,10 @@ impl SalvageTarget {
     }
 
     fn copy_record(&mut self, stored_key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let has_prefix = |table: &Table| stored_key.first() == Some(&get_prefix(*table));
-        let Some(table) = SALVAGED_TABLES.into_iter().find(has_prefix) else {
+        let Some(table) = SALVAGED_TABLES
+            .into_iter()
+            .find(|table| has_table(stored_key, *table))
+        else {
             return Ok(());
         };
         match value {
@@ -146,13 +152,7 @@ impl SalvageTarget {
 fn sync_storage(storage: &mut DiskStorage, syncs: &Receiver<Result<SyncId>>) -> Result<()> {
     storage.write_log()?;
     storage.request_sync(SyncId::default());
-    loop {
-        match syncs.recv_timeout(std::time::Duration::from_secs(1)) {
-            Ok(result) => return result.map(drop),
-            // The disk is full.
-            Err(_) => storage.write_log()?,
-        }
-    }
+    syncs.recv().expect("the store holds the sender").map(drop)
 }
 
 /// Returns the content of `path` with zeros for each unreadable page, and whether there was none.

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use nearfield_config::StoreSettings;
 use nix::sys::statvfs::statvfs;
-use walkdir::WalkDir;
 
+use crate::directory::sum_file_lengths;
 use crate::error::{PathContext, Result};
 use crate::log::FILE_COUNT;
-use crate::tree::Tree;
+use crate::tree::TreeStatistics;
 
 /// A store's disk space, measured about once a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,13 +19,21 @@ pub struct DiskUsage {
     pub free_bytes: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Job {
+    Flush,
+    Compaction,
+}
+
 pub(crate) struct SpaceMonitor {
     directory: PathBuf,
     settings: StoreSettings,
     used_bytes: AtomicU64,
     free_bytes: AtomicU64,
+    available_bytes: AtomicU64,
     /// `statvfs` shows neither a user's quota nor a lack of space that has ended since.
-    has_failed_write: AtomicBool,
+    /// Indexed by [`Job`].
+    has_failed_write: [AtomicBool; 2],
 }
 
 impl SpaceMonitor {
@@ -35,20 +43,24 @@ impl SpaceMonitor {
             settings,
             used_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
-            has_failed_write: AtomicBool::new(false),
+            available_bytes: AtomicU64::new(0),
+            has_failed_write: Default::default(),
         }
     }
 
     /// Makes the store count as full while `has_failed_write` is set. Returns the previous value.
-    pub fn set_failed_write(&self, has_failed_write: bool) -> bool {
-        self.has_failed_write
-            .swap(has_failed_write, Ordering::Relaxed)
+    pub fn set_failed_write(&self, job: Job, has_failed_write: bool) -> bool {
+        self.has_failed_write[job as usize].swap(has_failed_write, Ordering::Relaxed)
     }
 
     pub fn get_usage(&self) -> DiskUsage {
         DiskUsage {
             used_bytes: self.used_bytes.load(Ordering::Relaxed),
-            free_bytes: if self.has_failed_write.load(Ordering::Relaxed) {
+            free_bytes: if self
+                .has_failed_write
+                .iter()
+                .any(|flag| flag.load(Ordering::Relaxed))
+            {
                 0
             } else {
                 self.free_bytes.load(Ordering::Relaxed)
@@ -56,30 +68,28 @@ impl SpaceMonitor {
         }
     }
 
-    /// Updates the usage, and returns the file system's available bytes, including the floor.
-    pub fn measure_usage(&self, tree: &Tree) -> Result<u64> {
+    /// Returns the file system's available bytes, including the floor.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Updates the usage, and returns the new value of [`Self::get_available_bytes`].
+    pub fn measure_usage(&self, tree: &TreeStatistics) -> Result<u64> {
         let statistics = statvfs(&self.directory).with_path(&self.directory)?;
         let available_bytes = statistics.blocks_available() * statistics.fragment_size();
         // A full store needs room for a copy of its tables, to compact its deletions.
         let mut free_bytes = available_bytes
             .saturating_sub(self.settings.free_space_floor_bytes)
-            .saturating_sub(tree.get_table_bytes());
-        let mut used_bytes = tree.get_used_bytes() + FILE_COUNT * self.settings.log_segment_bytes;
+            .saturating_sub(tree.table_bytes);
+        let mut used_bytes = tree.used_bytes + FILE_COUNT * self.settings.log_segment_bytes;
         if let Some(max_bytes) = self.settings.max_bytes {
             used_bytes = sum_file_lengths(&self.directory);
             free_bytes = free_bytes.min(max_bytes.saturating_sub(used_bytes));
         }
         self.used_bytes.store(used_bytes, Ordering::Relaxed);
         self.free_bytes.store(free_bytes, Ordering::Relaxed);
+        self.available_bytes
+            .store(available_bytes, Ordering::Relaxed);
         Ok(available_bytes)
     }
-}
-
-fn sum_file_lengths(directory: &Path) -> u64 {
-    WalkDir::new(directory)
-        .into_iter()
-        .filter_map(|entry| entry.ok()?.metadata().ok())
-        .filter(|metadata| metadata.is_file())
-        .map(|metadata| metadata.len())
-        .sum()
 }

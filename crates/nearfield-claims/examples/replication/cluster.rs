@@ -171,6 +171,7 @@ impl Cluster {
             &self.directory.join(index.to_string()),
             Default::default(),
             move |sync| _ = sender.send(sync),
+            || {},
         )?;
         let incarnation = self.map.get_nodes()[index].get_latest_incarnation();
         let mut engine = Engine::new(

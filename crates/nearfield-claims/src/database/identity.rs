@@ -92,8 +92,6 @@ impl<S: Storage> Database<S> {
             next_sequence: 0,
             recent_writes: RecentWrites::default(),
             buffer: Vec::new(),
-            has_unlogged_writes: false,
-            needs_log_write: false,
             has_uncovered_writes: false,
             needs_sync: false,
             requested_sync: SyncId(0),

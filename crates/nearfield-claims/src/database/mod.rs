@@ -55,9 +55,6 @@ pub(crate) struct Database<S> {
     pub recent_writes: RecentWrites,
     /// Reused for encoding values, and empty between calls.
     buffer: Vec<u8>,
-    has_unlogged_writes: bool,
-    /// Whether the next flush must write the log even if it requests no sync.
-    pub needs_log_write: bool,
     /// Whether there are writes that no requested sync covers.
     pub has_uncovered_writes: bool,
     needs_sync: bool,
@@ -110,8 +107,6 @@ impl<S: Storage> Database<S> {
     }
 
     fn record_write(&mut self) {
-        self.has_unlogged_writes = true;
-        self.needs_log_write = true;
         self.has_uncovered_writes = true;
     }
 
@@ -154,11 +149,7 @@ impl<S: Storage> Database<S> {
 
     /// Writes the log, and requests the sync that was scheduled since the last flush.
     pub fn flush(&mut self) -> StorageResult {
-        // A full store flushes its buffered deletions in `write_log`, which releases their space.
-        if self.needs_log_write || (self.has_unlogged_writes && self.needs_sync) || self.is_full() {
-            (self.has_unlogged_writes, self.needs_log_write) = (false, false);
-            self.storage.write_log()?;
-        }
+        self.storage.write_log()?;
         if std::mem::take(&mut self.needs_sync) {
             self.has_uncovered_writes = false;
             self.requested_sync.0 += 1;

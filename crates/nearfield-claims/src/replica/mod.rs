@@ -145,8 +145,6 @@ impl<S: Storage> Replica<S> {
 
     /// Marks the result under `ballot` as committed, if this replica has it.
     pub fn commit_result(&mut self, key: Key, ballot: Ballot) -> StorageResult {
-        // Nothing waits for the write, so it reaches the log with the next one.
-        let needs_log_write = self.database.needs_log_write;
         self.update_entry(key, |entry, _| {
             if let Some(outcome) = &mut entry.outcome
                 && outcome.header.ballot == ballot
@@ -155,7 +153,6 @@ impl<S: Storage> Replica<S> {
                 Arc::make_mut(outcome).header.is_committed = true;
             }
         })?;
-        self.database.needs_log_write = needs_log_write;
         Ok(())
     }
 

@@ -30,9 +30,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         request: &Request,
     ) -> StorageResult {
-        let needs_log_write = self.database.needs_log_write;
         self.handle_request(topology, key, request)?;
-        self.database.needs_log_write = needs_log_write;
         Ok(())
     }
 

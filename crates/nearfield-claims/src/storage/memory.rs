@@ -21,8 +21,6 @@ pub struct MemoryStorage {
     tables: [BTreeMap<Bytes, Bytes>; Table::ALL.len()],
     /// One record per unsynced write, oldest first.
     undo_log: VecDeque<UndoRecord>,
-    /// The length of the prefix of `undo_log` that survives a process crash.
-    logged_count: usize,
     /// Each requested sync, with the length of the prefix of `undo_log` that it covers.
     pending_syncs: VecDeque<(SyncId, usize)>,
     is_full: bool,
@@ -46,22 +44,21 @@ impl MemoryStorage {
             synced_count = count;
         }
         self.undo_log.drain(..synced_count);
-        self.logged_count -= synced_count;
         for (_, count) in &mut self.pending_syncs {
             *count -= synced_count;
         }
     }
 
-    /// Simulates the death of the process: writes after the last `write_log` are lost.
+    /// Simulates the death of the process: only the sync in progress reaches the disk.
     pub fn crash_process(&mut self) {
-        self.truncate_unsynced_writes(self.logged_count);
+        let surviving_count = self.pending_syncs.front().map_or(0, |(_, count)| *count);
+        self.truncate_unsynced_writes(surviving_count);
     }
 
     /// Simulates a power loss, which at most the first `surviving_count` unsynced writes survive.
     pub fn lose_power(&mut self, surviving_count: usize) {
-        self.truncate_unsynced_writes(surviving_count.min(self.logged_count));
+        self.truncate_unsynced_writes(surviving_count.min(self.undo_log.len()));
         self.undo_log.clear();
-        self.logged_count = 0;
     }
 
     pub fn get_unsynced_count(&self) -> usize {
@@ -138,12 +135,11 @@ impl Storage for MemoryStorage {
     }
 
     fn write_log(&mut self) -> Result<(), StorageError> {
-        self.logged_count = self.undo_log.len();
         Ok(())
     }
 
     fn request_sync(&mut self, id: SyncId) {
-        self.pending_syncs.push_back((id, self.logged_count));
+        self.pending_syncs.push_back((id, self.undo_log.len()));
     }
 
     fn is_write_backlogged(&self) -> bool {

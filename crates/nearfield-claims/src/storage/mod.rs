@@ -49,8 +49,8 @@ pub struct SyncId(pub u64);
 /// A storage failure. Each one is fatal for the incarnation: it stops answering and restarts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum StorageError {
-    /// Stored bytes failed a checksum or could not be decoded. The next incarnation must start with
-    /// an empty store.
+    /// Stored bytes failed a checksum or could not be decoded. The next incarnation starts with
+    /// a store that has only the outcomes that were still readable.
     #[error("storage is corrupt: {0}")]
     Corrupt(String),
     /// The operating system refused a read, write or sync.
@@ -65,12 +65,9 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 ///
 /// Reads observe all earlier writes at once. After a crash or a power loss, the store holds a
 /// **prefix** of all writes in call order, across tables. That prefix includes every write before
-/// the last [`write_log`](Storage::write_log) if only the process died, and every write before the
-/// last completed [`request_sync`](Storage::request_sync) in any case.
+/// the last completed [`request_sync`](Storage::request_sync). A full disk delays syncs.
 ///
-/// The exception is a full disk. A write may then stay in memory, and delay later syncs, until a
-/// `write_log` finds space. A small write made while
-/// [`get_free_bytes`](Storage::get_free_bytes) is positive never does.
+/// No call waits for a disk, except a `get` or `scan` of entries that were not prefetched.
 pub trait Storage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 
@@ -87,12 +84,23 @@ pub trait Storage {
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError>;
 
-    /// Hands all earlier writes to the operating system. It is called at most once per event batch,
-    /// and only after a write or while the disk is full.
+    /// Returns whether a `get` of `key` would be answered from memory. If not, the store loads it,
+    /// and the driver then runs an event batch, in which the caller asks again.
+    fn prefetch(&mut self, _table: Table, _key: &[u8]) -> bool {
+        true
+    }
+
+    /// Does what [`prefetch`](Storage::prefetch) does, for the first `limit` entries of a `scan`.
+    fn prefetch_range(&mut self, _table: Table, _start: &[u8], _end: &[u8], _limit: usize) -> bool {
+        true
+    }
+
+    /// Lets the store start logging and flushing earlier writes, and promises nothing about them.
+    /// It is called once per event batch, and so at least once a second.
     fn write_log(&mut self) -> Result<(), StorageError>;
 
-    /// Starts syncing all writes before the preceding [`write_log`](Storage::write_log), without
-    /// blocking. The driver reports completion by passing `id` to `Engine::handle_sync_completed`.
+    /// Starts syncing all writes so far, without blocking.
+    /// The driver reports completion by passing `id` to `Engine::handle_sync_completed`.
     /// Requests may overlap and be coalesced: completing `id` completes every earlier request.
     fn request_sync(&mut self, id: SyncId);
 

@@ -25,7 +25,7 @@ pub fn open_store(directory: &Path) -> Result<(DiskStorage, Completions)> {
     let (sender, completions) = channel();
     let on_synced = move |result| drop(sender.send(result));
     Ok((
-        DiskStorage::open(directory, StoreSettings::default(), on_synced)?,
+        DiskStorage::open(directory, StoreSettings::default(), on_synced, || {})?,
         completions,
     ))
 }

@@ -1,8 +1,6 @@
-//! Allocates the blocks of a log file before a write needs them, so that no log write finds the disk full.
+//! Extends a log file ahead of its writes, and keeps a part of it unused for the next start.
 
-use std::time::{Duration, Instant};
-
-use super::LogFiles;
+use super::{LogFiles, LogPosition};
 use crate::error::Result;
 
 /// This fraction of a segment stays unused on a full disk. Before a restarted node serves, it must
@@ -11,47 +9,52 @@ const RESTART_RESERVE_DIVISOR: u64 = 32;
 const MIN_RESTART_RESERVE_BYTES: u64 = 16 << 10;
 /// A file grows by this fraction of a segment more than it must, to save system calls.
 const GROWTH_DIVISOR: u64 = 32;
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The allocated length of the file of one segment.
+/// The allocated length of the file of the segment that is being written.
 pub(super) struct Allocation {
     segment: u64,
     file_length: u64,
     restart_reserve_bytes: u64,
-    next_attempt_time: Instant,
 }
 
 impl Allocation {
-    pub fn new(files: &LogFiles, segment: u64, written_length: u64) -> Result<Self> {
-        let file_length = files.read_file_length(segment)?;
+    pub fn new(files: &LogFiles, log_end: LogPosition) -> Result<Self> {
+        let file_length = files.read_file_length(log_end.segment)?;
         // Each restart on a full disk may use half of what the previous process left.
-        let unused_bytes = file_length.saturating_sub(written_length);
+        let unused_bytes = file_length.saturating_sub(log_end.offset);
         Ok(Self {
-            segment,
+            segment: log_end.segment,
             file_length,
-            restart_reserve_bytes: get_restart_reserve_bytes(files).min(unused_bytes / 2),
-            next_attempt_time: Instant::now(),
+            restart_reserve_bytes: get_restart_reserve_bytes(files.segment_bytes)
+                .min(unused_bytes / 2),
         })
     }
 
-    /// Returns whether the segment may reach `segment_length`, and extends its file if necessary.
-    pub fn ensure_length(&mut self, files: &LogFiles, segment_length: u64) -> Result<bool> {
-        let required_length = segment_length + self.restart_reserve_bytes;
-        if required_length > self.file_length && Instant::now() >= self.next_attempt_time {
-            let new_length = segment_length
-                + get_restart_reserve_bytes(files)
-                + files.segment_bytes / GROWTH_DIVISOR;
-            if files.allocate_range(self.segment, self.file_length..new_length)? {
-                self.file_length = new_length;
-                self.restart_reserve_bytes = get_restart_reserve_bytes(files);
-            } else {
-                self.next_attempt_time = Instant::now() + RETRY_INTERVAL;
-            }
+    /// Returns whether `length` bytes fit at `position`, and extends the file if necessary.
+    pub fn reserve_range(
+        &mut self,
+        files: &LogFiles,
+        position: LogPosition,
+        length: u64,
+    ) -> Result<bool> {
+        if position.segment != self.segment {
+            files.trim_segment(position.segment)?;
+            *self = Self::new(files, position)?;
         }
-        Ok(required_length <= self.file_length)
+        let end = position.offset + length;
+        if end + self.restart_reserve_bytes <= self.file_length {
+            return Ok(true);
+        }
+        let reserve_bytes = get_restart_reserve_bytes(files.segment_bytes);
+        let new_length = end + reserve_bytes + files.segment_bytes / GROWTH_DIVISOR;
+        let has_space = files.allocate_range(self.segment, self.file_length..new_length)?;
+        if has_space {
+            (self.file_length, self.restart_reserve_bytes) = (new_length, reserve_bytes);
+        }
+        Ok(has_space)
     }
 }
 
-fn get_restart_reserve_bytes(files: &LogFiles) -> u64 {
-    MIN_RESTART_RESERVE_BYTES.max(files.segment_bytes / RESTART_RESERVE_DIVISOR)
+pub(super) fn get_restart_reserve_bytes(segment_bytes: u64) -> u64 {
+    MIN_RESTART_RESERVE_BYTES.max(segment_bytes / RESTART_RESERVE_DIVISOR)
 }

@@ -1,27 +1,32 @@
 //! The write-ahead log: numbered segments that alternate between two preallocated files.
 //!
 //! Segment `n` overwrites segment `n - 2` once that is in the tree. Overwriting changes no file
-//! size or block allocation, so a sync writes data only.
+//! size or block allocation, so a sync writes data only. The files are opened with `O_DSYNC`, so
+//! one system call writes and syncs.
 
 mod allocation;
 mod frame;
 mod recovery;
 mod salvage;
+mod syncer;
 mod writer;
 
 use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::fcntl::posix_fallocate;
+use nix::libc::O_DSYNC;
 
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 use crate::write_buffer::WriteBuffer;
 pub(crate) use frame::{Record, decode_record};
-pub(crate) use recovery::recover_log;
+pub(crate) use recovery::{RecoveredLog, recover_log};
 pub(crate) use salvage::read_intact_payloads;
+pub(crate) use syncer::Syncer;
 pub(crate) use writer::LogWriter;
 
 /// The number of log files, and so of segments that may be missing from the tree.
@@ -40,6 +45,24 @@ pub(crate) struct Checkpoint {
     pub next_segment: u64,
     /// A random value per store, so that a stored value cannot imitate a frame.
     pub salt: u64,
+}
+
+impl Checkpoint {
+    pub fn encode(self) -> Vec<u8> {
+        [self.next_segment, self.salt]
+            .map(u64::to_le_bytes)
+            .concat()
+    }
+
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        let ([next_segment, salt], []) = value.as_chunks() else {
+            return None;
+        };
+        Some(Self {
+            next_segment: u64::from_le_bytes(*next_segment),
+            salt: u64::from_le_bytes(*salt),
+        })
+    }
 }
 
 /// The writes of a finished log segment.
@@ -70,7 +93,12 @@ impl LogFiles {
         let mut files = Vec::new();
         for index in 0..FILE_COUNT {
             let path = get_file_path(directory, index);
-            let file = File::options().write(true).open(&path).with_path(&path)?;
+            let mut options = File::options();
+            let file = options
+                .write(true)
+                .custom_flags(O_DSYNC)
+                .open(&path)
+                .with_path(&path)?;
             if file.metadata().with_path(&path)?.len() == 0 {
                 return Err(build_corruption_error(&path, "the file is empty"));
             }
@@ -105,13 +133,8 @@ impl LogFiles {
         Ok(file.metadata().with_path(path)?.len())
     }
 
-    pub fn sync_segment(&self, segment: u64) -> Result<()> {
-        let (file, path) = self.get_file(segment);
-        file.sync_data().with_path(path)
-    }
-
-    /// Shrinks the file of a flushed segment that grew while it waited for the previous flush.
-    pub fn trim_segment(&self, segment: u64) -> Result<()> {
+    /// Shrinks the file that `segment` is about to overwrite, if a slow flush has made it grow.
+    fn trim_segment(&self, segment: u64) -> Result<()> {
         let (file, path) = self.get_file(segment);
         if file.metadata().with_path(path)?.len() > 2 * self.segment_bytes {
             file.set_len(self.segment_bytes).with_path(path)?;
@@ -119,14 +142,14 @@ impl LogFiles {
         Ok(())
     }
 
-    /// A write buffer has room for a segment that outgrows its size. Untouched pages cost nothing.
-    fn get_buffer_capacity(&self) -> usize {
-        2 * self.segment_bytes as usize
-    }
-
     fn get_file(&self, segment: u64) -> &(File, PathBuf) {
         &self.files[(segment % FILE_COUNT) as usize]
     }
+}
+
+/// A write buffer has room for a segment that outgrows its size. Untouched pages cost nothing.
+fn get_buffer_capacity(segment_bytes: u64) -> usize {
+    2 * segment_bytes as usize
 }
 
 fn get_file_path(directory: &Path, index: u64) -> PathBuf {

@@ -8,24 +8,31 @@ use std::sync::Arc;
 use super::frame::{
     FrameHeader, HEADER_LENGTH, compute_tag, decode_record, erase_tag, find_tag_offsets,
 };
-use super::{Checkpoint, LogFiles, LogPosition, LogWriter, SealedSegment};
+use super::{Checkpoint, LogFiles, LogPosition, get_buffer_capacity};
+use crate::directory::read_with_diagnosis;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::write_buffer::WriteBuffer;
 
 const OUTDATED_TREE: &str = "the tree is older than the log";
 
-/// Recovers the longest intact prefix of the writes after `checkpoint`, and makes it durable. Returns
-/// a writer that continues it, and the segment that awaits a flush. It needs no disk space.
+pub(crate) struct RecoveredLog {
+    pub salt: u64,
+    pub end: LogPosition,
+    pub buffer: WriteBuffer,
+    pub previous_buffer: Arc<WriteBuffer>,
+    /// Whether `previous_buffer` is missing from the tree.
+    pub needs_flush: bool,
+}
+
+/// Recovers the longest intact prefix of the writes after `checkpoint`, and makes it durable. It
+/// needs no disk space.
 ///
 /// A power loss may damage any unsynced frame and keep later ones, so a gap alone proves nothing.
 /// It is corruption only if a later frame records that the gap had been synced.
-pub(crate) fn recover_log(
-    files: Arc<LogFiles>,
-    checkpoint: Checkpoint,
-) -> Result<(LogWriter, Option<SealedSegment>)> {
+pub(crate) fn recover_log(files: &LogFiles, checkpoint: Checkpoint) -> Result<RecoveredLog> {
     let Checkpoint { next_segment, salt } = checkpoint;
-    let mut first_buffer = read_segment(&files, next_segment, salt)?;
-    let mut second_buffer = read_segment(&files, next_segment + 1, salt)?;
+    let mut first_buffer = read_segment(files, next_segment, salt)?;
+    let mut second_buffer = read_segment(files, next_segment + 1, salt)?;
     let log_end = replay_segment(&mut first_buffer, next_segment, salt)
         .or_else(|| replay_segment(&mut second_buffer, next_segment + 1, salt))
         // A segment ends only after the previous one is in the tree.
@@ -33,8 +40,8 @@ pub(crate) fn recover_log(
             build_corruption_error(&files.get_file(next_segment + 1).1, OUTDATED_TREE)
         })?;
     for (segment, buffer) in (next_segment..).zip([&mut first_buffer, &mut second_buffer]) {
-        erase_frames(&files, &mut buffer.segment, segment, salt, log_end)?;
-        rewrite_file(&files, segment, &buffer.segment)?;
+        erase_frames(files, &mut buffer.segment, segment, salt, log_end)?;
+        rewrite_file(files, segment, &buffer.segment)?;
     }
 
     let is_first_sealed = log_end.segment > next_segment;
@@ -44,23 +51,23 @@ pub(crate) fn recover_log(
         (first_buffer, Arc::new(second_buffer))
     };
     buffer.segment.truncate(log_end.offset as usize);
-    let sealed_segment = is_first_sealed.then(|| SealedSegment {
-        buffer: previous_buffer.clone(),
-        checkpoint: Checkpoint {
-            next_segment: log_end.segment,
-            salt,
-        },
-    });
-    let writer = LogWriter::new(files, salt, log_end, buffer, previous_buffer)?;
-    Ok((writer, sealed_segment))
+    Ok(RecoveredLog {
+        salt,
+        end: log_end,
+        buffer,
+        previous_buffer,
+        needs_flush: is_first_sealed,
+    })
 }
 
 /// Reads the file of `segment` into a write buffer, which also faults in the buffer's pages.
 fn read_segment(files: &LogFiles, segment: u64, salt: u64) -> Result<WriteBuffer> {
     let (_, path) = files.get_file(segment);
-    let mut contents = Vec::with_capacity(files.get_buffer_capacity());
-    let mut file = File::open(path).with_path(path)?;
-    file.read_to_end(&mut contents).with_path(path)?;
+    let contents = read_with_diagnosis(path, || {
+        let mut contents = Vec::with_capacity(get_buffer_capacity(files.segment_bytes));
+        File::open(path)?.read_to_end(&mut contents)?;
+        Ok(contents)
+    })?;
     let first_frame = FrameHeader::decode(&contents, 0, salt);
     if first_frame.is_some_and(|(header, _)| header.position.segment > segment) {
         return Err(build_corruption_error(path, OUTDATED_TREE));
@@ -127,6 +134,5 @@ fn erase_frames(
 /// them proves nothing and another sync skips them, so they have to be written again.
 fn rewrite_file(files: &LogFiles, segment: u64, contents: &[u8]) -> Result<()> {
     let (file, path) = files.get_file(segment);
-    file.write_all_at(contents, 0).with_path(path)?;
-    files.sync_segment(segment)
+    file.write_all_at(contents, 0).with_path(path)
 }

@@ -1,70 +1,62 @@
-//! Collects records into a frame, and writes each frame with one system call.
+//! The event loop's side of the log: collects records into frames for the sync thread.
 
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use super::allocation::Allocation;
+use nearfield_claims::SyncId;
+
+use super::allocation::get_restart_reserve_bytes;
 use super::frame::{FrameHeader, HEADER_LENGTH, encode_record, get_record_length};
-use super::{Checkpoint, LogFiles, LogPosition, SealedSegment};
-use crate::error::{PathContext, Result};
+use super::{Checkpoint, LogPosition, RecoveredLog, SealedSegment, Syncer, get_buffer_capacity};
 use crate::write_buffer::WriteBuffer;
 
 pub(crate) struct LogWriter {
-    files: Arc<LogFiles>,
+    syncer: Arc<Syncer>,
     salt: u64,
+    /// The end of the frames that the sync thread has received.
     position: LogPosition,
+    segment_bytes: u64,
     segment_limit: u64,
-    allocation: Allocation,
-    /// The current segment. Its bytes after `position` are a frame that has not been written.
+    /// The current segment. Its bytes after `position` are a frame that is still open.
     pub buffer: WriteBuffer,
     /// The previous segment, or an empty buffer. The next segment reuses its memory.
     pub previous_buffer: Arc<WriteBuffer>,
 }
 
 impl LogWriter {
-    pub(super) fn new(
-        files: Arc<LogFiles>,
-        salt: u64,
-        position: LogPosition,
-        buffer: WriteBuffer,
-        previous_buffer: Arc<WriteBuffer>,
-    ) -> Result<Self> {
-        Ok(Self {
-            allocation: Allocation::new(&files, position.segment, position.offset)?,
-            salt,
-            position,
+    pub fn new(log: RecoveredLog, segment_bytes: u64, syncer: Arc<Syncer>) -> Self {
+        Self {
+            syncer,
+            salt: log.salt,
+            position: log.end,
+            segment_bytes,
             // Replicas fill at equal rates. A random first limit keeps them from flushing together.
-            segment_limit: rand::random_range(files.segment_bytes / 8..=files.segment_bytes),
-            buffer,
-            previous_buffer,
-            files,
-        })
+            segment_limit: rand::random_range(segment_bytes / 8..=get_max_limit(segment_bytes)),
+            buffer: log.buffer,
+            previous_buffer: log.previous_buffer,
+        }
     }
 
-    /// Returns the end of the last frame written.
-    pub fn get_position(&self) -> LogPosition {
-        self.position
+    pub fn get_segment_length(&self) -> u64 {
+        self.buffer.segment.len() as u64
+    }
+
+    /// Returns the bytes of the records that the sync thread has not received.
+    pub fn get_open_frame_length(&self) -> u64 {
+        self.get_segment_length() - self.position.offset
     }
 
     pub fn is_segment_full(&self) -> bool {
-        self.position.offset >= self.segment_limit
+        self.get_segment_length() >= self.segment_limit
     }
 
-    /// Returns whether the file has blocks for the appended records, `extra_bytes` of further
-    /// records and the segment's end. It allocates them if the disk has space.
-    pub fn reserve_bytes(&mut self, extra_bytes: u64) -> Result<bool> {
-        let needs_new_frame = extra_bytes > 0 && !self.has_open_frame();
-        let header_bytes = (1 + usize::from(needs_new_frame)) * HEADER_LENGTH;
-        let length = (self.buffer.segment.len() + header_bytes) as u64 + extra_bytes;
-        self.allocation.ensure_length(&self.files, length)
-    }
-
-    pub fn reserve_record(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<bool> {
-        self.reserve_bytes(get_record_length(key, value) as u64)
+    /// Returns whether the record should start the next segment.
+    pub fn would_overflow(&self, key: &[u8], value: Option<&[u8]>) -> bool {
+        let length = self.get_segment_length();
+        length > 0 && length + get_record_length(key, value) as u64 > self.segment_limit
     }
 
     pub fn append_record(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if !self.has_open_frame() {
+        if self.get_open_frame_length() == 0 {
             self.open_frame();
         }
         let offset = self.buffer.segment.len();
@@ -72,52 +64,51 @@ impl LogWriter {
         self.buffer.index_record(offset);
     }
 
-    /// Writes the appended records. `synced_position` is the end of the log's durable prefix.
-    pub fn write_records(&mut self, synced_position: LogPosition) -> Result<()> {
-        if !self.has_open_frame() {
-            return Ok(());
-        }
-        let frame = &mut self.buffer.segment[self.position.offset as usize..];
-        let header = FrameHeader {
-            position: self.position,
-            synced_position,
-        };
-        header.encode(self.salt, frame);
-        let (file, path) = self.files.get_file(self.position.segment);
-        file.write_all_at(frame, self.position.offset)
-            .with_path(path)?;
-        self.position.offset += frame.len() as u64;
-        Ok(())
+    /// Hands the appended records to the sync thread, which then completes `sync`.
+    pub fn submit_records(&mut self, sync: Option<SyncId>) {
+        let start = self.position;
+        self.close_frame();
+        self.submit_frames(start, sync);
     }
 
     /// Ends the segment. The segment before it must be in the tree, since its file and its buffer
     /// are overwritten next.
-    pub fn finish_segment(&mut self, synced_position: LogPosition) -> Result<SealedSegment> {
-        self.write_records(synced_position)?;
+    pub fn finish_segment(&mut self) -> SealedSegment {
+        let start = self.position;
+        self.close_frame();
         // An empty frame proves to recovery that no write is missing before the next segment.
         self.open_frame();
-        self.write_records(synced_position)?;
+        self.close_frame();
+        self.submit_frames(start, None);
         self.position = LogPosition {
             segment: self.position.segment + 1,
             offset: 0,
         };
-        self.segment_limit = self.files.segment_bytes;
-        self.allocation = Allocation::new(&self.files, self.position.segment, 0)?;
+        self.segment_limit = get_max_limit(self.segment_bytes);
         self.swap_buffers();
-        Ok(SealedSegment {
+        self.get_previous_segment()
+    }
+
+    pub fn get_previous_segment(&self) -> SealedSegment {
+        SealedSegment {
             buffer: self.previous_buffer.clone(),
             checkpoint: Checkpoint {
                 next_segment: self.position.segment,
                 salt: self.salt,
             },
-        })
+        }
+    }
+
+    fn submit_frames(&self, start: LogPosition, sync: Option<SyncId>) {
+        let frames = &self.buffer.segment[start.offset as usize..];
+        self.syncer.submit_frames(start, frames, sync);
     }
 
     fn swap_buffers(&mut self) {
         let sealed_buffer = Arc::get_mut(&mut self.previous_buffer)
             .expect("a finished flush has released its buffer");
         std::mem::swap(&mut self.buffer, sealed_buffer);
-        let capacity = self.files.get_buffer_capacity();
+        let capacity = get_buffer_capacity(self.segment_bytes);
         let has_burst_ended =
             sealed_buffer.segment.len().max(self.buffer.segment.len()) <= capacity;
         self.buffer.clear();
@@ -126,11 +117,24 @@ impl LogWriter {
         }
     }
 
-    fn has_open_frame(&self) -> bool {
-        self.buffer.segment.len() as u64 > self.position.offset
-    }
-
     fn open_frame(&mut self) {
         self.buffer.segment.extend_from_slice(&[0; HEADER_LENGTH]);
     }
+
+    fn close_frame(&mut self) {
+        let frame = &mut self.buffer.segment[self.position.offset as usize..];
+        if !frame.is_empty() {
+            let header = FrameHeader {
+                position: self.position,
+                synced_position: self.syncer.get_synced_position(),
+            };
+            header.encode(self.salt, frame);
+            self.position.offset += frame.len() as u64;
+        }
+    }
+}
+
+/// Returns the longest segment that needs no extension of its file.
+fn get_max_limit(segment_bytes: u64) -> u64 {
+    segment_bytes - get_restart_reserve_bytes(segment_bytes) - 2 * HEADER_LENGTH as u64
 }

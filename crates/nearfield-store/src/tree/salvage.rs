@@ -7,14 +7,18 @@ use std::fs;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SequenceNumberCounter, Slice};
 use memchr::memmem;
+use nearfield_claims::StorageError;
 use nearfield_config::StoreSettings;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::compression::Decompressor;
 use super::engine::{SEPARATED_VALUE_LENGTH, VALUE_DIRECTORY_NAME, build_config, verify_manifest};
-use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST, decode_checkpoint};
-use crate::error::{PathContext, Result};
+use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
+use crate::directory::read_with_diagnosis;
+use crate::error::{Result, convert_engine_error};
 use crate::log::Checkpoint;
 
 const RECORD_MAGIC: &[u8] = b"BLOB";
@@ -25,6 +29,7 @@ type KeyPrefix = u32;
 pub(crate) struct DamagedTree {
     path: PathBuf,
     engine: Option<AnyTree>,
+    decompressor: Decompressor,
 }
 
 impl DamagedTree {
@@ -32,19 +37,33 @@ impl DamagedTree {
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
         let path = directory.join(DIRECTORY_NAME);
         let engine = verify_manifest(&path).and_then(|()| {
-            let config = build_config(&path, settings, SequenceNumberCounter::default());
-            config.open().with_path(&path)
+            read_with_diagnosis(&path, || {
+                let config = build_config(&path, settings, SequenceNumberCounter::default(), 0.0);
+                config.open().map_err(convert_engine_error)
+            })
         });
         let engine = match engine {
             Ok(engine) => Some(engine),
-            Err(nearfield_claims::StorageError::Corrupt(_)) => None,
+            Err(StorageError::Corrupt(_)) => None,
             Err(error) => return Err(error),
         };
-        Ok(Self { path, engine })
+        Ok(Self {
+            path,
+            engine,
+            decompressor: Decompressor::open(directory),
+        })
+    }
+
+    /// Decodes the `value` of a record in a value file. Returns `None` if its dictionary is lost.
+    pub fn decode_value(&self, key: &[u8], value: &[u8]) -> Result<Option<Bytes>> {
+        match self.decompressor.decode_value(key, value.into()) {
+            Err(StorageError::Corrupt(_)) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     pub fn read_checkpoint(&self) -> Option<Checkpoint> {
-        decode_checkpoint(&self.engine.as_ref()?.get(CHECKPOINT_KEY, NEWEST).ok()??)
+        Checkpoint::decode(&self.engine.as_ref()?.get(CHECKPOINT_KEY, NEWEST).ok()??)
     }
 
     /// Returns whether the tables show that `value` is no longer the value of `key`.

@@ -1,29 +1,25 @@
-//! Syncs the output of a flush or compaction in small steps.
+//! Syncs the output of a compaction in small steps.
 //!
 //! The engine syncs each file once, at its end. Log syncs would queue behind those megabytes.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 const BYTES_PER_SYNC: usize = 256 << 10;
 
 pub(super) struct Writeback {
     directory: PathBuf,
-    is_urgent: Arc<AtomicBool>,
     unsynced_bytes: usize,
     /// The file that was synced last, and its length at that time.
     output: Option<(File, u64)>,
 }
 
 impl Writeback {
-    /// Follows the newest file in `directory`, except while `is_urgent` is set.
-    pub fn new(directory: PathBuf, is_urgent: Arc<AtomicBool>) -> Self {
+    /// Follows the newest file in `directory`.
+    pub fn new(directory: PathBuf) -> Self {
         Self {
             directory,
-            is_urgent,
             unsynced_bytes: 0,
             output: None,
         }
@@ -31,7 +27,7 @@ impl Writeback {
 
     pub fn record_write(&mut self, byte_count: usize) {
         self.unsynced_bytes += byte_count;
-        if self.unsynced_bytes >= BYTES_PER_SYNC && !self.is_urgent.load(Ordering::Relaxed) {
+        if self.unsynced_bytes >= BYTES_PER_SYNC {
             self.unsynced_bytes = 0;
             // The kernel reports a failed write to every open descriptor, so the engine sees it.
             let _ = self.sync_output();

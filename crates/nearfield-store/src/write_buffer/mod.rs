@@ -8,15 +8,16 @@ mod order;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use hashbrown::HashTable;
 use itertools::{EitherOrBoth, Itertools};
-use lsm_tree::Slice;
 use nearfield_claims::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
 use crate::key::get_prefix;
 use crate::log::{Record, decode_record};
+use crate::tree::Entry;
 use order::{RecordHandle, SortedRecords, iter_newest};
 
 #[derive(Default)]
@@ -92,8 +93,8 @@ impl WriteBuffer {
     pub fn apply_writes(
         &self,
         range: Range<&[u8]>,
-        older_entries: impl Iterator<Item = Result<(Slice, Slice)>>,
-    ) -> impl Iterator<Item = Result<(Slice, Slice)>> {
+        older_entries: impl Iterator<Item = Result<Entry>>,
+    ) -> impl Iterator<Item = Result<Entry>> {
         let records = (self.iter_from(range.start)).take_while(move |(key, _)| *key < range.end);
         older_entries
             .merge_join_by(records, |older, (key, _)| match older {
@@ -103,7 +104,7 @@ impl WriteBuffer {
             .filter_map(|pair| match pair {
                 EitherOrBoth::Left(older) => Some(older),
                 EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
-                    Some(Ok((key.into(), value?.into())))
+                    Some(Ok((key.into(), Bytes::copy_from_slice(value?))))
                 }
             })
     }

@@ -63,7 +63,15 @@ impl State {
             _ => false,
         };
         // On a full disk a sync can be the first call to fail. Later ones have nothing to allocate.
-        if matches!(fault, Fault::Full(_)) && !needs_space && !matches!(call, Call::Sync) {
+        let is_sync = matches!(
+            call,
+            Call::Sync
+                | Call::Write {
+                    is_synced: true,
+                    ..
+                }
+        );
+        if matches!(fault, Fault::Full(_)) && !needs_space && !is_sync {
             return None;
         }
         self.remaining_call_count -= 1;
@@ -124,13 +132,6 @@ pub fn intercept_call(path: &Path, link: &Path, call: Call, perform: impl FnOnce
             (path == bad_path && range.contains(offset)).then_some(Errno::EIO)
         }
         (Call::Read(_), None) => None,
-        // An overwrite of the log needs no space.
-        (Call::Sync, _)
-            if matches!(state.fault, Some(Fault::Full(_)))
-                && path.to_string_lossy().contains("/log-") =>
-        {
-            None
-        }
         _ => state.apply_call(link, &call),
     };
     let has_crashed = error.is_some() && state.fault == Some(Fault::Crash);
@@ -203,7 +204,6 @@ impl Disk {
     }
 
     /// Makes each positioned read of the byte at `offset` of `path` fail.
-    #[expect(dead_code)]
     pub fn add_bad_sector(&self, path: PathBuf, offset: usize) {
         self.lock_state().bad_sector = Some((path, offset));
     }

@@ -1,6 +1,7 @@
 //! Fills the disk at each write of a store in turn.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use nearfield_claims::{Storage, StorageError, Table};
@@ -125,13 +126,13 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
     let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
     disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
-    // More than one log file holds.
-    put_outcomes(&mut store, 0..120);
+    // This ends the first segment, and fits in the second one.
+    put_outcomes(&mut store, 0..78);
     store.sync_writes();
     let last_sync = store.poll_completed_sync();
-    assert_eq!(store.storage.get_free_bytes(), 0);
+    wait_until("the store is full", || store.storage.get_free_bytes() == 0);
 
-    put_outcomes(&mut store, 120..1000);
+    put_outcomes(&mut store, 78..1000);
     store.request_sync();
     assert_eq!(store.poll_completed_sync(), last_sync);
     assert_outcomes(&store, 0..1000);
@@ -149,8 +150,8 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
 fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
     let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
-    put_outcomes(&mut store, 0..120);
-    disk.schedule_fault(2, Fault::Full(Errno::EDQUOT));
+    disk.schedule_fault(4, Fault::Full(Errno::EDQUOT));
+    put_outcomes(&mut store, 0..78);
     store.sync_writes();
     wait_until("the store is full", || store.storage.get_free_bytes() == 0);
     let count_value_files = || {
@@ -165,22 +166,27 @@ fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
 }
 
 #[test]
-fn a_write_to_a_store_with_free_bytes_is_logged_and_restarts_can_sync() {
+fn restarts_on_a_full_disk_keep_synced_writes_and_can_sync() {
     let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
     disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
-    let mut admitted_count = 0;
-    while admitted_count < 1000 && store.storage.get_free_bytes() > 0 {
-        put_outcomes(&mut store, admitted_count..admitted_count + 1);
-        admitted_count += 1;
+    let mut synced_count = 0;
+    let mut is_blocked = false;
+    while !is_blocked {
+        put_outcomes(&mut store, synced_count..synced_count + 1);
+        store.request_sync();
+        let deadline = Instant::now() + Duration::from_secs(1);
+        wait_until("the sync completes or waits for space", || {
+            is_blocked = store.storage.get_free_bytes() == 0 && Instant::now() > deadline;
+            is_blocked || store.poll_completed_sync().0 > synced_count
+        });
+        synced_count = store.poll_completed_sync().0;
     }
-    put_outcomes(&mut store, admitted_count..1000);
-    store.storage.write_log().unwrap();
     for restart_index in 0..3 {
         drop(store);
         store = TestStore::open(disk.get_path()).unwrap();
-        assert_outcomes(&store, 0..admitted_count);
-        assert_eq!(store.storage.get_free_bytes(), 0);
+        assert_outcomes(&store, 0..synced_count);
+        wait_until("the store is full", || store.storage.get_free_bytes() == 0);
         (store
             .storage
             .put(Table::Metadata, &[restart_index], &[7; 500]))

@@ -1,5 +1,6 @@
 //! Runs the store on a simulated disk that fills up, fails and loses power.
 
+mod bad_sectors;
 mod crashes;
 mod disk;
 #[path = "../store/fixture.rs"]

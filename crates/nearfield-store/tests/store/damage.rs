@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use nearfield_claims::{Storage, StorageError, Table};
+use nearfield_claims::{Storage, StorageError, SyncId, Table};
+use nearfield_store::DiskStorage;
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
-use crate::fixture::{Entries, TestStore, read_table, wait_for_first_compaction};
+use crate::fixture::{Entries, TestStore, build_settings, read_table, wait_for_first_compaction};
 
 fn build_entry(index: u32) -> (Vec<u8>, Vec<u8>) {
     let value = format!("<value {index:06}>").repeat(15);
@@ -17,7 +18,6 @@ fn build_entry(index: u32) -> (Vec<u8>, Vec<u8>) {
 fn write_entry(store: &mut TestStore, index: u32) {
     let (key, value) = build_entry(index);
     store.storage.put(Table::Outcomes, &key, &value).unwrap();
-    store.storage.write_log().unwrap();
 }
 
 fn reopen_and_read(directory: &Path) -> Result<Entries, StorageError> {
@@ -57,13 +57,32 @@ fn a_torn_unsynced_frame_ends_the_log_permanently() {
     let mut store = TestStore::open(directory.path()).unwrap();
     write_entry(&mut store, 0);
     store.sync_writes();
-    (1..6).for_each(|index| write_entry(&mut store, index));
     drop(store);
+    // The sync thread waits in the callback, so the next frames record the same synced position.
+    let (resume_sender, resume_receiver) = crossbeam_channel::bounded::<()>(0);
+    let (sync_sender, syncs) = crossbeam_channel::unbounded();
+    let on_synced = move |result| {
+        sync_sender.send(result).unwrap();
+        let _ = resume_receiver.recv();
+    };
+    let mut storage =
+        DiskStorage::open(directory.path(), build_settings(), on_synced, || {}).unwrap();
+    storage.request_sync(SyncId(0));
+    assert_eq!(syncs.recv().unwrap(), Ok(SyncId(0)));
+    for index in 1..6 {
+        let (key, value) = build_entry(index);
+        storage.put(Table::Outcomes, &key, &value).unwrap();
+        storage.request_sync(SyncId(index.into()));
+    }
+    drop(resume_sender);
+    assert_eq!(syncs.recv().unwrap(), Ok(SyncId(5)));
+    drop(storage);
     damage_logged_entry(directory.path(), 2);
 
     // This frame ends exactly where the intact frame of entry 3 begins.
     let mut store = TestStore::open(directory.path()).unwrap();
     write_entry(&mut store, 10);
+    store.sync_writes();
     drop(store);
     let expected = [0, 1, 10].map(build_entry);
     assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
@@ -86,7 +105,7 @@ fn a_damaged_synced_frame_is_corruption() {
 }
 
 #[test]
-fn a_crash_before_a_flush_replays_both_segments_or_a_prefix() {
+fn a_crash_before_a_flush_replays_both_segments() {
     let directory = TempDir::new().unwrap();
     let tree_directory = directory.path().join("tree");
     let mut store = TestStore::open(directory.path()).unwrap();
@@ -95,18 +114,13 @@ fn a_crash_before_a_flush_replays_both_segments_or_a_prefix() {
     let mut entry_count = 0;
     while fs::read(directory.path().join("log-0")).unwrap()[..16] == [0; 16] {
         write_entry(&mut store, entry_count);
+        store.sync_writes();
         entry_count += 1;
     }
     drop(store);
 
     restore_files(&tree_directory, &unflushed_tree);
-    let crashed_store = read_files(directory.path());
-
-    damage_logged_entry(directory.path(), 5);
     let expected: Entries = (0..entry_count).map(build_entry).collect();
-    assert_eq!(reopen_and_read(directory.path()).unwrap(), expected[..5]);
-
-    restore_files(directory.path(), &crashed_store);
     assert_eq!(reopen_and_read(directory.path()).unwrap(), expected);
 
     let mut store = TestStore::open(directory.path()).unwrap();
@@ -133,7 +147,8 @@ fn damage_to_any_file_is_reported_or_harmless() {
         store.sync_writes();
     }
     // A later frame records that the last entry was synced.
-    write_entry(&mut store, 0);
+    store.storage.put(Table::Metadata, b"key", b"").unwrap();
+    store.sync_writes();
     drop(store);
 
     let files = read_files(directory.path());
@@ -168,9 +183,9 @@ fn damage_to_any_file_is_reported_or_harmless() {
 fn a_newer_format_is_refused_without_counting_as_corruption() {
     let directory = TempDir::new().unwrap();
     drop(TestStore::open(directory.path()).unwrap());
-    fs::write(directory.path().join("format"), "nearfield-store 2\n").unwrap();
+    fs::write(directory.path().join("format"), "nearfield-store 3\n").unwrap();
     let Err(StorageError::Io(message)) = reopen_and_read(directory.path()) else {
         panic!("expected an I/O error");
     };
-    assert!(message.contains("format version 2"), "{message}");
+    assert!(message.contains("format version 3"), "{message}");
 }

@@ -1,3 +1,5 @@
+#![allow(dead_code, reason = "two test executables share this file")]
+
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
@@ -14,6 +16,7 @@ pub type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 pub struct TestStore {
     pub storage: DiskStorage,
     completions: Receiver<Result<SyncId, StorageError>>,
+    prefetches: Receiver<()>,
     last_sync: SyncId,
     completed_sync: SyncId,
 }
@@ -37,11 +40,14 @@ impl TestStore {
         settings: StoreSettings,
     ) -> Result<Self, StorageError> {
         let (sender, completions) = mpsc::channel();
-        let storage =
-            DiskStorage::open(directory, settings, move |result| drop(sender.send(result)))?;
+        let (prefetch_sender, prefetches) = mpsc::channel();
+        let on_synced = move |result| drop(sender.send(result));
+        let on_prefetched = move || _ = prefetch_sender.send(());
+        let storage = DiskStorage::open(directory, settings, on_synced, on_prefetched)?;
         Ok(Self {
             storage,
             completions,
+            prefetches,
             last_sync: SyncId(0),
             completed_sync: SyncId(0),
         })
@@ -67,8 +73,14 @@ impl TestStore {
         Ok(())
     }
 
+    /// Calls `prefetch` until it returns true, and waits for a reader thread in between.
+    pub fn wait_for_prefetch(&mut self, mut prefetch: impl FnMut(&mut DiskStorage) -> bool) {
+        while !prefetch(&mut self.storage) {
+            self.prefetches.recv_timeout(TIMEOUT).unwrap();
+        }
+    }
+
     /// Returns the newest completed sync, without waiting.
-    #[allow(dead_code)] // Two test executables share this file.
     pub fn poll_completed_sync(&mut self) -> SyncId {
         let ids = self.completions.try_iter().map(Result::unwrap);
         self.completed_sync = ids.fold(self.completed_sync, SyncId::max);
@@ -82,10 +94,24 @@ pub fn read_range(
     start: &[u8],
     end: &[u8],
 ) -> Result<Entries, StorageError> {
+    read_first_entries(storage, table, start, end, usize::MAX)
+}
+
+pub fn read_first_entries(
+    storage: &impl Storage,
+    table: Table,
+    start: &[u8],
+    end: &[u8],
+    limit: usize,
+) -> Result<Entries, StorageError> {
     let mut entries = Vec::new();
     storage.scan(table, start, end, &mut |key, value| {
         entries.push((key.to_vec(), value.to_vec()));
-        ControlFlow::Continue(())
+        if entries.len() < limit {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
     })?;
     Ok(entries)
 }

@@ -8,7 +8,9 @@ use nearfield_config::StoreSettings;
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
-use crate::fixture::{TestStore, build_settings, wait_for_first_compaction, wait_until};
+use crate::fixture::{
+    TestStore, build_settings, read_table, wait_for_first_compaction, wait_until,
+};
 
 #[test]
 fn writes_succeed_below_the_free_space_floor() {
@@ -49,14 +51,15 @@ fn the_quota_counts_other_files_and_recovers() {
 #[test]
 fn deleted_values_release_disk_space() {
     const LIVE_COUNT: u64 = 500;
-    const VALUE: [u8; 600] = [7; 600];
+    let mut value = [0; 600];
+    rand::fill(&mut value);
     let directory = TempDir::new_in("/dev/shm").unwrap();
     let mut store = TestStore::open(directory.path()).unwrap();
     let build_key = |index: u64| index.reverse_bits().to_be_bytes();
     for index in LIVE_COUNT..60 * LIVE_COUNT {
         store
             .storage
-            .put(Table::Outcomes, &build_key(index), &VALUE)
+            .put(Table::Outcomes, &build_key(index), &value)
             .unwrap();
         store
             .storage
@@ -67,16 +70,17 @@ fn deleted_values_release_disk_space() {
     // One compaction marks a value file as dead and the next one deletes it, so writes continue.
     wait_until("deleted values are collected", || {
         for _ in 0..100 {
-            store.storage.put(Table::Metadata, b"key", &VALUE).unwrap();
+            store.storage.put(Table::Metadata, b"key", &value).unwrap();
         }
         store.sync_writes();
-        store.storage.get_usage().used_bytes < 10 * LIVE_COUNT * VALUE.len() as u64
+        store.storage.get_usage().used_bytes < 10 * LIVE_COUNT * value.len() as u64
     });
 }
 
 #[test]
 fn a_full_store_reclaims_deleted_values_without_further_writes() {
-    const VALUE: [u8; 4000] = [7; 4000];
+    let mut value = [0; 4000];
+    rand::fill(&mut value);
     const VALUE_COUNT: u64 = 1000;
     let build_key = |index: u64| index.reverse_bits().to_be_bytes();
     // With every fourth value retained, value files must be rewritten, not only deleted.
@@ -90,7 +94,7 @@ fn a_full_store_reclaims_deleted_values_without_further_writes() {
         for index in 0..VALUE_COUNT {
             store
                 .storage
-                .put(Table::Outcomes, &build_key(index), &VALUE)
+                .put(Table::Outcomes, &build_key(index), &value)
                 .unwrap();
             store.sync_writes();
         }
@@ -109,13 +113,13 @@ fn a_full_store_reclaims_deleted_values_without_further_writes() {
         drop(store);
         let store = TestStore::open(directory.path()).unwrap();
         for index in 0..VALUE_COUNT {
-            let value = store
+            let actual = store
                 .storage
                 .get(Table::Outcomes, &build_key(index))
                 .unwrap();
             assert_eq!(
-                value.as_deref(),
-                (index % retained_interval == 0).then_some(&VALUE[..])
+                actual.as_deref(),
+                (index % retained_interval == 0).then_some(&value[..])
             );
         }
     }
@@ -152,4 +156,74 @@ fn a_directory_opens_only_once() {
         panic!("expected an I/O error");
     };
     assert!(message.contains("in use"), "{message}");
+}
+
+#[test]
+fn an_idle_store_that_is_not_full_returns_the_space_of_deleted_values() {
+    const VALUE_COUNT: u64 = 200;
+    const VALUE_BYTES: u64 = 60_000;
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let settings = StoreSettings {
+        log_segment_bytes: 1 << 20,
+        ..build_settings()
+    };
+    let mut store = TestStore::open_with_settings(directory.path(), settings).unwrap();
+    for index in 0..VALUE_COUNT {
+        let value = [index as u8; VALUE_BYTES as usize];
+        store
+            .storage
+            .put(Table::Segments, &index.to_be_bytes(), &value)
+            .unwrap();
+        store.sync_writes();
+    }
+    // Every value file keeps some live values, so each must be rewritten.
+    for index in (0..VALUE_COUNT).filter(|index| index % 4 != 0) {
+        store
+            .storage
+            .delete(Table::Segments, &index.to_be_bytes())
+            .unwrap();
+    }
+    store.sync_writes();
+    wait_until("space returns", || {
+        store.storage.write_log().unwrap();
+        let files = WalkDir::new(directory.path().join("tree"))
+            .into_iter()
+            .flatten();
+        let byte_count: u64 = files
+            .flat_map(|file| file.metadata())
+            .map(|file| file.len())
+            .sum();
+        byte_count < VALUE_COUNT * VALUE_BYTES / 3
+    });
+    let entries = read_table(&store.storage, Table::Segments).unwrap();
+    assert_eq!(entries.len() as u64, VALUE_COUNT / 4);
+}
+
+#[test]
+fn descriptors_do_not_grow_with_the_store() {
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    for index in 0..600_u32 {
+        store
+            .storage
+            .put(Table::Segments, &index.to_be_bytes(), &[7; 60_000])
+            .unwrap();
+        store.sync_writes();
+    }
+    assert_eq!(
+        read_table(&store.storage, Table::Segments).unwrap().len(),
+        600
+    );
+    assert!(
+        fs::read_dir(directory.path().join("tree/blobs"))
+            .unwrap()
+            .count()
+            > 100
+    );
+    let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let descriptor_count = descriptors
+        .flat_map(|descriptor| fs::read_link(descriptor.path()))
+        .filter(|path| path.starts_with(directory.path()))
+        .count();
+    assert!(descriptor_count < 100, "{descriptor_count}");
 }

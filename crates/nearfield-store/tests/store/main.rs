@@ -1,9 +1,11 @@
 //! Tests `DiskStorage` through its public interface.
 
+mod compression;
 mod damage;
 mod fixture;
-mod index;
 mod limits;
 mod model;
+mod ocr_outcome;
+mod reads;
 mod release;
 mod salvage;

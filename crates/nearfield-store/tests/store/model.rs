@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::fixture::{TestStore, build_settings, read_range, read_table};
+use crate::fixture::{TestStore, build_settings, read_first_entries, read_range, read_table};
 
 fn run_random_operations(directory: TempDir, seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
@@ -18,22 +18,22 @@ fn run_random_operations(directory: TempDir, seed: u64) {
         let key = vec![random.random(); *[1, 2, 32, 64].choose(&mut random).unwrap()];
         match random.random_range(0..4000) {
             0 => {
+                store.sync_writes();
                 drop(store);
-                model.crash_process();
-                // The limits index no table, some tables and all tables.
+                // The filter of outcomes passes every absent key, some, and hardly any.
                 let settings = StoreSettings {
-                    index_bytes: *[0, 20_000, 1 << 30].choose(&mut random).unwrap(),
+                    index_bytes: *[0, 200, 1 << 30].choose(&mut random).unwrap(),
+                    // A full store compacts its whole tree after each deletion.
+                    free_space_floor_bytes: *[0, 0, u64::MAX].choose(&mut random).unwrap(),
                     ..build_settings()
                 };
                 store = TestStore::open_with_settings(directory.path(), settings).unwrap();
             }
             1..20 => {
                 store.sync_writes();
-                model.write_log().unwrap();
             }
             20..400 => {
                 store.request_sync();
-                model.write_log().unwrap();
             }
             400..500 => {
                 let end = [random.random()];
@@ -42,13 +42,31 @@ fn run_random_operations(directory: TempDir, seed: u64) {
                     read_range(&model, table, &key, &end)
                 );
             }
-            500..1200 => {
+            500..600 => {
+                let (end, limit) = ([random.random()], random.random_range(1..100));
+                store.wait_for_prefetch(|storage| storage.prefetch_range(table, &key, &end, limit));
+                let read_count = store.storage.get_blocking_read_count();
+                assert_eq!(
+                    read_first_entries(&store.storage, table, &key, &end, limit),
+                    read_first_entries(&model, table, &key, &end, limit)
+                );
+                assert_eq!(store.storage.get_blocking_read_count(), read_count);
+            }
+            // The reads that these start overlap with later writes and flushes.
+            600..620 => _ = store.storage.prefetch_range(table, &key, &[u8::MAX], 50),
+            620..700 => _ = store.storage.prefetch(table, &key),
+            700..1200 => {
                 store.storage.delete(table, &key).unwrap();
                 model.delete(table, &key).unwrap();
             }
             1200..2600 => {
                 let mut value = vec![0; *[0, 8, 63, 64, 600].choose(&mut random).unwrap()];
-                random.fill(&mut value[..]);
+                // Some values compress well, and some start like a compressed one.
+                let random_length = random.random_range(0..=value.len());
+                random.fill(&mut value[..random_length]);
+                if value.len() >= 2 && random.random_bool(0.2) {
+                    value[..2].copy_from_slice(&[0x80, 0]);
+                }
                 store.storage.put(table, &key, &value).unwrap();
                 model.put(table, &key, &value).unwrap();
             }

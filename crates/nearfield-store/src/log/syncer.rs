@@ -1,0 +1,170 @@
+//! Group commit: one synchronous write covers every frame that arrived during the previous one.
+
+use std::collections::VecDeque;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use nearfield_claims::{StorageError, SyncId};
+
+use super::allocation::Allocation;
+use super::{LogFiles, LogPosition};
+use crate::error::{PathContext, Result, is_out_of_space};
+use crate::threads::NO_PANIC;
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) type SyncCallback = Box<dyn Fn(Result<SyncId>) + Send + Sync>;
+
+/// Consecutive frames of one segment.
+struct Batch {
+    position: LogPosition,
+    frames: Vec<u8>,
+    /// The newest sync that completes with this batch.
+    sync: Option<SyncId>,
+}
+
+#[derive(Default)]
+struct State {
+    batches: VecDeque<Batch>,
+    synced_position: LogPosition,
+    /// Whether the thread sleeps until it is notified.
+    is_idle: bool,
+    /// Syncs wait while this is set, which slows writers down to the rate of flushes.
+    is_paused: bool,
+    is_stopped: bool,
+}
+
+pub(crate) struct Syncer {
+    on_synced: SyncCallback,
+    is_blocked: AtomicBool,
+    state: Mutex<State>,
+    state_changed: Condvar,
+}
+
+impl Syncer {
+    pub fn new(synced_position: LogPosition, on_synced: SyncCallback) -> Self {
+        Self {
+            on_synced,
+            is_blocked: AtomicBool::new(false),
+            state: Mutex::new(State {
+                synced_position,
+                ..State::default()
+            }),
+            state_changed: Condvar::new(),
+        }
+    }
+
+    pub fn get_synced_position(&self) -> LogPosition {
+        self.lock_state().synced_position
+    }
+
+    /// Returns whether a write waits for disk space.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked.load(Ordering::Relaxed)
+    }
+
+    /// Queues `frames` for `position`, where the previous ones ended. `sync` completes after them.
+    pub fn submit_frames(&self, position: LogPosition, frames: &[u8], sync: Option<SyncId>) {
+        let mut state = self.lock_state();
+        match state.batches.back_mut() {
+            Some(batch) if batch.position.segment == position.segment => {
+                batch.frames.extend_from_slice(frames);
+                batch.sync = sync.or(batch.sync);
+            }
+            _ => state.batches.push_back(Batch {
+                position,
+                frames: frames.to_vec(),
+                sync,
+            }),
+        }
+        self.wake_thread(state);
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        let mut state = self.lock_state();
+        if std::mem::replace(&mut state.is_paused, is_paused) && !is_paused {
+            self.wake_thread(state);
+        }
+    }
+
+    pub fn stop(&self) {
+        self.lock_state().is_stopped = true;
+        self.state_changed.notify_one();
+    }
+
+    pub fn report_failure(&self, error: StorageError) {
+        self.stop();
+        (self.on_synced)(Err(error));
+    }
+
+    /// Serves requests until [`stop`](Self::stop), or until a failure, which the callback receives.
+    pub fn run_thread(&self, files: &LogFiles) {
+        if let Err(error) = self.write_batches(files) {
+            self.report_failure(error);
+        }
+    }
+
+    fn write_batches(&self, files: &LogFiles) -> Result<()> {
+        let mut allocation = Allocation::new(files, self.get_synced_position())?;
+        while let Some(batch) = self.wait_for_batch() {
+            while !try_write_batch(files, &mut allocation, &batch)? {
+                if !self.is_blocked.swap(true, Ordering::Relaxed) {
+                    tracing::warn!("disk full; the log waits for space");
+                }
+                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+                if self.lock_state().is_stopped {
+                    return Ok(());
+                }
+            }
+            self.is_blocked.store(false, Ordering::Relaxed);
+            self.lock_state().synced_position = LogPosition {
+                offset: batch.position.offset + batch.frames.len() as u64,
+                ..batch.position
+            };
+            if let Some(id) = batch.sync {
+                (self.on_synced)(Ok(id));
+            }
+        }
+        Ok(())
+    }
+
+    fn wait_for_batch(&self) -> Option<Batch> {
+        let must_wait = |state: &mut State| {
+            state.is_idle = !state.is_stopped && (state.batches.is_empty() || state.is_paused);
+            state.is_idle
+        };
+        let mut state =
+            (self.state_changed.wait_while(self.lock_state(), must_wait)).expect(NO_PANIC);
+        state.batches.pop_front().filter(|_| !state.is_stopped)
+    }
+
+    /// Makes a system call only if the thread sleeps.
+    fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
+        if std::mem::take(&mut state.is_idle) {
+            drop(state);
+            self.state_changed.notify_one();
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NO_PANIC)
+    }
+}
+
+/// Returns false if the disk is full. Repeating the call is safe even if it was the sync that
+/// failed, because it writes the same pages again.
+fn try_write_batch(files: &LogFiles, allocation: &mut Allocation, batch: &Batch) -> Result<bool> {
+    if batch.frames.is_empty() {
+        return Ok(true);
+    }
+    if !allocation.reserve_range(files, batch.position, batch.frames.len() as u64)? {
+        return Ok(false);
+    }
+    let (file, path) = files.get_file(batch.position.segment);
+    match file.write_all_at(&batch.frames, batch.position.offset) {
+        Err(error) if is_out_of_space(&error) => Ok(false),
+        result => result.map(|()| true).with_path(path),
+    }
+}

@@ -1,0 +1,180 @@
+//! The two background threads that flush write buffers and compact the tree.
+//!
+//! They are separate because a compaction of a large tree takes minutes, and syncs wait if flushes do.
+
+mod compactor;
+mod flusher;
+mod reclamation;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use nearfield_claims::StorageError;
+use nearfield_config::StoreSettings;
+
+use crate::error::{JobError, JobResult, Result};
+use crate::log::{SealedSegment, Syncer};
+use crate::space::{Job, SpaceMonitor};
+use crate::threads::{NO_PANIC, Threads};
+use crate::tree::Tree;
+
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Reads wait while the engine reopens, so a job that lacks space waits this many times as long.
+const RETRY_DELAY_FACTOR: u32 = 20;
+/// Added to each thread's nice value, so that it does not take a core from a request.
+const NICE_INCREMENT: i32 = 10;
+
+#[derive(Default)]
+struct State {
+    sealed_segment: Option<SealedSegment>,
+    /// Counts the changes that may give a waiting thread work.
+    change_count: u64,
+    is_stopped: bool,
+}
+
+pub(crate) struct Maintenance {
+    pub tree: Arc<Tree>,
+    pub space: SpaceMonitor,
+    syncer: Arc<Syncer>,
+    /// Whether `state` has a sealed segment.
+    is_flushing: AtomicBool,
+    /// The segments of large outcomes that were deleted since the last major compaction started.
+    deleted_segment_count: AtomicU64,
+    state: Mutex<State>,
+    state_changed: Condvar,
+}
+
+impl Maintenance {
+    pub fn new(
+        directory: &Path,
+        settings: &StoreSettings,
+        tree: Arc<Tree>,
+        syncer: Arc<Syncer>,
+    ) -> Result<Self> {
+        let space = SpaceMonitor::new(directory, settings.clone());
+        space.measure_usage(&tree.get_statistics()?)?;
+        Ok(Self {
+            tree,
+            space,
+            syncer,
+            is_flushing: AtomicBool::new(false),
+            deleted_segment_count: AtomicU64::new(0),
+            state: Mutex::default(),
+            state_changed: Condvar::new(),
+        })
+    }
+
+    /// The threads work until [`stop`](Self::stop), or until a failure, which the sync callback receives.
+    pub fn spawn_threads(self: Arc<Self>, threads: &mut Threads) -> Result<()> {
+        let maintenance = self.clone();
+        threads.spawn("store-flush", move || {
+            maintenance.run_thread(flusher::run_flushes)
+        })?;
+        threads.spawn("store-compact", move || {
+            self.run_thread(compactor::run_compactions)
+        })
+    }
+
+    /// Returns whether a segment awaits its flush. That ends only once the tree has its entries.
+    pub fn is_flushing(&self) -> bool {
+        self.is_flushing.load(Ordering::Acquire)
+    }
+
+    pub fn start_flush(&self, segment: SealedSegment) {
+        self.update_state(|state| {
+            assert!(state.sealed_segment.is_none(), "one flush runs at a time");
+            state.sealed_segment = Some(segment);
+            self.is_flushing.store(true, Ordering::Release);
+        });
+    }
+
+    /// Delays syncs until the current flush, if any, has finished.
+    pub fn pause_syncs_until_flushed(&self) {
+        let state = self.lock_state();
+        if state.sealed_segment.is_some() {
+            self.syncer.set_paused(true);
+        }
+    }
+
+    pub fn stop(&self) {
+        self.tree.control.interrupt();
+        self.update_state(|state| state.is_stopped = true);
+    }
+
+    fn finish_flush(&self) {
+        self.update_state(|state| {
+            state.sealed_segment = None;
+            self.is_flushing.store(false, Ordering::Release);
+            self.syncer.set_paused(false);
+        });
+    }
+
+    fn run_thread(&self, body: fn(&Self) -> Result<()>) {
+        // SAFETY: `nice` takes no pointer. On Linux it affects only the calling thread.
+        unsafe { nix::libc::nice(NICE_INCREMENT) };
+        if let Err(error) = body(self) {
+            self.stop();
+            self.syncer.report_failure(error);
+        }
+    }
+
+    /// Repeats `run_step` until the store stops. The step returns whether it found work.
+    fn run_steps(&self, job: Job, mut run_step: impl FnMut() -> JobResult<bool>) -> Result<()> {
+        loop {
+            let state = self.lock_state();
+            let (change_count, is_stopped) = (state.change_count, state.is_stopped);
+            drop(state);
+            if is_stopped {
+                return Ok(());
+            }
+            match run_step() {
+                Ok(has_worked) => {
+                    self.space.set_failed_write(job, false);
+                    if !has_worked {
+                        self.wait_while(SPACE_CHECK_INTERVAL, |state| {
+                            state.change_count == change_count
+                        });
+                    }
+                }
+                Err(JobError::Interrupted) => self.wait_while(SPACE_CHECK_INTERVAL, |_| true),
+                Err(JobError::OutOfSpace(error)) => self.recover_from_full_disk(job, &error)?,
+                Err(JobError::Fatal(error)) => return Err(error),
+            }
+        }
+    }
+
+    fn recover_from_full_disk(&self, job: Job, error: &StorageError) -> Result<()> {
+        if !self.space.set_failed_write(job, true) {
+            tracing::warn!(%error, "disk full; a flush or compaction waits for space");
+        }
+        let start_time = Instant::now();
+        self.tree.reopen_engine(None)?;
+        self.wait_while(
+            SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * start_time.elapsed()),
+            |_| true,
+        );
+        Ok(())
+    }
+
+    fn wait_while(&self, timeout: Duration, condition: impl Fn(&State) -> bool) {
+        let must_wait = |state: &mut State| !state.is_stopped && condition(state);
+        drop(
+            self.state_changed
+                .wait_timeout_while(self.lock_state(), timeout, must_wait),
+        );
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.lock_state();
+        update(&mut state);
+        state.change_count += 1;
+        drop(state);
+        self.state_changed.notify_all();
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NO_PANIC)
+    }
+}

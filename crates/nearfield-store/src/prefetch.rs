@@ -1,0 +1,251 @@
+//! Reads the tree on other threads, and caches the results for the event loop.
+//!
+//! A cached entry shows the tree at some time since the last [`Prefetcher::clear_cache`]. The caller
+//! applies its write buffers on top, and clears the cache before it discards one of them.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use hashbrown::{HashMap, HashSet};
+
+use crate::error::Result;
+use crate::threads::Threads;
+use crate::tree::{Batch, Entry, Tree};
+
+const READER_COUNT: usize = 4;
+/// The cache has two generations of values, each of this size, and as much again of ranges.
+const GENERATION_BYTES: usize = 8 << 20;
+const VALUE_OVERHEAD_BYTES: usize = 160;
+const MAX_RANGE_COUNT: usize = 64;
+const MIN_BATCH_SIZE: usize = 32;
+const MAX_BATCH_SIZE: usize = 1024;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Request {
+    Value(Vec<u8>),
+    Range {
+        start: Vec<u8>,
+        end: Vec<u8>,
+        limit: usize,
+    },
+}
+
+enum Response {
+    Value(Result<Option<Bytes>>),
+    Range(Result<Batch>),
+}
+
+/// All entries of the tree from `start` to `batch.end`.
+struct CachedRange {
+    start: Vec<u8>,
+    batch: Batch,
+}
+
+pub(crate) struct Prefetcher {
+    tree: Arc<Tree>,
+    /// Counts the calls of `clear_cache`. A response to an earlier epoch is dropped.
+    epoch: u64,
+    /// Its length is bounded by the number of operations that the caller has waiting.
+    requests: Sender<(u64, Request)>,
+    responses: Receiver<(u64, Request, Response)>,
+    pending_requests: HashSet<Request>,
+    /// The newer generation comes first.
+    values: [HashMap<Vec<u8>, Result<Option<Bytes>>>; 2],
+    newer_value_bytes: usize,
+    ranges: VecDeque<CachedRange>,
+    /// After a range has failed to load, scans read the tree themselves and so return the error.
+    has_failed_range: bool,
+    blocking_read_count: Cell<u64>,
+    /// Dropped after `requests`, which ends the threads.
+    _threads: Threads,
+}
+
+impl Prefetcher {
+    pub fn new(tree: Arc<Tree>, on_prefetched: impl Fn() + Send + Sync + 'static) -> Result<Self> {
+        // Declared before the channels, so that an early return closes them before it joins.
+        let mut threads = Threads::default();
+        let (requests, request_receiver) = unbounded::<(u64, Request)>();
+        let (response_sender, responses) = unbounded();
+        let on_prefetched = Arc::new(on_prefetched);
+        for _ in 0..READER_COUNT {
+            let (tree, on_prefetched) = (tree.clone(), on_prefetched.clone());
+            let (requests, responses) = (request_receiver.clone(), response_sender.clone());
+            threads.spawn("store-read", move || {
+                for (epoch, request) in requests {
+                    let response = match &request {
+                        Request::Value(key) => Response::Value(tree.read_value(key)),
+                        Request::Range { start, end, limit } => {
+                            Response::Range(tree.read_range(start, end, *limit))
+                        }
+                    };
+                    if responses.send((epoch, request, response)).is_err() {
+                        return;
+                    }
+                    on_prefetched();
+                }
+            })?;
+        }
+        Ok(Self {
+            tree,
+            epoch: 0,
+            requests,
+            responses,
+            pending_requests: HashSet::new(),
+            values: Default::default(),
+            newer_value_bytes: 0,
+            ranges: VecDeque::new(),
+            has_failed_range: false,
+            blocking_read_count: Cell::new(0),
+            _threads: threads,
+        })
+    }
+
+    pub fn get_blocking_read_count(&self) -> u64 {
+        self.blocking_read_count.get()
+    }
+
+    pub fn clear_cache(&mut self) {
+        self.epoch += 1;
+        self.pending_requests.clear();
+        self.values.iter_mut().for_each(HashMap::clear);
+        self.newer_value_bytes = 0;
+        self.ranges.clear();
+    }
+
+    /// Returns the tree's value of `key`. It waits for the disk unless the key was prefetched.
+    pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.find_value(key).unwrap_or_else(|| {
+            self.blocking_read_count.update(|count| count + 1);
+            self.tree.read_value(key)
+        })
+    }
+
+    /// Iterates over the tree's entries. It waits for the disk once it passes the prefetched ones.
+    pub fn iter_range<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
+    ) -> impl Iterator<Item = Result<Entry>> {
+        let (cached_entries, cached_end) = self.find_cached_range(start, end);
+        let mut next_start = Some(cached_end.to_vec());
+        let mut batch_size = MIN_BATCH_SIZE;
+        let batches = std::iter::from_fn(move || {
+            let start = next_start.take().filter(|start| **start < *end)?;
+            self.blocking_read_count.update(|count| count + 1);
+            let batch = self.tree.read_range(&start, end, batch_size);
+            batch_size = MAX_BATCH_SIZE.min(2 * batch_size);
+            Some(batch.map(|batch| {
+                next_start = Some(batch.end);
+                batch.entries
+            }))
+        });
+        (cached_entries.iter().cloned().map(Ok)).chain(itertools::Itertools::flatten_ok(batches))
+    }
+
+    /// Returns whether `key` is in memory. If not, a reader thread loads it.
+    pub fn prefetch_value(&mut self, key: &[u8]) -> bool {
+        if self.tree.filter.excludes_key(key) {
+            return true;
+        }
+        self.collect_reads();
+        let is_cached = self.values.iter().any(|values| values.contains_key(key));
+        if !is_cached {
+            self.send_request(Request::Value(key.to_vec()));
+        }
+        is_cached
+    }
+
+    /// Starts loading about `limit` entries after the cached ones in `start..end`. Returns whether
+    /// a scan should go ahead without waiting for them.
+    pub fn extend_range(&mut self, start: &[u8], end: &[u8], limit: usize) -> bool {
+        self.send_request(Request::Range {
+            start: self.find_cached_range(start, end).1.to_vec(),
+            end: end.to_vec(),
+            limit: limit
+                .saturating_add(1)
+                .clamp(MIN_BATCH_SIZE, 2 * MAX_BATCH_SIZE),
+        });
+        std::mem::take(&mut self.has_failed_range)
+    }
+
+    /// Returns the cached entries from `start` on, and the key up to which they are complete.
+    pub fn find_cached_range<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
+    ) -> (&'a [Entry], &'a [u8]) {
+        let ranges = (self.ranges.iter())
+            .filter(|range| *range.start <= *start && *start < *range.batch.end);
+        let Some(CachedRange { batch, .. }) = ranges.max_by_key(|range| &range.batch.end) else {
+            return (&[], start);
+        };
+        let find_index = |bound: &[u8]| batch.entries.partition_point(|(key, _)| **key < *bound);
+        (
+            &batch.entries[find_index(start)..find_index(end)],
+            end.min(&batch.end),
+        )
+    }
+
+    /// Moves the finished reads into the cache.
+    pub fn collect_reads(&mut self) {
+        while let Ok((epoch, request, response)) = self.responses.try_recv() {
+            if epoch != self.epoch {
+                continue;
+            }
+            self.pending_requests.remove(&request);
+            match (request, response) {
+                (Request::Value(key), Response::Value(value)) => self.insert_value(key, value),
+                (Request::Range { start, .. }, Response::Range(Ok(batch))) => {
+                    self.insert_range(start, batch);
+                }
+                _ => self.has_failed_range = true,
+            }
+        }
+    }
+
+    fn find_value(&self, key: &[u8]) -> Option<Result<Option<Bytes>>> {
+        if self.tree.filter.excludes_key(key) {
+            return Some(Ok(None));
+        }
+        self.values
+            .iter()
+            .find_map(|values| values.get(key).cloned())
+    }
+
+    fn send_request(&mut self, request: Request) {
+        if self.pending_requests.insert(request.clone()) {
+            (self.requests.send((self.epoch, request))).expect("the readers outlive their sender");
+        }
+    }
+
+    fn insert_value(&mut self, key: Vec<u8>, value: Result<Option<Bytes>>) {
+        if self.newer_value_bytes >= GENERATION_BYTES {
+            self.values.reverse();
+            self.values[0].clear();
+            self.newer_value_bytes = 0;
+        }
+        let length = value.iter().flatten().map(Bytes::len).sum::<usize>();
+        self.newer_value_bytes += VALUE_OVERHEAD_BYTES + length;
+        self.values[0].insert(key, value);
+    }
+
+    fn insert_range(&mut self, start: Vec<u8>, batch: Batch) {
+        let mut range = CachedRange { start, batch };
+        if let Some(index) = (self.ranges.iter()).position(|other| other.batch.end == range.start)
+            && let Some(mut previous) = self.ranges.remove(index)
+        {
+            previous.batch.append(range.batch);
+            range = previous;
+        }
+        let mut byte_count: usize = self.ranges.iter().map(|range| range.batch.byte_count).sum();
+        while (self.ranges.len() >= MAX_RANGE_COUNT || byte_count > GENERATION_BYTES)
+            && let Some(oldest) = self.ranges.pop_front()
+        {
+            byte_count -= oldest.batch.byte_count;
+        }
+        self.ranges.push_back(range);
+    }
+}

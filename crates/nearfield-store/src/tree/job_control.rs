@@ -1,0 +1,142 @@
+//! Orders, throttles and interrupts flushes and compactions.
+//!
+//! A job can fail after it has switched to a new manifest, and the engine then reuses that
+//! manifest's name. So jobs commit one at a time, and none commits between a failure and a reopening.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::{self, ThreadId};
+
+use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
+
+use super::CHECKPOINT_KEY;
+use super::writeback::Writeback;
+use crate::threads::NO_PANIC;
+
+/// About what an outcome's key and address, or a change log entry, take in a table.
+const TABLE_ENTRY_BYTES: usize = 56;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum JobKind {
+    /// Takes seconds at most, and holds the commit lock throughout.
+    Short,
+    /// Holds the lock only from the tree's last key on, so that flushes continue until then.
+    MajorCompaction,
+}
+
+#[derive(Default)]
+pub(crate) struct JobControl {
+    is_urgent: AtomicBool,
+    interruption_count: AtomicUsize,
+    has_failed_job: AtomicBool,
+    /// The holder of the commit lock. A guard could not be passed through the engine.
+    committer: Mutex<Option<(ThreadId, JobKind)>>,
+    commit_finished: Condvar,
+}
+
+impl JobControl {
+    /// While `is_urgent` is set, compactions write as fast as they can.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.is_urgent.store(is_urgent, Ordering::Relaxed);
+    }
+
+    /// Makes jobs fail with [`ErrorKind::Interrupted`] until a matching `resume`.
+    pub fn interrupt(&self) {
+        self.interruption_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// No job may be running, and the engine must be reopened before the next one.
+    pub(super) fn resume(&self) {
+        self.interruption_count.fetch_sub(1, Ordering::Relaxed);
+        self.has_failed_job.store(false, Ordering::Relaxed);
+    }
+
+    pub(super) fn run_job<T>(
+        &self,
+        kind: JobKind,
+        job: impl FnOnce() -> lsm_tree::Result<T>,
+    ) -> lsm_tree::Result<T> {
+        self.lock_commits(kind);
+        let result = self.check_interruption().and_then(|()| job());
+        self.has_failed_job
+            .fetch_or(result.is_err(), Ordering::Relaxed);
+        self.unlock_commits(kind);
+        result
+    }
+
+    fn check_interruption(&self) -> lsm_tree::Result<()> {
+        if self.interruption_count.load(Ordering::Relaxed) > 0
+            || self.has_failed_job.load(Ordering::Relaxed)
+        {
+            return Err(io::Error::from(ErrorKind::Interrupted).into());
+        }
+        Ok(())
+    }
+
+    /// Does nothing if this thread has the lock already.
+    fn lock_commits(&self, kind: JobKind) {
+        let thread_id = thread::current().id();
+        let is_taken = |committer: &mut Option<(ThreadId, _)>| {
+            committer.is_some_and(|(id, _)| id != thread_id)
+        };
+        let committer = self.committer.lock().expect(NO_PANIC);
+        let mut committer = (self.commit_finished.wait_while(committer, is_taken)).expect(NO_PANIC);
+        committer.get_or_insert((thread_id, kind));
+    }
+
+    /// Does nothing unless this thread has the lock for a job of `kind`.
+    fn unlock_commits(&self, kind: JobKind) {
+        let mut committer = self.committer.lock().expect(NO_PANIC);
+        committer.take_if(|committer| *committer == (thread::current().id(), kind));
+        self.commit_finished.notify_all();
+    }
+}
+
+/// A compaction filter is the only code of ours that the engine calls during a compaction.
+pub(super) struct CompactionHooks {
+    table_directory: PathBuf,
+    control: Arc<JobControl>,
+}
+
+impl CompactionHooks {
+    pub fn new(table_directory: PathBuf, control: Arc<JobControl>) -> Self {
+        Self {
+            table_directory,
+            control,
+        }
+    }
+}
+
+impl Factory for CompactionHooks {
+    fn name(&self) -> &str {
+        "job-control"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        self.control.unlock_commits(JobKind::MajorCompaction);
+        Box::new(RunningCompaction {
+            control: self.control.clone(),
+            writeback: Writeback::new(self.table_directory.clone()),
+        })
+    }
+}
+
+struct RunningCompaction {
+    control: Arc<JobControl>,
+    writeback: Writeback,
+}
+
+impl CompactionFilter for RunningCompaction {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
+        if item.key() == &CHECKPOINT_KEY {
+            self.control.lock_commits(JobKind::MajorCompaction);
+        }
+        self.control.check_interruption()?;
+        if !self.control.is_urgent.load(Ordering::Relaxed) {
+            self.writeback.record_write(TABLE_ENTRY_BYTES);
+        }
+        Ok(Verdict::Keep)
+    }
+}
