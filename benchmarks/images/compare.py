@@ -20,10 +20,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from image_servers import NODE_COUNT, Cluster, start_nearfield, start_peer
+from image_servers import COMPUTE_COUNT, Cluster, start_nearfield, start_peer
 
 # Exceeds the blob caches of all compute nodes, so that they evict during the measurement.
-WARMUP_BYTES = NODE_COUNT * 150 * 2**20
+WARMUP_BYTES = COMPUTE_COUNT * 150 * 2**20
 WARMUP_SECONDS = 6
 # A short deadline keeps queues from hiding an overload for the length of a probe.
 PROBE_DEADLINE_MS = 250

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 ZONE_COUNT = 3
-NODE_COUNT = 6
+COMPUTE_COUNT = 6
 # The lowest CPU time of six settings tried with nats-server 2.9.10. Its defaults need double.
 NATS_ENVIRONMENT = "GOGC=off GOMEMLIMIT=256MiB GOMAXPROCS=1"
 
@@ -82,7 +82,7 @@ def start_nearfield(
         "--zones",
         ZONE_COUNT,
         "--compute-nodes",
-        NODE_COUNT,
+        COMPUTE_COUNT,
         "--slots",
         arguments.worker_count,
     ]
@@ -214,7 +214,7 @@ def start_peer(
             "nats"
         )
     addresses = [f"127.0.0.1:{port}" for port in client_ports]
-    for node_index in range(NODE_COUNT):
+    for node_index in range(COMPUTE_COUNT):
         zone_index = node_index % ZONE_COUNT
         command: list[object] = [
             "peer-node",
@@ -233,7 +233,7 @@ def start_peer(
             arguments.run_ms,
         ]
         roles_by_pid[start_process(stack, command, directory / f"node-{node_index}.log")] = "node"
-    for node_index in range(NODE_COUNT):
+    for node_index in range(COMPUTE_COUNT):
         wait_for_log_text(directory / f"node-{node_index}.log", "ready")
     return Cluster(
         ["peer-load", "--edges", ",".join(addresses), *tls_options], roles_by_pid, directory
