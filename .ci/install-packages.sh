@@ -2,11 +2,12 @@
 # Installs the Debian packages that later steps need, unless the machine already has the tool.
 set -euo pipefail
 
-packages=(tesseract-ocr-eng)
+packages=()
 for tool in chromium curl npm; do
     command -v "$tool" > /dev/null || packages+=("$tool")
 done
 python3 -c 'import ensurepip' 2> /dev/null || packages+=(python3-venv)
+((${#packages[@]} > 0)) || exit 0
 
 export DEBIAN_FRONTEND=noninteractive
 apt-get -qq -o Acquire::Retries=3 update

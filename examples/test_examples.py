@@ -8,11 +8,13 @@ import random
 import subprocess
 import tempfile
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 from generate_photograph import render_photograph
+from iso6346 import compute_check_digit
 
 from local_cluster import BINARY, LocalCluster, start_cluster
 
@@ -68,6 +70,22 @@ def test_ocr_reads_only_the_crop(cluster: LocalCluster) -> None:
     assert read_container_id(cluster, "CSQU3054383", crop=crop) == "CSQU3054383"
     with pytest.raises(CallError, match="no lettering"):
         read_container_id(cluster, "CSQU3054383", crop=crop | {"y": 400})
+
+
+def test_a_bad_photograph_fails_only_its_own_request(cluster: LocalCluster) -> None:
+    numbers = [f"ABCU{index:06}" for index in range(123450, 123474)]
+    numbers = [number + str(compute_check_digit(number)) for number in numbers]
+    blank_crop = {"x": 0, "y": 400, "width": 500, "height": 150}
+    with ThreadPoolExecutor(2 * len(numbers)) as pool:
+        futures = [
+            (
+                pool.submit(read_container_id, cluster, number),
+                pool.submit(read_container_id, cluster, number, crop=blank_crop),
+            )
+            for number in numbers
+        ]
+    assert [future.result() for future, _ in futures] == numbers
+    assert all("no lettering" in str(future.exception()) for _, future in futures)
 
 
 def test_the_planner_stacks_a_full_yard(cluster: LocalCluster) -> None:

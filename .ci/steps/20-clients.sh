@@ -12,6 +12,9 @@ ruff check
 mypy
 npm run --prefix interop --silent check
 
-(cd python && maturin develop --quiet)
+# The tests use the portable wheel, unoptimized because a release build takes minutes.
+rm -f dist/nearfield-*.whl
+CARGO_PROFILE_DEV_OPT_LEVEL=0 python/build-wheel.sh --quiet
+pip install --quiet --force-reinstall dist/nearfield-*manylinux2014*.whl
 pytest --quiet python
 pytest --quiet interop

@@ -65,6 +65,19 @@ class BaseClient:
         edges = [node["ndn_address"] for node in inventory["nodes"] if node["role"] == "edge"]
         return cls(edges[:: len(edges) // _MAX_LOCAL_EDGE_COUNT + 1])
 
+    @classmethod
+    def from_environment(cls) -> Self:
+        """Connect from inside a function, with the call-only credentials that its node provides."""
+        if "NEARFIELD_EDGES" not in os.environ:
+            raise RuntimeError(
+                "NEARFIELD_EDGES is not set: a compute node sets it for its functions"
+            )
+        return cls(
+            os.environ["NEARFIELD_EDGES"].split(","),
+            ca_file=os.environ.get("NEARFIELD_CA_FILE"),
+            token=os.environ.get("NEARFIELD_TOKEN"),
+        )
+
     def close(self) -> None:
         """Refuse new calls, and close the connection once the pending ones have ended."""
         self._clients.clear()

@@ -166,6 +166,8 @@ impl RequestWriter {
         let Some(RecvAncillaryMessage::ScmRights(mut ends)) = control.drain().next() else {
             return Ok(None);
         };
+        // With the byte unread, closing the socket would give its readers an error, not end of file.
+        socket.try_read(&mut [0])?;
         (ends.next().zip(ends.next()))
             .map(|(node_end, worker_end)| create_connection(node_end.into(), worker_end.into()))
             .transpose()

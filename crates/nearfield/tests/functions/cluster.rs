@@ -60,9 +60,11 @@ impl Deployment {
         self.cluster.call(edge, "/test/worker", "{}")
     }
 
-    fn repair_worker(&self) -> Result<()> {
-        let script = build_worker_script("", "send_result repaired");
-        Ok(fs::write(self.get_path("worker.sh"), script)?)
+    /// Returns once the worker, which must write `worker.pid`, has been replaced by one that sees the
+    /// file `broken`.
+    fn break_worker(&self) -> Result<()> {
+        fs::write(self.get_path("broken"), "")?;
+        Ok(kill(self.wait_for_pid("worker.pid")?, Signal::SIGKILL)?)
     }
 
     fn wait_for_result(&self) -> Result<String> {
@@ -74,14 +76,14 @@ impl Deployment {
 
     /// Returns once the request has been claimed. Its execution outlives the short deadline.
     fn start_execution(&self) -> Result<()> {
+        let count_executions =
+            || (self.cluster).get_metric("compute-0", "nearfield_executions_started_total");
+        let previous_count = count_executions()?;
         wait_until("the execution starts", TIMEOUT, || {
             let deadline = Duration::from_millis(300);
             self.cluster
                 .call_with_deadline("edge-0", "/test/worker", "{}", deadline)?;
-            Ok(self
-                .cluster
-                .get_metric("compute-0", "nearfield_executions_started_total")?
-                > 0.0)
+            Ok(count_executions()? > previous_count)
         })
     }
 
@@ -193,13 +195,13 @@ fn a_termination_signal_to_the_process_group_lets_workers_finish() -> Result<()>
             Ok(!cluster.get_node("compute-0")?.running)
         })?;
 
-        // A rerun would give another result.
-        fs::write(
-            deployment.get_path("worker.sh"),
-            build_worker_script("", "send_result rerun"),
-        )?;
+        fs::remove_file(deployment.get_path("running.pid"))?;
         cluster.apply_fault(FaultAction::Restart, "compute-0")?;
         assert_eq!(deployment.wait_for_result()?, "done", "{signal}");
+        assert!(
+            !deployment.get_path("running.pid").exists(),
+            "{signal}: it ran again"
+        );
     }
     Ok(())
 }
@@ -223,26 +225,52 @@ fn a_worker_crash_is_saved_with_its_message() -> Result<()> {
 
 #[test]
 fn a_broken_deployment_saves_no_failure() -> Result<()> {
-    let deployment = Deployment::start("echo 'No module named cv2'; exit 1", "")?;
+    let startup =
+        "if [ -e broken ]; then echo 'No module named cv2'; exit 1; fi; echo $$ > worker.pid";
+    let deployment = Deployment::start(&build_worker_script(startup, "send_result repaired"), "")?;
+    deployment.break_worker()?;
     deployment.wait_until_unavailable()?;
     let error = &deployment.call_worker("edge-0")?.parse_json()?["error"];
     assert_eq!(error["retryable"], true, "{error}");
     assert!(error.to_string().contains("No module named cv2"), "{error}");
-    deployment.repair_worker()?;
+    fs::remove_file(deployment.get_path("broken"))?;
     assert_eq!(deployment.wait_for_result()?, "repaired");
     Ok(())
 }
 
 #[test]
 fn a_startup_failure_after_the_claim_is_not_saved() -> Result<()> {
-    let script = "until [ -e released ]; do sleep 0.01; done; exit 1";
-    let deployment = Deployment::start(script, "")?;
+    let startup = r#"
+        if [ -e broken ]; then : > loading; until [ -e released ]; do sleep 0.01; done; exit 1; fi
+        echo $$ > worker.pid"#;
+    let deployment = Deployment::start(&build_worker_script(startup, "send_result repaired"), "")?;
+    // Requests wait for the replacement of a worker that has been in service.
+    let reply = deployment
+        .cluster
+        .call("edge-0", "/test/worker", r#"{"first":1}"#)?;
+    assert_eq!(reply.status, 200);
+    deployment.break_worker()?;
+    wait_until("the replacement loads", TIMEOUT, || {
+        Ok(deployment.get_path("loading").exists())
+    })?;
     deployment.start_execution()?;
     fs::write(deployment.get_path("released"), "")?;
     deployment.wait_until_unavailable()?;
-    deployment.repair_worker()?;
+    fs::remove_file(deployment.get_path("broken"))?;
     assert_eq!(deployment.wait_for_result()?, "repaired");
     Ok(())
+}
+
+#[test]
+fn a_log_line_names_its_request() -> Result<()> {
+    let script = build_worker_script("", "echo 'reading the crop'; send_result done");
+    let deployment = Deployment::start(&script, "")?;
+    let reply = deployment.call_worker("edge-0")?;
+    let digest = reply.get_header("nearfield-params-sha256").unwrap();
+    wait_until("the line is logged", TIMEOUT, || {
+        let log = deployment.cluster.read_log("compute-0");
+        Ok((log.lines()).any(|line| line.contains("reading the crop") && line.contains(digest)))
+    })
 }
 
 #[test]
