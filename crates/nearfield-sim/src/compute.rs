@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_checker::ExecutionRecord;
 use nearfield_claims::{ResetResult, StorageError, SyncId};
-use nearfield_compute::{Action, ComputeConfig, ComputeNode, Execution, ExitReason};
-use nearfield_wire::{Identity, Outbox, Shard, Time};
+use nearfield_compute::{Action, ComputeConfig, ComputeNode, Ending, ExitReason};
+use nearfield_wire::{Identity, Outbox, Time};
 use rand::Rng;
 
 use crate::disk::Disk;
@@ -14,19 +13,18 @@ use crate::faults::Trigger;
 use crate::function::{RunningFunction, Step};
 use crate::host::{HostId, Input, Process};
 use crate::simulation::Simulation;
-use crate::trace::trace;
 
 /// How long the hash of a large result takes.
 const TASK_DURATION: Duration = Duration::from_millis(50);
 
 pub struct ComputeProcess {
     pub node: ComputeNode<Disk>,
-    /// Keyed by [`Execution::id`].
+    /// Keyed by [`Execution::id`](nearfield_compute::Execution::id).
     pub functions: BTreeMap<u64, RunningFunction>,
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,
-    /// The shards of the executions that ended in this batch.
-    finished_shards: Vec<Shard>,
+    /// The executions that ended in this batch.
+    endings: Vec<(RunningFunction, Ending)>,
     has_crashed: bool,
     kill_time: Option<Time>,
 }
@@ -38,7 +36,7 @@ impl ComputeProcess {
             node,
             functions: BTreeMap::new(),
             next_steps: Vec::new(),
-            finished_shards: Vec::new(),
+            endings: Vec::new(),
             has_crashed: false,
             kill_time: None,
         }
@@ -70,10 +68,13 @@ impl ComputeProcess {
                 executor.handle_execution_progress(now, id, None);
                 self.next_steps.push((id, delay));
             }
-            Step::Finish(outcome) => {
-                self.finished_shards
-                    .extend(self.functions.remove(&id).map(|function| function.shard));
-                executor.handle_execution_finished(now, id, outcome, out);
+            Step::Finish(ending) => {
+                executor.handle_execution_ended(now, id, ending.clone(), out);
+                self.endings.extend(
+                    self.functions
+                        .remove(&id)
+                        .map(|function| (function, ending)),
+                );
             }
             Step::CrashNode => self.has_crashed = true,
         }
@@ -81,7 +82,7 @@ impl ComputeProcess {
 }
 
 impl Simulation {
-    fn get_compute_process_mut(&mut self, host: HostId) -> &mut ComputeProcess {
+    pub fn get_compute_process_mut(&mut self, host: HostId) -> &mut ComputeProcess {
         match &mut self.hosts[host].process {
             Some(Process::Compute(process)) => process,
             _ => unreachable!("host {host} runs no compute process"),
@@ -89,6 +90,9 @@ impl Simulation {
     }
 
     pub fn process_compute_actions(&mut self, host: HostId) {
+        while let Some((function, ending)) = self.get_compute_process_mut(host).endings.pop() {
+            self.record_ending(host, &function, &ending);
+        }
         if self.get_compute_process_mut(host).has_crashed {
             return self.exit_process(host, "crashed by a request");
         }
@@ -100,6 +104,20 @@ impl Simulation {
         while let Some(action) = self.get_compute_process_mut(host).node.poll_action() {
             match action {
                 Action::StartExecution(execution) => self.start_execution(host, &execution),
+                Action::StartBatch(executions) => {
+                    self.recorder.coverage.increment("execution", "batch");
+                    for execution in executions {
+                        assert_eq!(execution.attempt, 1, "a second attempt must run alone");
+                        self.start_execution(host, &execution);
+                    }
+                }
+                Action::CancelExecution(id) => {
+                    if let Some(function) =
+                        self.get_compute_process_mut(host).functions.get_mut(&id)
+                    {
+                        function.is_cancelled = true;
+                    }
+                }
                 Action::RunTask(task) => {
                     self.schedule_for_process(host, TASK_DURATION, move |simulation| {
                         simulation.push_input(host, Input::TaskFinished(task.run()))
@@ -122,10 +140,11 @@ impl Simulation {
                 Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {
                     return self.exit_process(host, "write error");
                 }
-                Action::FinishReset {
-                    result: Ok(ResetResult::HasResult | ResetResult::Running) | Err(_),
-                    ..
-                } => {}
+                Action::FinishReset { result, .. } => {
+                    if result == Ok(ResetResult::Cleared) {
+                        self.recorder.coverage.increment("operator", "reset");
+                    }
+                }
                 action => panic!("unexpected action of {}: {action:?}", self.peers[host].name),
             }
         }
@@ -134,9 +153,6 @@ impl Simulation {
             self.schedule_for_process(host, delay, move |simulation| {
                 simulation.push_input(host, Input::AdvanceExecution(id))
             });
-        }
-        while let Some(shard) = self.get_compute_process_mut(host).finished_shards.pop() {
-            self.fire_trigger(Trigger::ExecutionEnd, Some(shard), Some(host));
         }
         if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
             let delay = extra_delay
@@ -159,42 +175,6 @@ impl Simulation {
         disk.complete_sync(id);
         self.push_input(host, Input::SyncCompleted(id));
         self.fire_trigger(Trigger::Sync, None, Some(host));
-    }
-
-    fn start_execution(&mut self, host: HostId, execution: &Execution) {
-        let (process, started_us) = (self.get_process_id(host), self.timeline.get_microseconds());
-        let records = self.recorder.history.executions.get_or_insert_default();
-        let execution_id = records.len() as u64 + 1;
-        let function = RunningFunction::new(execution, execution_id);
-        let shard = function.shard;
-        records.push(ExecutionRecord {
-            identity: function.identity,
-            execution_id,
-            process,
-            started_us,
-        });
-        self.recorder.coverage.increment(
-            "execution",
-            if execution.attempt == 1 {
-                "first"
-            } else {
-                "rerun"
-            },
-        );
-        trace!(
-            self,
-            "execution {execution_id} of {:?} starts on {}, attempt {}",
-            execution.identity.compute_key(),
-            self.peers[host].name,
-            execution.attempt
-        );
-
-        self.get_compute_process_mut(host)
-            .functions
-            .insert(execution.id, function);
-        self.push_input(host, Input::AdvanceExecution(execution.id));
-        self.fire_trigger(Trigger::ExecutionStart, Some(shard), Some(host));
-        self.schedule_grantor_loss(execution.identity.compute_key());
     }
 
     /// The kernel delivers the signal even to a stopped process.

@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Role, Shard};
 use crate::host::{HostId, Process};
 use crate::simulation::Simulation;
 use crate::trace::trace;
-use crate::workload::{Call, LONG_DEADLINE};
+use crate::workload::Call;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds the longest fault, the lease and the repair delay together.
@@ -92,11 +92,9 @@ impl Simulation {
             let delay = self.timeline.draw_duration(0.0..=0.2);
             self.schedule_call(
                 Call {
-                    subject_index,
-                    device: None,
-                    deadline: LONG_DEADLINE,
                     remaining_retries,
                     is_final: true,
+                    ..Call::new(subject_index)
                 },
                 delay,
             );

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use nearfield_canonical::Value;
 use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
 use nearfield_client::{Blob, Request};
-use nearfield_compute::Execution;
+use nearfield_compute::{Ending, Execution};
 use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
-use nearfield_wire::{Shard, compute_sha256};
+use nearfield_wire::{Key, compute_sha256};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::json;
@@ -21,7 +21,7 @@ use crate::timeline::Timeline;
 pub const FUNCTION_NAMES: [&str; 3] = ["/simulated/short", "/simulated/long", "/simulated/other"];
 pub const SHORT_FUNCTION_INDEX: u16 = 0;
 pub const LONG_FUNCTION_INDEX: u16 = 1;
-/// Another function of the short class.
+/// Another function of the short class. Its workers may accept batches.
 pub const OTHER_FUNCTION_INDEX: u16 = 2;
 pub const FUNCTION_VERSION: &str = "1";
 /// The function that is declared in each of `VERSIONS`.
@@ -52,7 +52,10 @@ pub fn list_functions() -> Vec<FunctionConfig> {
     vec![
         declare_function(FUNCTION_NAMES[0], FunctionClass::Short),
         declare_function(FUNCTION_NAMES[1], FunctionClass::Long),
-        declare_function(FUNCTION_NAMES[2], FunctionClass::Short),
+        FunctionConfig {
+            max_batch_size: 4,
+            ..declare_function(FUNCTION_NAMES[2], FunctionClass::Short)
+        },
         declare_version(VERSIONS[0]),
         declare_version(VERSIONS[1]),
     ]
@@ -65,18 +68,25 @@ pub fn draw_request(
     crashes_node: bool,
     blob: Option<Blob>,
 ) -> (Request, u16) {
-    let is_long = timeline.rng.random_ratio(1, 4);
+    let functions = [
+        SHORT_FUNCTION_INDEX,
+        SHORT_FUNCTION_INDEX,
+        OTHER_FUNCTION_INDEX,
+        LONG_FUNCTION_INDEX,
+    ];
+    let function = choose_value(&mut timeline.rng, &functions);
+    let is_long = function == LONG_FUNCTION_INDEX;
     let runtime = timeline.draw_duration(if is_long { 0.1..=25.0 } else { 0.001..=0.3 });
     let request = draw_request_with_runtime(
         &mut timeline.rng,
         serial_number,
-        is_long,
+        function,
         runtime,
         true,
         crashes_node,
         blob,
     );
-    (request, is_long.into())
+    (request, function)
 }
 
 /// Draws a request without blobs, which usually ends in a small result within a round of faults.
@@ -147,7 +157,7 @@ fn draw_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
 pub fn draw_request_with_runtime(
     rng: &mut SmallRng,
     serial_number: usize,
-    is_long: bool,
+    function: u16,
     runtime: Duration,
     may_stall: bool,
     crashes_node: bool,
@@ -163,7 +173,7 @@ pub fn draw_request_with_runtime(
         "padding": "x".repeat(if rng.random_ratio(1, 8) { 4_200 } else { 0 }),
         "image": Vec::from_iter(blob.iter().map(Blob::to_hex_digest)),
     });
-    let request = Request::new(FUNCTION_NAMES[usize::from(is_long)], params.to_string())
+    let request = Request::new(FUNCTION_NAMES[usize::from(function)], params.to_string())
         .and_then(|request| blob.into_iter().try_fold(request, Request::with_blob));
     request.expect("the request is valid")
 }
@@ -194,22 +204,26 @@ pub fn has_stall(request: &Request) -> bool {
     get_number(request.get_canonical_params(), "stall_us") > 0
 }
 
-pub fn ends_in_result(request: &Request) -> bool {
-    get_field(request.get_canonical_params(), "ending").as_str() == Some("result")
+pub fn ends_in_error(request: &Request) -> bool {
+    get_field(request.get_canonical_params(), "ending").as_str() == Some("error")
 }
 
 pub enum Step {
     /// Report progress, and continue after this delay.
     Progress(Duration),
-    Finish(Result<Bytes, String>),
+    Finish(Ending),
     CrashNode,
 }
 
 pub struct RunningFunction {
     /// Computed from the bytes that the function received.
     pub identity: IdentityId,
-    pub shard: Shard,
-    execution_id: u64,
+    pub key: Key,
+    pub execution_id: u64,
+    /// The function stops at its next step, unless that is its last.
+    pub is_cancelled: bool,
+    /// Replaces the ending that the parameters prescribe.
+    failure: Option<Ending>,
     params: Bytes,
     remaining_runtime: Duration,
     remaining_stall: Duration,
@@ -239,11 +253,21 @@ impl RunningFunction {
                 function: execution.function_index as u16,
             },
             execution_id,
-            shard: execution.identity.compute_key().get_shard(),
+            key: execution.identity.compute_key(),
+            is_cancelled: false,
+            failure: None,
             remaining_runtime: Duration::from_micros(get_number(&params, "runtime_us")),
             remaining_stall: Duration::from_micros(get_number(&params, "stall_us")),
             params,
         }
+    }
+
+    pub fn fail_with(&mut self, ending: Ending) {
+        self.remaining_stall = Duration::ZERO;
+        if matches!(ending, Ending::NotStarted(_)) {
+            self.remaining_runtime = Duration::ZERO;
+        }
+        self.failure = Some(ending);
     }
 
     pub fn advance(&mut self) -> Step {
@@ -255,18 +279,21 @@ impl RunningFunction {
             slice
         };
         if !delay.is_zero() {
-            return Step::Progress(delay);
+            return match self.is_cancelled {
+                true => Step::Finish(Ending::Cancelled),
+                false => Step::Progress(delay),
+            };
         }
-        match get_field(&self.params, "ending").as_str() {
-            Some("crash") => Step::CrashNode,
-            Some("error") => Step::Finish(Err(format!("{ERROR_PREFIX}{}", self.execution_id))),
-            _ => Step::Finish(Ok(build_result(
-                self.identity,
-                self.execution_id,
-                &self.params,
-            )
-            .into())),
+        if let Some(ending) = self.failure.take() {
+            return Step::Finish(ending);
         }
+        Step::Finish(match get_field(&self.params, "ending").as_str() {
+            Some("crash") => return Step::CrashNode,
+            Some("error") => Ending::Error(format!("{ERROR_PREFIX}{}", self.execution_id)),
+            _ => {
+                Ending::Result(build_result(self.identity, self.execution_id, &self.params).into())
+            }
+        })
     }
 }
 

@@ -163,6 +163,10 @@ pub fn list_peers(topology: &Topology) -> Vec<Peer> {
         )
     });
     nodes
-        .chain((0..topology.device_count).map(|index| Peer::new_device(format!("device-{index}"))))
+        .chain((0..topology.device_count).map(|index| Peer {
+            may_use_high_priority: true,
+            may_cancel_running: index % 2 == 0,
+            ..Peer::new_device(format!("device-{index}"))
+        }))
         .collect()
 }

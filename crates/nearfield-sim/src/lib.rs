@@ -14,6 +14,7 @@ mod consensus;
 mod controller;
 mod convergence;
 mod disk;
+mod executions;
 mod faults;
 mod frames;
 mod function;

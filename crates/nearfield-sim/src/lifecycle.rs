@@ -12,7 +12,7 @@ use rand::Rng;
 
 use crate::compute::ComputeProcess;
 use crate::controller::{ControllerProcess, LogReplica};
-use crate::function::list_functions;
+use crate::function::{OTHER_FUNCTION_INDEX, list_functions};
 use crate::host::{HostId, Process};
 use crate::network::HostOutbox;
 use crate::simulation::Simulation;
@@ -185,6 +185,12 @@ impl Simulation {
             seed: self.timeline.rng.random(),
         };
         let now = host.clock.to_local_time(self.timeline.now);
-        Process::Compute(ComputeProcess::new(now, config, host.disk.clone()).into())
+        let mut process = ComputeProcess::new(now, config, host.disk.clone());
+        if self.scenario.has_batches {
+            process
+                .node
+                .set_ready_workers(OTHER_FUNCTION_INDEX.into(), 1, true);
+        }
+        Process::Compute(process.into())
     }
 }

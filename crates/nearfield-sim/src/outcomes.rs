@@ -22,12 +22,8 @@ impl Simulation {
             copy_count >= 2,
             "P3: a device saw the outcome of {key:?} with {copy_count} synced copies"
         );
-        let mut functions = hosts
-            .iter()
-            .filter_map(|host| host.get_compute_process())
-            .flat_map(|process| process.functions.values());
         assert!(
-            !functions.any(|function| function.identity == subject.identity),
+            !self.is_running(key),
             "P4: a device saw the outcome of {key:?} while its function runs"
         );
         self.check_copies(subject);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_checker::{
     RequestRecord, check_fairness, check_goodput, check_refusals, compute_p99_us,
 };
-use nearfield_wire::{Role, Time};
+use nearfield_wire::{Priority, Role, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -33,6 +33,8 @@ pub enum Overload {
     FloodingDevice,
     /// Another function, whose runs are ten times as long, is offered three times the capacity.
     SlowFunction,
+    /// Low-priority requests offer three times the capacity.
+    LowPriority,
 }
 
 /// An open-loop stream of distinct requests.
@@ -40,6 +42,7 @@ pub enum Overload {
 struct Flow {
     devices: Range<HostId>,
     function: u16,
+    priority: Priority,
     runtime: Duration,
     deadline: Duration,
     /// As a multiple of the capacity.
@@ -85,6 +88,7 @@ impl Simulation {
             } else {
                 SHORT_FUNCTION_INDEX
             },
+            priority: Priority::Normal,
             runtime,
             deadline: (4 * runtime).max(Duration::from_millis(100)),
             load: choose_value(&mut self.timeline.rng, &[1.1, 3.0, 10.0]),
@@ -137,6 +141,11 @@ impl Simulation {
         let protected = Flow {
             devices: first_device..first_device + 1,
             load: PROTECTED_LOAD,
+            priority: if overload == Overload::LowPriority {
+                Priority::High
+            } else {
+                Priority::Normal
+            },
             ..flow.clone()
         };
         let rival = match overload {
@@ -146,6 +155,13 @@ impl Simulation {
                 runtime: 10 * flow.runtime,
                 deadline: 10 * flow.deadline,
                 load: 3.0,
+                ..flow.clone()
+            },
+            Overload::LowPriority => Flow {
+                devices: first_device + 1..flow.devices.end,
+                priority: Priority::Low,
+                load: 3.0,
+                ..flow.clone()
             },
             // The first two devices share an edge router.
             _ => Flow {
@@ -169,10 +185,14 @@ impl Simulation {
         self.run_for(warm_up + window + flow.deadline);
 
         let requests = self.list_requests(&protected.devices, flow.function, start);
+        check_fairness(&idle_requests, u64::MAX)
+            .map_err(|violation| format!("without the overload, {violation}"))?;
         let idle_p99_us = compute_p99_us(&idle_requests);
-        check_fairness(&idle_requests, u64::MAX - 1)
-            .and_then(|()| check_fairness(&requests, 2 * idle_p99_us))
-            .map_err(|violation| violation.to_string())
+        let limit_us = match overload {
+            Overload::LowPriority => idle_p99_us + flow.runtime.as_micros() as u64,
+            _ => 2 * idle_p99_us,
+        };
+        check_fairness(&requests, limit_us).map_err(|violation| violation.to_string())
     }
 
     fn get_mean_interval(&self, flow: &Flow) -> Duration {
@@ -205,11 +225,10 @@ impl Simulation {
             "result",
         );
         let call = Call {
-            subject_index: self.add_subject(request, flow.function),
             device: Some(self.timeline.rng.random_range(flow.devices.clone())),
+            priority: flow.priority,
             deadline: flow.deadline,
-            remaining_retries: 0,
-            is_final: false,
+            ..Call::new(self.add_subject(request, flow.function))
         };
         self.schedule_call(call, Duration::ZERO);
         let max_interval = 2 * self.get_mean_interval(&flow);

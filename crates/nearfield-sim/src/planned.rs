@@ -16,7 +16,7 @@ use crate::host::{HostId, Input, Process};
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
 use crate::trace::trace;
-use crate::workload::{Call, LONG_DEADLINE};
+use crate::workload::Call;
 
 const PLAN_RUNTIME: Duration = Duration::from_secs(90);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -163,19 +163,13 @@ impl Simulation {
         let request = draw_request_with_runtime(
             &mut self.timeline.rng,
             serial_number,
-            is_long,
+            is_long.into(),
             runtime,
             false,
             false,
             None,
         );
-        let call = Call {
-            subject_index: self.add_subject(request, is_long.into()),
-            device: None,
-            deadline: LONG_DEADLINE,
-            remaining_retries: 0,
-            is_final: false,
-        };
+        let call = Call::new(self.add_subject(request, is_long.into()));
         self.schedule_call(call, Duration::ZERO);
         if self.timeline.rng.random_ratio(1, 3) {
             let delay = self.timeline.rng.random_range(Duration::ZERO..=2 * runtime);

@@ -1,6 +1,8 @@
 //! Checks the history against P1 to P5. No fault excuses a violation of P1, P3 or P4.
 
-use nearfield_checker::{Tolerances, check_history};
+use std::collections::BTreeSet;
+
+use nearfield_checker::{RequestRecord, Tolerances, check_history};
 
 use crate::function::FUNCTION_NAMES;
 use crate::simulation::Simulation;
@@ -9,7 +11,20 @@ impl Simulation {
     pub fn check_promises(&mut self) {
         let history = &mut self.recorder.history;
         history.functions = FUNCTION_NAMES.map(String::from).into();
-        history.executions.get_or_insert_default();
+        history.exits.append(&mut self.recorder.worker_exits);
+        // The checker knows of two attempts only. `check_execution_start` has seen every run.
+        let mut counted_ids = BTreeSet::new();
+        for subject in &self.workload.subjects {
+            let ids = subject.attempts.execution_ids.iter().copied();
+            counted_ids.extend(ids.filter(|_| subject.attempts.reset_count == 0));
+        }
+        let results = history
+            .requests
+            .iter()
+            .filter_map(RequestRecord::get_result);
+        counted_ids.extend(results.map(|(result, _)| result.execution_id));
+        let executions = history.executions.get_or_insert_default();
+        executions.retain(|execution| counted_ids.contains(&execution.execution_id));
         let mut tolerances = Tolerances::default();
         tolerances.early_notice_us += self.recorder.max_progress_delay.as_micros() as u64;
         let verdict = check_history(history, &tolerances);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nearfield_checker::{History, IdentityId, Outcome, RequestRecord};
+use nearfield_checker::{History, IdentityId, Outcome, ProcessExit, RequestRecord};
 use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
-use nearfield_wire::{ErrorCode, Failure, Time};
+use nearfield_wire::{ErrorCode, Failure, Method, Time};
 
 use crate::Coverage;
 use crate::activation::FIRST_VERSIONED_CALL_ID;
@@ -20,6 +20,7 @@ use crate::workload::{Call, LONG_DEADLINE};
 #[derive(Default)]
 pub struct Recorder {
     pub history: History,
+    pub worker_exits: Vec<ProcessExit>,
     pub coverage: Coverage,
     /// A hash of every delivered frame and its time.
     pub fingerprint: u64,
@@ -129,7 +130,7 @@ impl Simulation {
                 .map_or_else(|failure| failure.code.as_str(), |_| "result"),
         );
         match (&outcome, &reply) {
-            (Outcome::Failure(_), Err(failure)) => self.check_failure_cause(call, failure),
+            (Outcome::Failure(_), Err(failure)) => self.check_failure_cause(id, failure),
             _ => self.check_delivered_outcome(call.subject_index),
         }
 
@@ -170,7 +171,8 @@ impl Simulation {
     }
 
     /// The promises allow any request to fail, so this check keeps them from holding vacuously.
-    fn check_failure_cause(&self, call: Call, failure: &Failure) {
+    fn check_failure_cause(&self, call_id: usize, failure: &Failure) {
+        let call = self.workload.calls[call_id];
         let subject = &self.workload.subjects[call.subject_index];
         let is_healthy = self.scenario.fault_count == 0
             || self.faults.exit_count_at_recovery == Some(self.recorder.history.exits.len());
@@ -179,9 +181,19 @@ impl Simulation {
             ErrorCode::DeadlineExceeded => !is_healthy || call.deadline < LONG_DEADLINE,
             ErrorCode::ProgressTimeout => !is_healthy || has_stall(&subject.request),
             ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
-            ErrorCode::Unavailable => !is_healthy || self.may_be_in_doubt(subject.key),
+            ErrorCode::Unavailable => {
+                !is_healthy || self.may_be_in_doubt(subject.key) || subject.attempts.was_refused
+            }
             // A holder that is evicted behind a partition has used its attempt before it exits.
-            ErrorCode::AttemptsExhausted => self.count_dead_incarnations() >= 2,
+            ErrorCode::AttemptsExhausted => {
+                self.count_dead_incarnations() + subject.attempts.worker_crash_count >= 2
+            }
+            ErrorCode::Cancelled => subject.attempts.has_cancellation,
+            ErrorCode::Forbidden => call.method == Method::Cancel,
+            // P3: a lookup finds every outcome that a device saw before it.
+            ErrorCode::NotFound => {
+                call.method == Method::Cancel || call.method == Method::Lookup && !call.follows_save
+            }
             _ => false,
         };
         assert!(

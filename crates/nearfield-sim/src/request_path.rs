@@ -111,11 +111,9 @@ impl Simulation {
             );
         }
         let call = Call {
-            subject_index,
             device: Some(self.list_hosts(Role::Device).start + device_index),
             deadline: Duration::from_secs(2),
-            remaining_retries: 0,
-            is_final: false,
+            ..Call::new(subject_index)
         };
         self.recorder.path_cost = Some(PathCost::default());
         self.schedule_call(call, Duration::ZERO);

@@ -48,6 +48,12 @@ pub struct Scenario {
     pub grantor_loss_count: usize,
     /// Every request has its own blob, and bursts of calls are larger.
     pub has_contended_uploads: bool,
+    /// The probability that a worker crashes, reports a transient error or never reads its request.
+    pub worker_fault_probability: f64,
+    /// Each node has one worker of the function that accepts batches.
+    pub has_batches: bool,
+    /// The probability that a call is a lookup or a cancellation.
+    pub query_probability: f64,
     pub interleavings: Option<Interleavings>,
     /// Edge routers lose some of their replies, which the run must detect.
     pub drops_replies: bool,
@@ -81,6 +87,9 @@ impl Scenario {
             fault_count: 0,
             grantor_loss_count: 0,
             has_contended_uploads: false,
+            worker_fault_probability: 0.0,
+            has_batches: false,
+            query_probability: 0.0,
             interleavings: None,
             drops_replies: false,
             allows_failures: true,
@@ -104,6 +113,9 @@ impl Scenario {
         }
         scenario.max_sync_seconds = choose_value(rng, &[0.000_5, 0.005, 0.04]);
         scenario.draw_settings(rng);
+        scenario.worker_fault_probability = choose_value(rng, &[0.0, 0.0, 0.1, 0.5]);
+        scenario.has_batches = rng.random();
+        scenario.query_probability = choose_value(rng, &[0.0, 0.0, 0.1, 0.3]);
         scenario.duration = Duration::from_secs(choose_value(rng, &[2, 5, 15, 40]));
         scenario.identity_count = choose_value(rng, &[2, 6, 20]);
 

@@ -86,12 +86,20 @@ impl Simulation {
             };
             self.recorder.coverage.increment("upload", name);
             // A device stops serving its inputs at its call's deadline.
-            let has_short_call = self.workload.calls.iter().any(|call| {
-                self.workload.subjects[call.subject_index].key == *key
-                    && call.deadline < LONG_DEADLINE
+            let mut calls = self
+                .workload
+                .calls
+                .iter()
+                .filter(|call| self.workload.subjects[call.subject_index].key == *key);
+            let was_interrupted = calls.any(|call| {
+                let attempts = &self.workload.subjects[call.subject_index].attempts;
+                call.deadline < LONG_DEADLINE
+                    || attempts.has_cancellation
+                    || attempts.was_refused
+                    || attempts.worker_crash_count > 0
             });
             assert!(
-                pullers.len() == 1 || self.scenario.fault_count > 0 || has_short_call,
+                pullers.len() == 1 || self.scenario.fault_count > 0 || was_interrupted,
                 "{} nodes pulled the inputs of {key:?} without a fault",
                 pullers.len()
             );

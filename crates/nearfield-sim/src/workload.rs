@@ -1,12 +1,14 @@
 //! The devices' requests: bursts of identical calls, later repeats, and retries.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_checker::IdentityId;
 use nearfield_client::Request;
-use nearfield_wire::{Failure, Identity, IdentityRef, Key, Role};
+use nearfield_wire::{Failure, Identity, IdentityRef, Key, Method, Priority, Role};
 use rand::Rng;
 
+use crate::executions::Attempts;
 use crate::function::{FUNCTION_VERSION, draw_request};
 use crate::host::{HostId, Input};
 use crate::scenario::choose_value;
@@ -23,18 +25,24 @@ pub struct Subject {
     pub key: Key,
     /// A device has received a saved outcome.
     pub is_saved: bool,
+    pub attempts: Attempts,
     /// The latest reply to the final call: `Ok` if a retry could not change it.
     pub final_reply: Option<Result<(), Failure>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Call {
     /// Index into [`Workload::subjects`].
     pub subject_index: usize,
     /// `None` selects a random device for each try.
     pub device: Option<HostId>,
+    pub method: Method,
+    pub priority: Priority,
+    pub is_detached: bool,
     pub deadline: Duration,
     pub remaining_retries: u32,
+    /// A device had seen the outcome when the call started.
+    pub follows_save: bool,
     /// The call was made after every fault had healed.
     pub is_final: bool,
 }
@@ -43,10 +51,34 @@ pub struct Call {
 pub struct Workload {
     /// The distinct identities.
     pub subjects: Vec<Subject>,
+    subject_indexes: BTreeMap<Key, usize>,
     /// Indexed by call ID, like the requests of the history.
     pub calls: Vec<Call>,
     /// Calls that are scheduled or await their reply.
     pub unfinished_count: usize,
+}
+
+impl Call {
+    /// Returns a call from a random device, with default options and without retries.
+    pub fn new(subject_index: usize) -> Self {
+        Self {
+            subject_index,
+            device: None,
+            method: Method::Call,
+            priority: Priority::Normal,
+            is_detached: false,
+            deadline: LONG_DEADLINE,
+            remaining_retries: 0,
+            follows_save: false,
+            is_final: false,
+        }
+    }
+}
+
+impl Workload {
+    pub fn find_subject_mut(&mut self, key: Key) -> Option<&mut Subject> {
+        Some(&mut self.subjects[*self.subject_indexes.get(&key)?])
+    }
 }
 
 pub fn to_wire_identity(request: &Request) -> Identity {
@@ -98,12 +130,14 @@ impl Simulation {
             "identity {key:?} in shard {} is {wire_identity:?}",
             key.get_shard()
         );
+        self.workload.subject_indexes.insert(key, index);
         self.workload.subjects.push(Subject {
             request,
             identity,
             wire_identity,
             key,
             is_saved: false,
+            attempts: Attempts::default(),
             final_reply: None,
         });
         index
@@ -119,18 +153,31 @@ impl Simulation {
         for _ in 0..choose_value(&mut self.timeline.rng, &call_counts) {
             let is_short = self.timeline.rng.random_ratio(1, 4);
             let call = Call {
-                subject_index,
-                device: None,
                 deadline: if is_short {
                     self.timeline.draw_duration(0.01..=5.0)
                 } else {
                     LONG_DEADLINE
                 },
                 remaining_retries: choose_value(&mut self.timeline.rng, &[0, 2, 8]),
-                is_final: false,
+                ..self.draw_call(subject_index)
             };
             let offset = self.timeline.draw_duration(0.0..=spread_seconds);
             self.schedule_call(call, delay + offset);
+        }
+    }
+
+    /// Returns a call with random options.
+    pub fn draw_call(&mut self, subject_index: usize) -> Call {
+        let rng = &mut self.timeline.rng;
+        let method = match rng.random_bool(self.scenario.query_probability) {
+            true => choose_value(rng, &[Method::Lookup, Method::Cancel]),
+            false => Method::Call,
+        };
+        Call {
+            method,
+            priority: choose_value(rng, &Priority::ALL),
+            is_detached: rng.random_ratio(1, 4),
+            ..Call::new(subject_index)
         }
     }
 
@@ -149,13 +196,23 @@ impl Simulation {
         let id = self.recorder.add_request(subject.identity, device);
         trace!(
             self,
-            "call {id} of {:?} from {}, deadline {:?}",
-            subject.key,
-            self.peers[device].name,
-            call.deadline
+            "call {id} of {:?} from {}: {call:?}", subject.key, self.peers[device].name
         );
-        let request = subject.request.clone().with_deadline(call.deadline).into();
-        self.workload.calls.push(call);
+        let request = subject
+            .request
+            .clone()
+            .with_deadline(call.deadline)
+            .with_priority(call.priority)
+            .with_detach(call.is_detached)
+            .into();
+        self.workload.subjects[call.subject_index]
+            .attempts
+            .has_cancellation |= call.method == Method::Cancel;
+        let follows_save = self.workload.subjects[call.subject_index].is_saved;
+        self.workload.calls.push(Call {
+            follows_save,
+            ..call
+        });
         self.push_input(device, Input::Call { id, request });
     }
 }

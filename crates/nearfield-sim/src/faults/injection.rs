@@ -8,7 +8,7 @@ use nearfield_wire::{Role, Shard};
 use rand::Rng;
 
 use super::FaultKind;
-use crate::function::ends_in_result;
+use crate::function::ends_in_error;
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
@@ -158,13 +158,13 @@ impl Simulation {
                 }
             }
             (FaultKind::Reset, Role::Compute) => {
-                let saved = self
-                    .workload
-                    .subjects
-                    .iter()
-                    .filter(|subject| subject.is_saved && ends_in_result(&subject.request));
-                for identity in Vec::from_iter(saved.map(|subject| subject.wire_identity.clone())) {
-                    self.push_input(host, Input::Reset(identity));
+                for index in 0..self.workload.subjects.len() {
+                    let subject = &mut self.workload.subjects[index];
+                    if !ends_in_error(&subject.request) && self.timeline.rng.random() {
+                        subject.attempts.reset_count += 1;
+                        let identity = subject.wire_identity.clone();
+                        self.push_input(host, Input::Reset(identity));
+                    }
                 }
             }
             (FaultKind::Remove, Role::Compute) => self.remove_node(host, false),

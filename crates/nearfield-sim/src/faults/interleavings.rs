@@ -16,7 +16,7 @@ use super::messages::MessageRule;
 use crate::function::draw_small_request;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
-use crate::workload::{Call, LONG_DEADLINE, to_wire_identity};
+use crate::workload::{Call, to_wire_identity};
 
 /// The kinds that a filter may affect, each with the probability of that and the possible
 /// percentages of links. They favour claims that reach two replicas, and stores that reach one.
@@ -50,6 +50,8 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::FailedSync,
     FaultKind::OldDisk,
     FaultKind::OldControllerDisks,
+    FaultKind::Reset,
+    FaultKind::Reset,
     FaultKind::Join,
     FaultKind::Remove,
 ];
@@ -266,11 +268,9 @@ impl Simulation {
             .filter(|_| self.timeline.rng.random_ratio(4, 5));
         let devices = self.list_hosts(Role::Device);
         let call = Call {
-            subject_index,
             device: coordinator.map(|host| devices.start + host % devices.len()),
-            deadline: LONG_DEADLINE,
             remaining_retries: choose_value(&mut self.timeline.rng, &[0, 0, 1]),
-            is_final: false,
+            ..self.draw_call(subject_index)
         };
         let delay = self.timeline.draw_duration(0.0..=max_delay_seconds);
         self.schedule_call(call, delay);

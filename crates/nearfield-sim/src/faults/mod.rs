@@ -73,7 +73,7 @@ pub enum FaultKind {
     OldControllerDisks,
     /// The disk is lost, and an operator removes the node with `--force`.
     ForcedRemoval,
-    /// An operator resets an identity that has a result, which must change nothing.
+    /// An operator resets identities in any state, which must change no result.
     Reset,
     LeaderChange,
     Join,

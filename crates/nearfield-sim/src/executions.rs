@@ -1,0 +1,167 @@
+//! Runs functions on simulated workers, which may fail, and checks P4 at the start of each run.
+
+use std::time::Duration;
+
+use nearfield_checker::{ExecutionRecord, ProcessExit, ProcessId};
+use nearfield_compute::{Ending, Execution};
+use nearfield_wire::{Key, Role, Time};
+use rand::Rng;
+
+use crate::faults::Trigger;
+use crate::function::RunningFunction;
+use crate::host::{HostId, Input};
+use crate::scenario::choose_value;
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+/// The promises state these two values, so the simulator does not import them from the system.
+const MAX_ATTEMPT_COUNT: usize = 2;
+const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What has happened to the executions of one identity.
+#[derive(Default)]
+pub struct Attempts {
+    /// The executions that count towards the limit of two.
+    pub execution_ids: Vec<u64>,
+    pub worker_crash_count: usize,
+    /// A worker has refused the request, or has reported a transient error.
+    pub was_refused: bool,
+    /// Each reset allows two more attempts.
+    pub reset_count: usize,
+    pub has_cancellation: bool,
+    /// No execution may start before this time, unless a node has failed.
+    retry_time: Time,
+}
+
+impl Simulation {
+    pub fn start_execution(&mut self, host: HostId, execution: &Execution) {
+        let (process, started_us) = (self.get_process_id(host), self.timeline.get_microseconds());
+        let records = self.recorder.history.executions.get_or_insert_default();
+        let execution_id = records.len() as u64 + 1;
+        let mut function = RunningFunction::new(execution, execution_id);
+        records.push(ExecutionRecord {
+            identity: function.identity,
+            execution_id,
+            process,
+            started_us,
+        });
+        let key = function.key;
+        let name = if execution.attempt == 1 {
+            "first"
+        } else {
+            "rerun"
+        };
+        self.recorder.coverage.increment("execution", name);
+        trace!(
+            self,
+            "execution {execution_id} of {key:?} starts on {}, attempt {}",
+            self.peers[host].name,
+            execution.attempt
+        );
+        self.check_execution_start(&function);
+
+        let is_recovered = self.faults.exit_count_at_recovery.is_some();
+        if !is_recovered
+            && self
+                .timeline
+                .rng
+                .random_bool(self.scenario.worker_fault_probability)
+        {
+            let endings = [
+                Ending::Crashed,
+                Ending::Crashed,
+                Ending::Transient,
+                Ending::NotStarted,
+            ];
+            let ending = choose_value(&mut self.timeline.rng, &endings);
+            function.fail_with(ending("simulated worker fault".into()));
+        }
+        self.get_compute_process_mut(host)
+            .functions
+            .insert(execution.id, function);
+        self.push_input(host, Input::AdvanceExecution(execution.id));
+        self.fire_trigger(Trigger::ExecutionStart, Some(key.get_shard()), Some(host));
+        self.schedule_grantor_loss(key);
+    }
+
+    fn check_execution_start(&mut self, function: &RunningFunction) {
+        let key = function.key;
+        assert!(
+            !self.is_running(key),
+            "P4: {key:?} starts while it is running"
+        );
+        let Some(subject) = self.workload.find_subject_mut(key) else {
+            return;
+        };
+        let attempts = &mut subject.attempts;
+        assert!(
+            !subject.is_saved,
+            "P3: {key:?} starts after a device has seen its outcome"
+        );
+        assert!(
+            attempts.execution_ids.len() < MAX_ATTEMPT_COUNT * (1 + attempts.reset_count),
+            "P4: {key:?} starts after the executions {:?}",
+            attempts.execution_ids
+        );
+        assert!(
+            self.timeline.now >= attempts.retry_time || self.scenario.fault_count > 0,
+            "{key:?} starts within 1 s of a transient error"
+        );
+        attempts.execution_ids.push(function.execution_id);
+    }
+
+    /// Notes that no process works on `function` any more.
+    pub fn record_ending(&mut self, host: HostId, function: &RunningFunction, ending: &Ending) {
+        let (key, execution_id) = (function.key, function.execution_id);
+        let name = match ending {
+            Ending::Result(_) => "result",
+            Ending::Error(_) => "error",
+            Ending::Transient(_) => "transient error",
+            Ending::Crashed(_) => "worker crash",
+            Ending::NotStarted(_) | Ending::DiskFull => "not started",
+            Ending::Cancelled => "cancelled",
+        };
+        trace!(self, "execution {execution_id} of {key:?} ends: {name}");
+        self.recorder.coverage.increment("ending", name);
+        self.fire_trigger(Trigger::ExecutionEnd, Some(key.get_shard()), Some(host));
+        let Some(subject) = self.workload.find_subject_mut(key) else {
+            return;
+        };
+        let attempts = &mut subject.attempts;
+        match ending {
+            // The node discards whatever a cancelled execution produces.
+            _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
+            Ending::Result(_) | Ending::Error(_) => {}
+            Ending::Crashed(_) => {
+                attempts.worker_crash_count += 1;
+                let worker = ProcessId {
+                    node: host as u32,
+                    pid: u32::MAX - execution_id as u32,
+                };
+                let records = self.recorder.history.executions.get_or_insert_default();
+                records[execution_id as usize - 1].process = worker;
+                self.recorder.worker_exits.push(ProcessExit {
+                    process: worker,
+                    last_alive_us: self.timeline.get_microseconds(),
+                });
+            }
+            _ => {
+                attempts.execution_ids.retain(|id| *id != execution_id);
+                attempts.was_refused = true;
+                if matches!(ending, Ending::Transient(_)) {
+                    // Clocks drift by up to 500 ppm.
+                    attempts.retry_time =
+                        self.timeline.now + MIN_TRANSIENT_RETRY_DELAY.mul_f64(0.999);
+                }
+            }
+        }
+    }
+
+    pub fn is_running(&self, key: Key) -> bool {
+        let hosts = &self.hosts[self.list_hosts(Role::Compute)];
+        let processes = hosts.iter().filter_map(|host| host.get_compute_process());
+        processes
+            .flat_map(|process| process.functions.values())
+            .any(|function| function.key == key)
+    }
+}
