@@ -34,7 +34,7 @@ pub enum Action {
 pub struct Execution {
     /// Names the execution when the driver reports its progress and its end.
     pub id: u64,
-    /// The index in [`ComputeConfig::list_installed_functions`](crate::ComputeConfig::list_installed_functions).
+    /// The result of [`ComputeNode::install_version`](crate::ComputeNode::install_version).
     pub function_index: usize,
     pub identity: Identity,
     /// The whole canonical parameters, even if the identity holds only a reference to them.

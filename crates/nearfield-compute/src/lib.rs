@@ -36,6 +36,7 @@ mod task;
 mod waiters;
 
 pub use action::{Action, Ending, Execution, ExitReason};
+pub use catalog::propose_versions;
 pub use executor::Executor;
 pub use node::{ComputeConfig, ComputeNode};
 pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};

@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use nearfield_claims::{Engine, OpenError, Storage, read_disk_label, read_stored_map};
 use nearfield_config::{ComputeSettings, FunctionConfig};
-use nearfield_control::{Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor};
+use nearfield_control::{
+    Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor, VersionProposal,
+};
 use nearfield_transfer::WorkSpawner;
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time, decode_message};
+use nearfield_wire::{
+    Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
+};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, propose_versions};
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
 use crate::{Action, Executor, ExitReason};
@@ -23,22 +27,12 @@ pub struct ComputeConfig {
     /// The node's locks from earlier boots of this host.
     pub dead_host_locks: Vec<HostLockId>,
     pub settings: ComputeSettings,
-    /// Every version of every function in the cluster.
+    /// Versions without files, which the node installs at once in this order, and proposes. A driver
+    /// adds others with [`ComputeNode::install_version`].
     pub functions: Vec<FunctionConfig>,
     pub seed: u64,
     /// Without it, the node assembles and hashes large content itself.
     pub work_spawner: Option<WorkSpawner>,
-}
-
-impl ComputeConfig {
-    /// Returns the functions that this node runs.
-    pub fn list_installed_functions(&self) -> Vec<FunctionConfig> {
-        self.functions
-            .iter()
-            .filter(|function| function.runs_on_node(&self.descriptor.name))
-            .cloned()
-            .collect()
-    }
 }
 
 /// The parts of the executor that exist before the node has an incarnation.
@@ -77,7 +71,7 @@ impl<S: Storage> ComputeNode<S> {
         Ok(Self {
             startup: Some(Startup {
                 storage,
-                catalog: Catalog::new(&config),
+                catalog: Catalog::with_functions(&config.functions, &config.descriptor.name),
                 scheduler: Scheduler::new(&config.settings),
                 unix_time: None,
             }),
@@ -113,6 +107,27 @@ impl<S: Storage> ComputeNode<S> {
         } else if let Some(executor) = &mut self.executor {
             executor.engine.set_unix_time(now, since_epoch);
         }
+    }
+
+    /// Returns the function index of a version that the driver can run. The node must be registered.
+    pub fn install_version(&mut self, config: FunctionConfig, digest: Sha256Digest) -> usize {
+        let executor = self
+            .executor
+            .as_mut()
+            .expect("the version comes from a map");
+        executor.catalog.install_version(config, digest)
+    }
+
+    /// Sets whether the node serves an installed version whenever the map pins its digest.
+    pub fn set_offered(&mut self, function_index: usize, is_offered: bool, out: &mut impl Outbox) {
+        if let (Some(executor), Some(map)) = (&mut self.executor, self.agent.get_map()) {
+            executor.set_offered(function_index, is_offered, map.get_version(), out);
+        }
+    }
+
+    /// Sets the versions that the node asks the controllers to pin.
+    pub fn set_proposals(&mut self, proposals: Vec<VersionProposal>) {
+        self.agent.set_proposals(proposals);
     }
 
     /// Records why an installed function's command cannot start, or with `None` that it can.
@@ -255,6 +270,15 @@ impl<S: Storage> ComputeNode<S> {
                 .for_each(|(face, peer)| executor.handle_open(now, face, peer, out));
         } else if let Some(executor) = &mut self.executor {
             executor.set_map(now, incarnation, map, out);
+        }
+        if !self.config.functions.is_empty() {
+            let mut proposals = propose_versions(&self.config.functions);
+            proposals.retain(
+                |VersionProposal {
+                     function, version, ..
+                 }| { map.require_published(function, &version.version).is_err() },
+            );
+            self.agent.set_proposals(proposals);
         }
         Ok(())
     }

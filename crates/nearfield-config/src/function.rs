@@ -1,14 +1,17 @@
 //! The functions file, and the `[stand_ins]` table of the cluster file.
 
+mod declaration;
+mod validation;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use nearfield_wire::FunctionName;
-use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_VERSION_BYTES};
-use serde::{Deserialize, Deserializer, Serialize};
+use nearfield_wire::limits::DEFAULT_DEADLINE;
+use serde::{Deserialize, Serialize};
 
-use crate::{ClusterConfig, ConfigError, InvalidKey, load_document, require};
+use crate::{ClusterConfig, ConfigError, InvalidKey, NodeConfig, load_document, require};
 
 pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
 pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
@@ -54,7 +57,7 @@ impl StandInSettings {
 }
 
 /// The slots that a function runs in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FunctionClass {
     #[default]
@@ -62,7 +65,7 @@ pub enum FunctionClass {
     Long,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FunctionKind {
     /// Persistent processes that speak the worker protocol.
@@ -78,7 +81,7 @@ pub enum FunctionKind {
 }
 
 /// What counts as an execution's progress.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ProgressMode {
     /// Its process is alive and within `max_runtime`.
@@ -89,10 +92,13 @@ pub enum ProgressMode {
 }
 
 /// One version of one function. Of a function's versions, a new cluster activates the first listed.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FunctionConfig {
     pub name: FunctionName,
+    /// Empty if the version is derived from the digest of the declaration and the files.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(deserialize_with = "validation::deserialize_version")]
     pub version: String,
     pub kind: FunctionKind,
     /// The executable and its arguments. No shell interprets them.
@@ -101,6 +107,11 @@ pub struct FunctionConfig {
     /// The command's working directory, relative to the functions file. Loading makes it absolute.
     #[serde(default)]
     pub directory: PathBuf,
+    /// Globs, in `directory`, of the files that the version pins besides those that `command`
+    /// names. A leading `!` excludes. With a glob, the function runs from a copy of the files.
+    pub files: Option<Vec<String>>,
+    /// A pip requirements file in `directory`, which each node installs for the function.
+    pub requirements: Option<String>,
     /// Variables added to the node's environment.
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
@@ -109,30 +120,27 @@ pub struct FunctionConfig {
     pub concurrency: Option<u32>,
     #[serde(default)]
     pub class: FunctionClass,
-    #[serde(
-        default = "get_default_timeout",
-        deserialize_with = "deserialize_duration"
-    )]
+    #[serde(default = "get_default_timeout", with = "duration")]
     pub max_runtime: Duration,
     /// How long a worker may take to become ready.
-    #[serde(
-        default = "get_default_timeout",
-        deserialize_with = "deserialize_duration"
-    )]
+    #[serde(default = "get_default_timeout", with = "duration")]
     pub startup_timeout: Duration,
     #[serde(default)]
     pub progress: ProgressMode,
     /// The compute nodes that run the function, or `None` for all of them.
     pub nodes: Option<Vec<String>>,
+    /// The labels that a node needs to run the function.
+    #[serde(default)]
+    pub labels: Vec<String>,
     /// The parameters that hold blob digests, as dot-separated keys. An array at any step stands
     /// for each of its elements.
     #[serde(default)]
     pub blobs: Vec<String>,
     /// How long outcomes are stored, or `None` for ever.
-    #[serde(default, deserialize_with = "deserialize_duration")]
+    #[serde(default, with = "duration")]
     pub retention: Option<Duration>,
     /// How long errors are stored, or `None` for as long as results.
-    #[serde(default, deserialize_with = "deserialize_duration")]
+    #[serde(default, with = "duration")]
     pub error_retention: Option<Duration>,
     /// How many requests a worker answers before it is replaced, or `None` for no limit.
     pub max_requests_per_worker: Option<u64>,
@@ -141,15 +149,20 @@ pub struct FunctionConfig {
     pub max_batch_size: u32,
 }
 
-fn deserialize_duration<'de, D: Deserializer<'de>, T>(deserializer: D) -> Result<T, D::Error>
-where
-    humantime_serde::Serde<T>: Deserialize<'de>,
-{
-    humantime_serde::deserialize(deserializer).map_err(|_| {
-        serde::de::Error::custom(
-            r#"must be a duration with a unit, such as "500ms", "90s" or "30d""#,
-        )
-    })
+mod duration {
+    pub use humantime_serde::serialize;
+    use serde::{Deserialize, Deserializer};
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T>(deserializer: D) -> Result<T, D::Error>
+    where
+        humantime_serde::Serde<T>: Deserialize<'de>,
+    {
+        humantime_serde::deserialize(deserializer).map_err(|_| {
+            serde::de::Error::custom(
+                r#"must be a duration with a unit, such as "500ms", "90s" or "30d""#,
+            )
+        })
+    }
 }
 
 fn get_default_timeout() -> Duration {
@@ -161,10 +174,6 @@ fn get_default_batch_size() -> u32 {
 }
 
 impl FunctionConfig {
-    const MAX_CONCURRENCY: u32 = 1024;
-    const MAX_BATCH_SIZE: u32 = 1024;
-    const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
-
     /// Returns a declaration with every optional key at its default.
     pub fn new(name: FunctionName, version: &str, kind: FunctionKind) -> Self {
         Self {
@@ -173,6 +182,8 @@ impl FunctionConfig {
             kind,
             command: Vec::new(),
             directory: ".".into(),
+            files: None,
+            requirements: None,
             environment: BTreeMap::new(),
             concurrency: None,
             class: FunctionClass::default(),
@@ -180,6 +191,7 @@ impl FunctionConfig {
             startup_timeout: get_default_timeout(),
             progress: ProgressMode::default(),
             nodes: None,
+            labels: Vec::new(),
             blobs: Vec::new(),
             retention: None,
             error_retention: None,
@@ -197,109 +209,19 @@ impl FunctionConfig {
         (self.nodes.as_ref()).is_none_or(|nodes| nodes.iter().any(|node| node == node_name))
     }
 
-    fn validate(&self, cluster: &ClusterConfig) -> Result<(), InvalidKey> {
-        let is_version_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.+".contains(&byte);
-        require(
-            (1..=MAX_VERSION_BYTES).contains(&self.version.len())
-                && self.version.bytes().all(is_version_byte),
-            "version",
-            format!("must be 1 to {MAX_VERSION_BYTES} ASCII letters, digits, '-', '_', '.' or '+'"),
-        )?;
-        self.validate_command()?;
-        require(
-            (1..=Self::MAX_CONCURRENCY).contains(&self.concurrency.unwrap_or(1)),
-            "concurrency",
-            format!("must be from 1 to {}", Self::MAX_CONCURRENCY),
-        )?;
-        self.validate_worker_keys()?;
-        for (key, duration) in [
-            ("max_runtime", Some(self.max_runtime)),
-            ("startup_timeout", Some(self.startup_timeout)),
-            ("retention", self.retention),
-            ("error_retention", self.error_retention),
-        ] {
-            require(
-                duration
-                    .is_none_or(|duration| !duration.is_zero() && duration <= Self::MAX_DURATION),
-                key,
-                "must be more than zero and at most 100 years",
-            )?;
-        }
-        require(
-            self.nodes.as_ref().is_none_or(|nodes| !nodes.is_empty()),
-            "nodes",
-            "must name a node; omit the key to run the function on every compute node",
-        )?;
-        for (index, name) in self.nodes.iter().flatten().enumerate() {
-            require(
-                (cluster.list_nodes(nearfield_wire::Role::Compute)).any(|node| node.name == *name),
-                format!("nodes[{index}]"),
-                format!("the cluster has no compute node named {name:?}"),
-            )?;
-        }
-        for (index, path) in self.blobs.iter().enumerate() {
-            require(
-                path.split('.')
-                    .all(|key| !key.is_empty() && !key.contains(['[', ']', '*', '/', '$'])),
-                format!("blobs[{index}]"),
-                "must be parameter keys joined by dots, such as \"image.chunks\"; arrays need no index",
-            )?;
-        }
-        Ok(())
+    /// Returns whether `node` satisfies both `nodes` and `labels`.
+    pub fn is_placed_on(&self, node: &NodeConfig) -> bool {
+        self.runs_on_node(&node.name) && self.labels.iter().all(|label| node.labels.contains(label))
     }
 
-    fn validate_worker_keys(&self) -> Result<(), InvalidKey> {
-        require(
-            (1..=Self::MAX_BATCH_SIZE).contains(&self.max_batch_size),
-            "max_batch_size",
-            format!("must be from 1 to {}", Self::MAX_BATCH_SIZE),
-        )?;
-        require(
-            self.max_requests_per_worker != Some(0),
-            "max_requests_per_worker",
-            "must be at least 1; omit the key to keep workers running",
-        )?;
-        [
-            ("max_batch_size", self.max_batch_size > 1),
-            (
-                "max_requests_per_worker",
-                self.max_requests_per_worker.is_some(),
-            ),
-        ]
-        .into_iter()
-        .try_for_each(|(key, is_set)| {
-            require(
-                !is_set || self.kind == FunctionKind::Worker,
-                key,
-                "applies only to kind \"worker\"",
-            )
-        })
-    }
-
-    fn validate_command(&self) -> Result<(), InvalidKey> {
-        if self.kind == FunctionKind::Fault {
-            return require(
-                self.command.is_empty(),
-                "command",
-                "does not apply to kind \"fault\"",
-            );
-        }
-        require(
-            self.command
-                .first()
-                .is_some_and(|executable| !executable.is_empty())
-                && !self.command.concat().contains('\0'),
-            "command",
-            "must list an executable and its arguments, such as [\"python3\", \"ocr.py\"]",
-        )?;
-        for (name, value) in &self.environment {
-            require(
-                !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0'),
-                "environment",
-                format!("{name:?} = {value:?} is not a valid environment variable"),
-            )?;
-        }
-        Ok(())
+    /// Returns whether an installed version runs from a copy of its files, and not in `directory`.
+    pub fn runs_from_copy(&self) -> bool {
+        self.requirements.is_some()
+            || self
+                .files
+                .iter()
+                .flatten()
+                .any(|glob| !glob.starts_with('!'))
     }
 }
 
@@ -323,14 +245,18 @@ impl FunctionsFile {
                     .iter()
                     .any(|other| other.name == *name && other.version == *version),
                 format!("{table}.version"),
-                format!("version {version:?} of {name} is declared twice"),
+                match version.is_empty() {
+                    true => format!("{name} is declared twice without a version"),
+                    false => format!("version {version:?} of {name} is declared twice"),
+                },
             )?;
         }
         Ok(())
     }
 }
 
-fn load_functions_file(
+/// Reads and validates a functions file. `path` must be absolute.
+pub fn load_functions_file(
     path: &Path,
     cluster: &ClusterConfig,
 ) -> Result<Vec<FunctionConfig>, ConfigError> {

@@ -41,6 +41,9 @@ pub struct NodeConfig {
     pub slots: Option<u32>,
     /// Overrides `compute.long_slots`.
     pub long_slots: Option<u32>,
+    /// What a compute node offers to functions, such as `gpu`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<String>,
     /// The listeners that accept anyone, without TLS, even off loopback.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub open_listeners: Vec<Listener>,
@@ -66,6 +69,7 @@ impl NodeConfig {
             source_ip: None,
             slots: None,
             long_slots: None,
+            labels: Vec::new(),
             open_listeners: Vec::new(),
             open_prefixes: None,
         }
@@ -115,6 +119,11 @@ impl NodeConfig {
             )?;
             require(slots != Some(0), key, "must be at least 1")?;
         }
+        require(
+            self.labels.is_empty() || self.role == Role::Compute,
+            "labels",
+            "applies only to compute nodes",
+        )?;
         let opens_only_device_listener = self
             .open_listeners
             .iter()

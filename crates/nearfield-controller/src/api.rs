@@ -80,14 +80,9 @@ fn get_status(process: &Process) -> NodeStatus {
         status.inactive_nodes = inactive_nodes
             .map(|node| (node.name.clone(), node.describe_state().to_owned()))
             .collect();
-        status.function_versions = map.get_active_versions().clone();
-        // Until an operator activates another, the first version in the functions file is active.
-        for function in &process.context.config.functions {
-            status
-                .function_versions
-                .entry(function.name.to_string())
-                .or_insert_with(|| function.version.clone());
-        }
+        status.function_versions = (map.get_functions().keys())
+            .filter_map(|name| Some((name.clone(), map.find_active_version(name)?.version.clone())))
+            .collect();
     }
     NodeStatus {
         name: process.context.node.name.clone(),

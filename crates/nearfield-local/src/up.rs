@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::control::{Response, get_socket_path};
 use crate::process::{format_log_tail, get_log_path};
-use crate::readiness::wait_for_nodes;
+use crate::readiness::{READY_TIMEOUT, wait_for_nodes};
 use crate::running_cluster::RunningCluster;
 use crate::{Inventory, UpArguments};
 
@@ -107,14 +107,17 @@ async fn supervise_cluster(
 async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Result<()> {
     // A second bootstrap would create a new cluster ID if every controller had lost its disk.
     let marker_path = data_directory.join("bootstrapped");
+    let client = ControllerClient::new(config.clone())?;
     if !marker_path.exists() {
-        ControllerClient::new(config.clone())?
-            .bootstrap_cluster()
-            .await?;
+        client.bootstrap_cluster().await?;
         File::create(marker_path)?;
     }
+    (client.apply_functions_file(READY_TIMEOUT).await?)
+        .into_iter()
+        .for_each(print_warning);
     // Edge routers come last, since their routes depend on all other nodes.
-    wait_for_nodes(config, config.nodes.iter().rev()).await
+    wait_for_nodes(config, config.nodes.iter().rev()).await?;
+    client.wait_for_routes(READY_TIMEOUT).await
 }
 
 async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> Result<()> {

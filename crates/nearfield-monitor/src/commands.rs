@@ -72,7 +72,7 @@ impl CommonArguments {
 }
 
 /// Aligns `rows` in columns. Cells can hold text from devices, so control characters become spaces.
-fn format_table<const N: usize>(
+pub fn format_table<const N: usize>(
     headings: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {

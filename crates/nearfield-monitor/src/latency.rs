@@ -59,7 +59,7 @@ impl LatencyHistogram {
     }
 
     /// Adds the samples that one node recorded between `earlier` and `later`.
-    pub(crate) fn add_difference(&mut self, later: &Self, earlier: &Self) {
+    pub fn add_difference(&mut self, later: &Self, earlier: &Self) {
         for (index, bucket) in self.buckets.iter_mut().enumerate() {
             *bucket += later.buckets[index].saturating_sub(earlier.buckets[index]);
         }
@@ -67,7 +67,7 @@ impl LatencyHistogram {
     }
 
     /// Interpolates linearly within a bucket. Samples above the last bound count as that bound.
-    pub(crate) fn estimate_quantile_ms(&self, quantile: f64) -> f64 {
+    pub fn estimate_quantile_ms(&self, quantile: f64) -> f64 {
         let mut rank = quantile * self.get_count() as f64;
         let mut lower_us = 0.0;
         for (&count, upper_us) in self.buckets.iter().zip(BUCKET_BOUNDS_US) {

@@ -7,6 +7,7 @@ mod commands;
 mod dashboard;
 mod endpoints;
 pub mod failures;
+pub mod functions;
 pub mod inspection;
 mod interval;
 mod latency;
@@ -15,7 +16,7 @@ mod overview;
 mod polling;
 pub mod status;
 
-pub use commands::Command;
+pub use commands::{Command, format_table};
 pub use dashboard::Dashboard;
 pub use endpoints::serve_node_endpoint;
 pub use latency::LatencyHistogram;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::LatencyHistogram;
 use crate::failures::FailureRecord;
+use crate::functions::FunctionsStatus;
 
 pub const STATUS_PATH: &str = "/v1/status";
 
@@ -82,10 +83,7 @@ pub struct ComputeStatus {
     pub disk_available_bytes: u64,
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
-    /// The loaded versions of each function, by name.
-    pub installed_versions: BTreeMap<String, Vec<String>>,
-    /// The version of each function that the node announces, by name.
-    pub active_versions: BTreeMap<String, String>,
+    pub functions: FunctionsStatus,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use hyper::{Method, StatusCode};
 use nearfield_claims::{OutcomeKind, ResetResult};
 use nearfield_compute::ComputeNode;
 use nearfield_control::Incarnation;
+use nearfield_monitor::functions::{FUNCTIONS_PATH, PACKAGES_PATH};
 use nearfield_monitor::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
     ReplicaRecord,
@@ -23,6 +24,7 @@ use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
 use crate::driver::Driver;
+use crate::functions::{FunctionHost, handle_upload};
 use crate::status::get_status;
 
 /// A reset waits for the identity's lookups on this node to end, for about a second in all.
@@ -32,15 +34,23 @@ const RESET_RETRY_COUNT: u32 = 200;
 pub(crate) async fn handle_request(
     context: Rc<NodeContext>,
     reactor: Reactor<Driver>,
+    functions: Rc<FunctionHost>,
     request: Request,
 ) -> Response {
-    let read_status = || reactor.inspect(|driver| get_status(&context, &driver.node));
+    let read_status = || reactor.inspect(|driver| get_status(&context, driver));
     if let Some(response) = serve_node_endpoint(&request, &context, read_status) {
         return response;
     }
     let result = match (request.method(), request.uri().path()) {
         (&Method::POST, INSPECT_PATH) => handle_inspection(&reactor, request).await,
         (&Method::POST, RESET_PATH) => handle_reset(&reactor, request).await,
+        (&Method::GET, FUNCTIONS_PATH) => Ok(create_json_response(
+            StatusCode::OK,
+            &reactor.inspect(Driver::get_functions_status),
+        )),
+        (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
+            handle_upload(&functions, request).await
+        }
         _ => Ok(create_not_found_response(&request)),
     };
     result.unwrap_or_else(|failure| create_failure_response(&failure))

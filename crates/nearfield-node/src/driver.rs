@@ -7,11 +7,13 @@ use std::rc::Rc;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
 use nearfield_function::{Execution, Runner};
+use nearfield_monitor::functions::FunctionsStatus;
 use nearfield_server::{offload_work, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
 
+use crate::functions::{FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
 use crate::store::quarantine_store;
 use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
@@ -19,8 +21,8 @@ use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
     pub runner: Runner,
-    /// The counts that the executor has not been told, by function index.
-    pub usable_worker_counts: HashMap<usize, u32>,
+    pub functions: FunctionTable,
+    pub packages: PackageRelay,
     pub on_task_output: Rc<dyn Fn(TaskOutput)>,
     pub kill_timer: KillTimer,
     pub node_directory: PathBuf,
@@ -28,8 +30,18 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    pub fn get_functions_status(&self) -> FunctionsStatus {
+        let routes = self
+            .node
+            .get_executor()
+            .map(|executor| executor.get_routes().to_vec());
+        self.functions
+            .get_status(&self.runner, routes.unwrap_or_default())
+    }
+
     fn start_batch(
-        &self,
+        &mut self,
+        now: Time,
         function_index: usize,
         executions: impl IntoIterator<Item = nearfield_compute::Execution>,
     ) {
@@ -37,19 +49,20 @@ impl Driver {
             if execution.attempt > 1 {
                 tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
             }
+            self.functions.record_start(now, execution.id, function_index);
             let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
             Execution { id, params, blobs }
         });
         self.runner.start(function_index, executions);
     }
 
-    fn perform_action(&mut self, action: Action) {
+    fn perform_action(&mut self, now: Time, action: Action) {
         match action {
             Action::StartExecution(execution) => {
-                self.start_batch(execution.function_index, [execution])
+                self.start_batch(now, execution.function_index, [execution])
             }
             Action::StartBatch(executions) => {
-                self.start_batch(executions[0].function_index, executions)
+                self.start_batch(now, executions[0].function_index, executions)
             }
             Action::CancelExecution(id) => self.runner.cancel(id),
             Action::RunTask(task) => {
@@ -91,33 +104,42 @@ pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
 
 impl Endpoint for Driver {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        self.packages.handle_open(face, peer);
         self.node.handle_open(now, face, peer, out);
     }
 
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        self.node.handle_frame(now, face, frame, out);
+        if !self.packages.handle_frame(now, face, frame, out) {
+            self.node.handle_frame(now, face, frame, out);
+        }
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.packages.handle_close(now, face, out);
         self.node.handle_close(now, face, out);
     }
 
     fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
         self.node.handle_timeout(now, out);
+        self.packages.handle_timeout(now, out);
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
-        for (index, usable_count) in self.usable_worker_counts.drain() {
-            let accepts_batches = self.runner.get_status(index).accepts_batches;
-            (self.node).set_ready_workers(index, usable_count, accepts_batches);
-        }
         self.node.handle_batch_end(now, out);
+        self.packages.handle_batch_end(now, out);
+        if let Some(map) = self.node.get_agent().get_map() {
+            self.functions.observe_map(map);
+        }
         while let Some(action) = self.node.poll_action() {
-            self.perform_action(action);
+            self.perform_action(now, action);
         }
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        self.node.poll_timeout()
+        self.node
+            .poll_timeout()
+            .into_iter()
+            .chain(self.packages.poll_timeout())
+            .min()
     }
 }

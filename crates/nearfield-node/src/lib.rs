@@ -8,6 +8,7 @@ mod administration;
 mod controller_links;
 mod driver;
 mod function_host;
+mod functions;
 mod kill_timer;
 mod process;
 mod status;

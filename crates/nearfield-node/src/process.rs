@@ -19,6 +19,7 @@ use crate::administration::handle_request;
 use crate::controller_links::maintain_controller_links;
 use crate::driver::{Driver, exit_process};
 use crate::function_host::create_runner_options;
+use crate::functions::{FunctionHost, FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, open_store};
 
@@ -33,7 +34,6 @@ pub(crate) async fn run_process(
 ) -> anyhow::Result<ExitCode> {
     let termination = context.watch_termination()?;
     let config = create_config(&context, launch, dead_host_locks);
-    let functions = config.list_installed_functions();
     let (storage, syncs) = open_store(&context.directory, context.config.store.clone())
         .unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
     let node = ComputeNode::new(nearfield_server::read_clock(), config, storage)
@@ -49,13 +49,10 @@ pub(crate) async fn run_process(
                 .clone()
         }
     };
-    let mut runner = Runner::new(runner_options, {
+    let runner = Runner::new(runner_options, {
         let get_reactor = get_reactor.clone();
         move |event| handle_runner_event(&get_reactor(), event)
     })?;
-    for (index, function) in functions.into_iter().enumerate() {
-        runner.add_function(index, function, None)?;
-    }
     let on_task_output = Rc::new(move |output| {
         update_executor(&get_reactor(), |executor, now, links| {
             executor.handle_task_output(now, output, links)
@@ -64,7 +61,8 @@ pub(crate) async fn run_process(
     let driver = Driver {
         node,
         runner,
-        usable_worker_counts: HashMap::new(),
+        functions: FunctionTable::default(),
+        packages: PackageRelay::new(),
         on_task_output,
         kill_timer: KillTimer::new()?,
         node_directory: context.directory.clone(),
@@ -73,9 +71,15 @@ pub(crate) async fn run_process(
     let reactor = Reactor::listen(&context, driver)?;
     reactor_cell.get_or_init(|| reactor.clone());
 
+    let functions = FunctionHost::start(context.clone(), reactor.clone());
     let (http_context, http_reactor) = (context.clone(), reactor.clone());
     http::serve(&context, move |request, _| {
-        handle_request(http_context.clone(), http_reactor.clone(), request)
+        handle_request(
+            http_context.clone(),
+            http_reactor.clone(),
+            functions.clone(),
+            request,
+        )
     })?;
     spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
     spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
@@ -124,7 +128,8 @@ fn create_config(
             long_slots: node.long_slots.unwrap_or(cluster.compute.long_slots),
             ..cluster.compute.clone()
         },
-        functions: cluster.functions.clone(),
+        // `FunctionHost` installs them, once it has compared them with the map.
+        functions: Vec::new(),
         seed: rand::random(),
         work_spawner: Some(create_work_spawner()),
     }
@@ -150,23 +155,12 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
-        Event::Ended { id, ending } => {
-            update_executor(reactor, |executor, now, links| match ending {
-                Ending::Result(result) => {
-                    executor.handle_execution_finished(now, id, Ok(result), links)
-                }
-                Ending::Error(message) | Ending::Crashed(message) => {
-                    executor.handle_execution_finished(now, id, Err(message), links)
-                }
-                Ending::NotStarted(StartError::DiskFull) => {
-                    executor.handle_execution_disk_full(now, id, links)
-                }
-                Ending::NotStarted(StartError::Other(message)) | Ending::Transient(message) => {
-                    executor.handle_execution_not_started(now, id, message, links)
-                }
-                Ending::Cancelled => unreachable!("the executor cancels nothing"),
-            });
-        }
+        Event::Ended { id, ending } => reactor.with(|driver, now, links| {
+            driver.functions.record_end(now, id, &ending);
+            if let Some(executor) = driver.node.get_executor_mut() {
+                executor.handle_execution_ended(now, id, convert_ending(ending), links);
+            }
+        }),
         Event::Workers {
             function_index,
             status,
@@ -174,8 +168,21 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
             let usable_count = status.count_usable();
             let start_error = status.error.filter(|_| usable_count == 0);
             driver.node.set_start_error(function_index, start_error);
-            (driver.usable_worker_counts).insert(function_index, usable_count);
+            (driver.node).set_ready_workers(function_index, usable_count, status.accepts_batches);
         }),
+    }
+}
+
+fn convert_ending(ending: Ending) -> nearfield_compute::Ending {
+    use nearfield_compute::Ending as Target;
+    match ending {
+        Ending::Result(content) => Target::Result(content),
+        Ending::Error(message) => Target::Error(message),
+        Ending::Transient(message) => Target::Transient(message),
+        Ending::Crashed(message) => Target::Crashed(message),
+        Ending::NotStarted(StartError::DiskFull) => Target::DiskFull,
+        Ending::NotStarted(StartError::Other(message)) => Target::NotStarted(message),
+        Ending::Cancelled => Target::Cancelled,
     }
 }
 

@@ -1,18 +1,19 @@
 //! Converts the node's state to the status from which its metrics and readiness are served.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_compute::{ComputeNode, Executor};
+use nearfield_compute::Executor;
 use nearfield_monitor::status::{ComputeStatus, NodeStatus, RoleStatus, RunningExecution};
 use nearfield_server::{NodeContext, read_clock};
 use nearfield_store::DiskStorage;
 use nearfield_wire::format_name;
 
+use crate::driver::Driver;
+
 const MIN_LISTED_RUNTIME: Duration = Duration::from_secs(1);
 
-pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>) -> NodeStatus {
-    let now = read_clock();
+pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
+    let (now, node) = (read_clock(), &driver.node);
     let statistics = node
         .get_executor()
         .map(Executor::get_statistics)
@@ -29,22 +30,14 @@ pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>)
             elapsed_ms: (now - execution.started_at).as_millis() as u64,
             fraction: execution.fraction,
         });
-    let name = &context.node.name;
-    let mut installed_versions: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for function in context
-        .config
-        .functions
-        .iter()
-        .filter(|function| function.runs_on_node(name))
-    {
-        installed_versions
-            .entry(function.name.to_string())
-            .or_default()
-            .push(function.version.clone());
-    }
+    let not_ready_reason = (node.find_not_ready_reason(now).map(String::from)).or_else(|| {
+        driver
+            .functions
+            .find_not_ready_reason(node.get_agent().get_map()?)
+    });
     NodeStatus {
-        name: name.into(),
-        not_ready_reason: node.find_not_ready_reason(now).map(String::from),
+        name: context.node.name.clone(),
+        not_ready_reason,
         detail: RoleStatus::Compute(ComputeStatus {
             short_slots: statistics.short_slots,
             long_slots: statistics.long_slots,
@@ -53,16 +46,7 @@ pub(crate) fn get_status(context: &NodeContext, node: &ComputeNode<DiskStorage>)
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             executions: executions.collect(),
-            installed_versions,
-            active_versions: context
-                .config
-                .functions
-                .iter()
-                .filter_map(|function| {
-                    let version = node.get_executor()?.get_active_version(&function.name)?;
-                    Some((function.name.to_string(), version.to_owned()))
-                })
-                .collect(),
+            functions: driver.get_functions_status(),
         }),
     }
 }

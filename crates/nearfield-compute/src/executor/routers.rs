@@ -5,12 +5,16 @@ use std::sync::Arc;
 use nearfield_claims::Storage;
 use nearfield_control::{ClusterMap, Incarnation};
 use nearfield_transfer::send_to;
-use nearfield_wire::link::{LinkMessage, TransferMessage};
+use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
 use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
 
 use super::Executor;
 
 impl<S: Storage> Executor<S> {
+    pub fn get_routes(&self) -> &[FunctionRoute] {
+        &self.announcement.functions
+    }
+
     /// Returns the version of `function` that this node announces.
     pub fn get_active_version(&self, function: &FunctionName) -> Option<&str> {
         let route = self
@@ -36,19 +40,36 @@ impl<S: Storage> Executor<S> {
         let shards: Vec<_> = copysets
             .flat_map(|copyset| copyset.shards.clone())
             .collect();
-        // The epoch changes only with a version, so that other map changes never reach the edges.
-        let list_routes = |epoch| self.catalog.list_routes(map.get_active_versions(), epoch);
-        let routes = &mut self.announcement.functions;
-        let has_new_version = routes
-            .first()
-            .is_none_or(|route| list_routes(route.epoch) != *routes);
-        if has_new_version {
-            *routes = list_routes(map.get_version());
-        }
-        if has_new_version || shards != self.announcement.shards {
+        self.catalog.set_map(map);
+        if self.update_routes(map.get_version()) || shards != self.announcement.shards {
             self.announcement.shards = shards;
             self.send_announcement(&self.routers, out);
         }
+    }
+
+    pub(crate) fn set_offered(
+        &mut self,
+        function_index: usize,
+        is_offered: bool,
+        map_version: u64,
+        out: &mut impl Outbox,
+    ) {
+        self.catalog.set_offered(function_index, is_offered);
+        if self.update_routes(map_version) {
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// Returns whether the routes have changed. Only then does their epoch change, so that other
+    /// changes of the map never reach the edges.
+    fn update_routes(&mut self, map_version: u64) -> bool {
+        let routes = &mut self.announcement.functions;
+        let epoch = routes.first().map_or(0, |route| route.epoch);
+        let have_changed = self.catalog.list_routes(epoch) != *routes;
+        if have_changed {
+            *routes = self.catalog.list_routes(map_version);
+        }
+        have_changed
     }
 
     /// Allows new claims before `claim_deadline` only, and none once the node is draining.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nearfield_claims::describe_message;
 use nearfield_config::ComputeSettings;
-use nearfield_control::{ClusterMap, ControlMessage, NodeDescriptor};
+use nearfield_control::{ClusterMap, ControlMessage, Function, MapDelta, NodeDescriptor};
 use nearfield_wire::*;
 
 pub use crate::host::{Host, Reply};
@@ -59,6 +59,25 @@ pub fn create_plain_identity(number: u32) -> Identity {
     create_json_identity(PLAIN, &format!(r#"{{"number": {number}}}"#))
 }
 
+/// Creates a map in which every node is active and every function is pinned.
+fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
+    let mut map = ClusterMap::new_running(descriptors, 2).unwrap();
+    let mut delta = MapDelta {
+        version: 2,
+        ..MapDelta::default()
+    };
+    for proposal in nearfield_compute::propose_versions(&crate::host::list_functions()) {
+        (delta.active_versions).insert(proposal.function.clone(), proposal.version.version.clone());
+        let function = Function {
+            versions: vec![proposal.version],
+            canary: None,
+        };
+        delta.functions.insert(proposal.function, function.into());
+    }
+    map.apply_delta(&delta).unwrap();
+    map
+}
+
 impl Cluster {
     /// Each node has one short slot and one queue position.
     pub fn new() -> Self {
@@ -86,7 +105,7 @@ impl Cluster {
                 address: name.clone(),
                 name,
             }));
-        let map = Arc::new(ClusterMap::new_running(descriptors.clone(), 2).unwrap());
+        let map = Arc::new(create_map(descriptors.clone()));
         let now = Time::from_millis(100_000);
         let hosts = descriptors
             .into_iter()

@@ -47,6 +47,22 @@ pub struct Host {
     pub inbox: VecDeque<(usize, Vec<u8>)>,
 }
 
+pub fn list_functions() -> Vec<FunctionConfig> {
+    let declare =
+        |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
+    vec![
+        declare(PLAIN),
+        FunctionConfig {
+            blobs: vec!["images".into()],
+            ..declare(WITH_BLOBS)
+        },
+        FunctionConfig {
+            nodes: Some(vec![get_name(0)]),
+            ..declare(RESTRICTED)
+        },
+    ]
+}
+
 impl Host {
     pub fn new(
         now: Time,
@@ -54,8 +70,6 @@ impl Host {
         map: &Arc<ClusterMap>,
         settings: ComputeSettings,
     ) -> Self {
-        let declare =
-            |name: &str| FunctionConfig::new(name.parse().unwrap(), "1", FunctionKind::Worker);
         let own_name = descriptor.name.clone();
         let config = ComputeConfig {
             work_spawner: None,
@@ -64,17 +78,7 @@ impl Host {
             launch: Launch::default(),
             dead_host_locks: Vec::new(),
             settings,
-            functions: vec![
-                declare(PLAIN),
-                FunctionConfig {
-                    blobs: vec!["images".into()],
-                    ..declare(WITH_BLOBS)
-                },
-                FunctionConfig {
-                    nodes: Some(vec![get_name(0)]),
-                    ..declare(RESTRICTED)
-                },
-            ],
+            functions: list_functions(),
             seed: 1,
         };
         let mut host = Self {

@@ -57,6 +57,19 @@ fn errors_name_the_line_and_the_key() {
             append("max_batch_size = 2").replace("worker", "program"),
             "applies only to kind",
         ),
+        (append("labels = ['gpu']"), ":6: function[0].labels"),
+        (
+            append("files = ['*.py', '../a']"),
+            ":6: function[0].files[1]",
+        ),
+        (
+            append("requirements = '/a'"),
+            ":6: function[0].requirements",
+        ),
+        (
+            DECLARATION.replace("\"2\"", "''"),
+            ":3: function[0].version",
+        ),
         (append("nodes = ['compute-9']"), ":6: function[0].nodes[0]"),
         (append("blobs = ['a', 'b[*]']"), ":6: function[0].blobs[1]"),
         (append("timeout = '1s'"), "unknown field `timeout`"),
@@ -66,5 +79,34 @@ fn errors_name_the_line_and_the_key() {
     ] {
         let message = load_text(directory.path(), &text).unwrap_err().to_string();
         assert!(message.contains(expected_text), "{message}");
+    }
+}
+
+#[test]
+fn the_digest_covers_the_result_keys_and_no_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let load = |keys: &str| {
+        let functions = load_text(directory.path(), &format!("{DECLARATION}{keys}"));
+        functions.unwrap().remove(1)
+    };
+    let base = load("");
+    // Cluster maps store this value.
+    assert_eq!(base.compute_digest(None)[..4], [124, 204, 182, 137]);
+    assert_ne!(
+        base.compute_digest(Some([0; 32])),
+        base.compute_digest(None)
+    );
+    for (keys, expected_key) in [
+        ("blobs = ['image']", Some("blobs")),
+        ("environment = {A = 'b'}", Some("environment")),
+        ("requirements = 'r.txt'", Some("requirements")),
+        ("retention = '1d'\nconcurrency = 3\ndirectory = 'a'", None),
+    ] {
+        let other = load(keys);
+        assert_eq!(other.find_differing_key(&base), expected_key);
+        let is_same = other.compute_digest(None) == base.compute_digest(None);
+        assert_eq!(is_same, expected_key.is_none(), "{keys}");
+        let decoded = FunctionConfig::from_declaration(&other.to_declaration());
+        assert_eq!(decoded.unwrap(), other);
     }
 }

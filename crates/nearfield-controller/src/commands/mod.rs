@@ -1,7 +1,7 @@
 //! The `controller`, `bootstrap`, `node`, `function` and `reset` commands.
 
-mod activate;
 mod client;
+mod functions;
 mod node;
 mod reset;
 
@@ -10,9 +10,10 @@ use std::process::ExitCode;
 use nearfield_client::RequestArguments;
 use nearfield_config::{ClusterArguments, NodeArguments};
 use nearfield_server::{create_runtime, run_node};
-use nearfield_wire::{FunctionName, Role};
+use nearfield_wire::Role;
 
 pub use self::client::ControllerClient;
+use self::functions::FunctionCommand;
 use crate::process::run_controller;
 
 #[derive(clap::Subcommand)]
@@ -40,7 +41,7 @@ pub enum Command {
     /// Drain or remove a compute node, or change the controllers
     #[command(subcommand)]
     Node(NodeCommand),
-    /// Switch a function's version
+    /// Deploy, list, activate or retire the versions of functions
     #[command(subcommand)]
     Function(FunctionCommand),
     /// Clear a request's saved failure or exhausted attempts, so that it may run again
@@ -81,19 +82,6 @@ pub enum NodeCommand {
         /// only on lost disks are computed again
         #[arg(long)]
         force: bool,
-        #[command(flatten)]
-        cluster: ClusterArguments,
-    },
-}
-
-#[derive(clap::Subcommand)]
-pub enum FunctionCommand {
-    /// Switch to a deployed version, and return once no edge router serves another
-    Activate {
-        /// Name of the function, such as /port/ocr-container-id
-        name: FunctionName,
-        /// A version of the function in the functions file
-        version: String,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
@@ -185,14 +173,7 @@ impl Command {
                 }
                 .to_owned())
             }),
-            Self::Function(FunctionCommand::Activate {
-                name,
-                version,
-                cluster,
-            }) => run_with_client(&cluster, async |client| {
-                client.activate_function(&name, &version).await?;
-                Ok(format!("version {version} of {name} is active"))
-            }),
+            Self::Function(command) => command.run(),
         }
     }
 }

@@ -13,14 +13,14 @@ use crate::support::*;
 const FUNCTION: &str = "/test/version";
 const EDGES: [&str; 3] = ["edge-0", "edge-1", "edge-2"];
 
-/// Each version of the function prints the file that has its name.
+/// Each version of the function prints the file that has its name, which it does not pin.
 fn start_versioned_cluster() -> Result<(TempDir, LocalCluster)> {
     let directory = TempDir::new()?;
     let mut functions = String::new();
     for version in ["old", "new"] {
         fs::write(directory.path().join(version), version)?;
         functions += &format!(
-            "[[function]]\nname = '{FUNCTION}'\nversion = '{version}'\nkind = 'program'\ncommand = ['cat', '{version}']\n"
+            "[[function]]\nname = '{FUNCTION}'\nversion = '{version}'\nkind = 'program'\ncommand = ['sh', '-c', 'cat {version}']\n"
         );
     }
     let path = directory.path().join("functions.toml");
@@ -80,7 +80,7 @@ fn no_edge_serves_the_other_version_once_activation_returns() -> Result<()> {
     assert_command_fails(
         &cluster,
         &["function", "activate", FUNCTION, "unloaded"],
-        "no running compute node has loaded",
+        "no version \"unloaded\"",
     );
     cluster.stop()?;
     cluster.resume(&[])?;
@@ -113,7 +113,7 @@ fn activation_waits_for_a_compute_node_that_has_missed_it() -> Result<()> {
         let command =
             scope.spawn(|| cluster.run_command(&["function", "activate", FUNCTION, "new"]));
         wait_for_map(&cluster, "the version commits", |map| {
-            map.get_active_versions().contains_key(FUNCTION)
+            map.gets_requests(FUNCTION, "new")
         })?;
         std::thread::sleep(std::time::Duration::from_secs(1));
         assert!(!command.is_finished());

@@ -1,0 +1,95 @@
+//! What the cluster map pins of a declaration.
+//!
+//! Each key is of one of three kinds. *Result keys* are in the version's digest. *Cluster settings*
+//! have one value for the cluster, which may change. The others belong to each node.
+
+use std::collections::BTreeSet;
+
+use nearfield_wire::{Sha256Digest, compute_sha256};
+use serde_json::{Value, json};
+
+use super::{FunctionConfig, FunctionKind};
+
+impl FunctionConfig {
+    /// Encodes the declaration for the cluster map.
+    pub fn to_declaration(&self) -> String {
+        let (kind, command) = self.get_pinned_command();
+        let config = Self {
+            kind,
+            command,
+            directory: self.directory.to_string_lossy().into_owned().into(),
+            ..self.clone()
+        };
+        serde_json::to_string(&config).expect("every key is text")
+    }
+
+    /// Decodes the output of [`to_declaration`](Self::to_declaration).
+    pub fn from_declaration(text: &str) -> Result<Self, serde_json::Error> {
+        serde_json::from_str(text)
+    }
+
+    /// Computes the digest of the result keys and `files_digest`. Cluster maps store it, so its
+    /// input must never change for an existing declaration.
+    pub fn compute_digest(&self, files_digest: Option<Sha256Digest>) -> Sha256Digest {
+        let input = json!([self.list_result_keys(), files_digest]);
+        compute_sha256(input.to_string().as_bytes())
+    }
+
+    /// Returns the first result key that has another value in `other`.
+    pub fn find_differing_key(&self, other: &Self) -> Option<&'static str> {
+        let mut pairs = self
+            .list_result_keys()
+            .into_iter()
+            .zip(other.list_result_keys());
+        pairs.find_map(|(own, other)| (own != other).then_some(own.0))
+    }
+
+    /// Returns this declaration with the cluster settings of `source`.
+    pub fn with_cluster_settings(&self, source: &Self) -> Self {
+        Self {
+            class: source.class,
+            max_runtime: source.max_runtime,
+            progress: source.progress,
+            retention: source.retention,
+            error_retention: source.error_retention,
+            max_batch_size: source.max_batch_size,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the result keys, the cluster settings and the placement, with every other key at its
+    /// default.
+    pub fn without_node_settings(&self) -> Self {
+        Self {
+            command: self.command.clone(),
+            environment: self.environment.clone(),
+            blobs: self.blobs.clone(),
+            requirements: self.requirements.clone(),
+            nodes: self.nodes.clone(),
+            labels: self.labels.clone(),
+            ..Self::new(self.name.clone(), &self.version, self.kind).with_cluster_settings(self)
+        }
+    }
+
+    /// A stand-in has no kind in a functions file, and runs only from a node's own declaration.
+    fn get_pinned_command(&self) -> (FunctionKind, Vec<String>) {
+        match self.kind {
+            FunctionKind::OcrStandIn { .. } | FunctionKind::StackPlanStandIn { .. } => {
+                (FunctionKind::Fault, vec!["stand-in".into()])
+            }
+            kind => (kind, self.command.clone()),
+        }
+    }
+
+    fn list_result_keys(&self) -> [(&'static str, Value); 6] {
+        let (kind, command) = self.get_pinned_command();
+        [
+            ("version", json!(self.version)),
+            ("kind", json!(kind)),
+            ("command", json!(command)),
+            ("environment", json!(Vec::from_iter(&self.environment))),
+            ("blobs", json!(BTreeSet::from_iter(&self.blobs))),
+            ("requirements", json!(self.requirements)),
+        ]
+    }
+}

@@ -1,0 +1,66 @@
+//! What a compute node reports about its function versions, and how it receives a package.
+
+use nearfield_wire::link::FunctionRoute;
+use serde::{Deserialize, Serialize};
+
+use crate::LatencyHistogram;
+
+/// `GET` returns a [`FunctionsStatus`].
+pub const FUNCTIONS_PATH: &str = "/v1/functions";
+/// `POST` of a manifest returns the hexadecimal digests of the chunks that the node lacks. `POST` of
+/// one of them to `PACKAGES_PATH/DIGEST` stores it.
+pub const PACKAGES_PATH: &str = "/v1/admin/packages";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FunctionsStatus {
+    /// The version of the cluster map that the rest reflects.
+    pub map_version: u64,
+    /// The versions that the node runs or is installing, oldest first.
+    pub versions: Vec<VersionStatus>,
+    /// What the node announces to routers.
+    pub routes: Vec<FunctionRoute>,
+    /// Each way in which the node differs from the cluster map.
+    pub differences: Vec<String>,
+    /// The hexadecimal digests of the packages that the node has synced to its disk.
+    pub stored_packages: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VersionStatus {
+    pub function: String,
+    pub version: String,
+    /// In hexadecimal.
+    pub digest: String,
+    pub phase: VersionPhase,
+    /// A function without persistent workers counts as one worker.
+    pub ready_workers: u32,
+    pub expected_workers: u32,
+    /// Why the version cannot be installed, or why no worker starts.
+    pub error: Option<String>,
+    /// Executions that ended in an error or a crash, since the node started.
+    pub failed_executions: u64,
+    /// The runtimes of all executions.
+    pub runtime: LatencyHistogram,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum VersionPhase {
+    #[default]
+    Fetching,
+    /// Its Python requirements are being installed.
+    Installing,
+    Running,
+    /// It finishes its executions and takes no more.
+    Draining,
+}
+
+impl FunctionsStatus {
+    /// Returns the newest installation of `version` of `function`.
+    pub fn find_version(&self, function: &str, version: &str) -> Option<&VersionStatus> {
+        let mut versions = self.versions.iter();
+        versions.rfind(|status| status.function == function && status.version == version)
+    }
+}

@@ -1,0 +1,188 @@
+//! The state of each version that the node runs, from which its status is served.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::rc::Rc;
+
+use nearfield_config::FunctionKind;
+use nearfield_control::ClusterMap;
+use nearfield_function::{Ending, Runner};
+use nearfield_monitor::functions::{FunctionsStatus, VersionPhase, VersionStatus};
+use nearfield_package::{Assignment, Origin};
+use nearfield_wire::link::FunctionRoute;
+use nearfield_wire::{Sha256Digest, Time};
+use tokio::sync::Notify;
+
+pub(super) struct Entry {
+    pub status: VersionStatus,
+    /// Set once the runner has the function.
+    pub function_index: Option<usize>,
+    pub is_offered: bool,
+    /// The package that holds the version's files, if it does not run in place.
+    pub package: Option<Sha256Digest>,
+}
+
+#[derive(Default)]
+pub(crate) struct FunctionTable {
+    /// Signals a new map, or a version that has become offered.
+    pub(super) changed: Rc<Notify>,
+    pub(super) entries: BTreeMap<u64, Entry>,
+    pub(super) stored_packages: BTreeSet<Sha256Digest>,
+    next_id: u64,
+    seen_map_version: u64,
+    /// The version of the map from which `entries` and `differences` follow, or 0 before the first.
+    planned_map_version: u64,
+    differences: Vec<String>,
+    awaits_pinning: bool,
+    /// The function index and start time of each running execution.
+    executions: HashMap<u64, (usize, Time)>,
+}
+
+impl FunctionTable {
+    pub fn observe_map(&mut self, map: &ClusterMap) {
+        if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
+            self.changed.notify_one();
+        }
+    }
+
+    pub fn record_start(&mut self, now: Time, execution_id: u64, function_index: usize) {
+        self.executions.insert(execution_id, (function_index, now));
+    }
+
+    pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &Ending) {
+        if let Some((index, started_at)) = self.executions.remove(&execution_id)
+            && !matches!(ending, Ending::NotStarted(_) | Ending::Cancelled)
+            && let Some(entry) = self
+                .entries
+                .values_mut()
+                .find(|entry| entry.function_index == Some(index))
+        {
+            entry.status.runtime.record_latency(now - started_at);
+            entry.status.failed_executions += u64::from(!matches!(ending, Ending::Result(_)));
+        }
+    }
+
+    pub fn get_status(&self, runner: &Runner, routes: Vec<FunctionRoute>) -> FunctionsStatus {
+        let versions = self.entries.values().map(|entry| {
+            let mut status = entry.status.clone();
+            if let Some(workers) = entry.function_index.map(|index| runner.get_status(index)) {
+                status.ready_workers = workers.count_usable().min(status.expected_workers);
+                status.error = workers.error;
+            }
+            status
+        });
+        FunctionsStatus {
+            map_version: self.planned_map_version,
+            versions: versions.collect(),
+            routes,
+            differences: self.differences.clone(),
+            stored_packages: self.stored_packages.iter().map(hex::encode).collect(),
+        }
+    }
+
+    /// Returns why the node does not yet offer every version that gets requests under `map`.
+    pub fn find_not_ready_reason(&self, map: &ClusterMap) -> Option<String> {
+        if !self.differences.is_empty() {
+            return Some(format!("the node {}", self.differences.join("; it ")));
+        }
+        if self.planned_map_version == 0 || self.awaits_pinning {
+            return Some("the cluster map has not pinned the node's functions yet".into());
+        }
+        let is_offered = |status: &VersionStatus| {
+            (self.entries.values()).any(|other| other.is_offered && other.is_version_of(status))
+        };
+        let status = (self.entries.values().map(|entry| &entry.status)).find(|status| {
+            map.gets_requests(&status.function, &status.version) && !is_offered(status)
+        })?;
+        let VersionStatus {
+            function,
+            version,
+            error,
+            ..
+        } = status;
+        Some(match error {
+            Some(error) => format!("cannot install version {version} of {function}: {error}"),
+            None => format!("the node is installing version {version} of {function}"),
+        })
+    }
+
+    pub(super) fn record_plan(
+        &mut self,
+        map_version: u64,
+        differences: Vec<String>,
+        awaits_pinning: bool,
+    ) {
+        for difference in differences
+            .iter()
+            .filter(|difference| !self.differences.contains(difference))
+        {
+            tracing::error!("the node {difference}");
+        }
+        (self.planned_map_version, self.differences) = (map_version, differences);
+        self.awaits_pinning = awaits_pinning;
+    }
+
+    pub(super) fn add_entry(&mut self, assignment: &Assignment) -> u64 {
+        let Assignment {
+            config,
+            digest,
+            origin,
+        } = assignment;
+        let status = VersionStatus {
+            function: config.name.to_string(),
+            version: config.version.clone(),
+            digest: hex::encode(digest),
+            expected_workers: config
+                .concurrency
+                .filter(|_| config.kind == FunctionKind::Worker)
+                .unwrap_or(1),
+            phase: VersionPhase::Fetching,
+            ..VersionStatus::default()
+        };
+        let package = match origin {
+            Origin::Package(digest) => *digest,
+            Origin::Installed(manifest) => manifest
+                .compute_digest()
+                .filter(|_| config.runs_from_copy()),
+        };
+        self.next_id += 1;
+        let entry = Entry {
+            status,
+            function_index: None,
+            is_offered: false,
+            package,
+        };
+        self.entries.insert(self.next_id, entry);
+        self.next_id
+    }
+
+    pub(super) fn edit_entry(&mut self, id: u64) -> &mut Entry {
+        self.entries
+            .get_mut(&id)
+            .expect("an entry ends with its task")
+    }
+
+    /// Returns the newest offered entry for the same version as entry `id`.
+    pub(super) fn find_newest_offer(&self, id: u64) -> Option<u64> {
+        let status = &self.entries[&id].status;
+        let mut entries = self.entries.iter();
+        let is_serving =
+            |entry: &Entry| entry.is_offered && entry.status.phase == VersionPhase::Running;
+        Some(
+            *entries
+                .rfind(|(_, other)| is_serving(other) && other.is_version_of(status))?
+                .0,
+        )
+    }
+
+    pub(super) fn is_newest_offer(&self, id: u64) -> bool {
+        self.find_newest_offer(id) == Some(id)
+    }
+}
+
+impl Entry {
+    fn is_version_of(&self, status: &VersionStatus) -> bool {
+        let own = &self.status;
+        (&own.function, &own.version, &own.digest)
+            == (&status.function, &status.version, &status.digest)
+    }
+}

@@ -1,0 +1,47 @@
+//! Receives a package from `nearfield function deploy`. The server admits only an administrator.
+
+use http_body_util::{BodyExt, Limited};
+use hyper::StatusCode;
+use nearfield_monitor::functions::PACKAGES_PATH;
+use nearfield_package::{MAX_MANIFEST_BYTES, PackageError};
+use nearfield_server::http::{Request, Response, create_json_response};
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
+
+use super::{FunctionHost, run_blocking};
+
+pub(crate) async fn handle_upload(
+    host: &FunctionHost,
+    request: Request,
+) -> Result<Response, Failure> {
+    let refuse = |message: String| Failure::new(ErrorCode::InvalidParams, message);
+    let suffix = request.uri().path()[PACKAGES_PATH.len()..].to_owned();
+    let body = Limited::new(request.into_body(), MAX_MANIFEST_BYTES as usize)
+        .collect()
+        .await;
+    let body = body
+        .map_err(|error| refuse(format!("invalid request body: {error}")))?
+        .to_bytes();
+    let store = host.packages.store.clone();
+    let missing_chunks = run_blocking(move || {
+        let Some(package) = suffix.strip_prefix('/') else {
+            return Ok(store.open_package(&body)?.list_missing_chunks());
+        };
+        let mut digest = Sha256Digest::default();
+        let package = (hex::decode_to_slice(package, &mut digest).ok())
+            .and_then(|()| store.find_package(&digest))
+            .ok_or_else(|| {
+                PackageError::Invalid(format!("the node has no manifest of package {package:?}"))
+            })?;
+        package
+            .write_chunk(&compute_sha256(&body), &body)
+            .map(|()| Vec::new())
+    });
+    let missing_chunks = missing_chunks.await.map_err(|error| match error {
+        PackageError::Invalid(message) => refuse(message),
+        error => Failure::new(ErrorCode::Unavailable, error.to_string()),
+    })?;
+    Ok(create_json_response(
+        StatusCode::OK,
+        &Vec::from_iter(missing_chunks.iter().map(hex::encode)),
+    ))
+}

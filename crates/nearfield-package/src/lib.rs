@@ -1,0 +1,51 @@
+//! The files of function versions.
+//!
+//! A [`Manifest`] lists a version's files and the digests of their chunks. Its own digest is in the
+//! cluster map, so it pins every byte.
+//!
+//! - [`FileScanner`] builds the manifest of a declaration from its directory.
+//! - [`plan_functions`] compares a node's declarations with the map, and says what the node runs.
+//! - [`PackageStore`] holds a node's copies of files, which nothing edits.
+//! - [`Relay`] moves a package's chunks between nodes, along the trees of [`SourceTree`].
+//!
+//! The crate reads and writes files, but has no runtime and opens no socket.
+
+mod manifest;
+mod pinning;
+mod relay;
+mod scanner;
+mod sources;
+mod store;
+
+use std::path::{Path, PathBuf};
+
+pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
+pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
+pub use relay::{Relay, RelayEvent};
+pub use scanner::FileScanner;
+pub use sources::{SourceTree, list_keepers};
+pub use store::{Package, PackageStore};
+
+#[derive(Debug, thiserror::Error)]
+pub enum PackageError {
+    #[error("{}: {error}", path.display())]
+    Io {
+        path: PathBuf,
+        error: std::io::Error,
+    },
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Returns a function that adds `path` to an I/O error.
+fn describe_io(path: &Path) -> impl Fn(std::io::Error) -> PackageError {
+    move |error| PackageError::Io {
+        path: path.into(),
+        error,
+    }
+}
+
+/// Returns the start of `digest` in hexadecimal, for people to read.
+pub fn format_short_digest(digest: &nearfield_wire::Sha256Digest) -> String {
+    hex::encode(&digest[..6])
+}

@@ -1,0 +1,221 @@
+//! `function deploy`, `activate`, `retire` and `list`.
+
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_wire::Role;
+use rand::RngCore;
+
+use crate::support::*;
+
+fn create_weights(byte_count: usize) -> Vec<u8> {
+    let mut weights = vec![0; byte_count];
+    rand::rng().fill_bytes(&mut weights);
+    weights
+}
+
+/// Returns whether `node` has a package in which `weights.txt` is `expected`.
+fn has_weights(cluster: &LocalCluster, node: &str, expected: &[u8]) -> bool {
+    let packages = std::fs::read_dir(
+        cluster
+            .get_directory()
+            .join("nodes")
+            .join(node)
+            .join("packages"),
+    );
+    (packages.into_iter().flatten().flatten()).any(|package| {
+        std::fs::read(package.path().join("files/weights.txt"))
+            .is_ok_and(|content| content == expected)
+    })
+}
+
+fn wait_for_ready_workers(cluster: &LocalCluster, expected_count: u64) -> Result<()> {
+    wait_until("the workers are ready", TIMEOUT, || {
+        Ok(list_versions(cluster)?[0]["ready_workers"] == expected_count)
+    })
+}
+
+#[test]
+fn deploying_activating_and_rolling_back_fail_no_request() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    assert!(
+        project
+            .deploy_model(&cluster, "1", "old")?
+            .contains("is active")
+    );
+    let is_stopped = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            for index in (1000..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+                let (version, answer) = call_model(&cluster, index).unwrap();
+                assert_eq!(answer, if version == "1" { "old" } else { "new" });
+            }
+        });
+        let operations = scope.spawn(|| {
+            project.write_file("weights.txt", create_weights(5 << 20))?;
+            assert!(
+                project
+                    .deploy_model(&cluster, "2", "new")?
+                    .contains("is ready")
+            );
+            assert_answers(&cluster, 0..6, "1", "old");
+            cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+            assert_answers(&cluster, 0..6, "2", "new");
+
+            // New settings replace the workers, and keep the version.
+            project.write_declaration(&format!("version = '2'\nconcurrency = 2\n{WORKER_KEYS}"))?;
+            project.deploy(&cluster)?;
+            assert_eq!(list_versions(&cluster)?[1]["ready_workers"], 6);
+
+            cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+            cluster.run_command(&["function", "retire", FUNCTION, "2"])?;
+            assert_answers(&cluster, 0..12, "1", "old");
+            anyhow::Ok(())
+        });
+        let result = operations.join();
+        is_stopped.store(true, Ordering::Relaxed);
+        load.join().unwrap();
+        result.unwrap()
+    })?;
+    let versions = list_versions(&cluster)?;
+    assert_eq!(
+        (&versions[0]["state"], &versions[0]["error_rate"]),
+        (&"active".into(), &0.0.into())
+    );
+    assert!(versions[0]["p99_runtime_ms"].as_f64() > Some(0.0));
+    assert_eq!(
+        (&versions[1]["state"], &versions[1]["ready_workers"]),
+        (&"retired".into(), &0.into())
+    );
+    Ok(())
+}
+
+#[test]
+fn a_retired_version_finishes_its_work_and_keeps_its_results_and_its_name() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "old")?;
+    project.deploy_model(&cluster, "2", "new")?;
+    let retire = ["function", "retire", FUNCTION, "1"];
+    assert_fails_with(cluster.run_command(&retire), "is active");
+    let call_slowly = || {
+        cluster
+            .call("edge-0", FUNCTION, "{\"slow\": 1}")
+            .map(|reply| reply.get_text())
+    };
+    let count_executions =
+        || cluster.sum_metric(&[Role::Compute], "nearfield_executions_started_total");
+    // An edge router without a recent round trip would repeat the call under the next version.
+    assert_answers(&cluster, 0..1, "1", "old");
+    std::thread::scope(|scope| {
+        let call = scope.spawn(call_slowly);
+        wait_until("the execution starts", TIMEOUT, || {
+            Ok(count_executions()? > 1.0)
+        })?;
+        cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+        cluster.run_command(&retire)?;
+        assert_eq!(call.join().unwrap()?, "old");
+        anyhow::Ok(())
+    })?;
+    assert_fails_with(
+        cluster.run_command(&["function", "activate", FUNCTION, "1"]),
+        "is retired",
+    );
+    assert_fails_with(
+        project.deploy_model(&cluster, "1", "other"),
+        "exists with another declaration or other files",
+    );
+
+    project.deploy_model(&cluster, "1", "old")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    assert_eq!((call_slowly()?.as_str(), count_executions()?), ("old", 2.0));
+    Ok(())
+}
+
+#[test]
+fn a_failed_or_interrupted_deployment_leaves_the_old_version_serving() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "old")?;
+    let script = std::fs::read(project.get_path("worker.sh"))?;
+    project.write_file("worker.sh", "echo 'No module named cv2' >&2; exit 1")?;
+    assert_fails_with(
+        project.deploy_model(&cluster, "2", "new"),
+        "No module named cv2",
+    );
+    assert_eq!(list_versions(&cluster)?.len(), 1);
+
+    project.write_file("worker.sh", "exec sleep 600")?;
+    let path = project.get_path("functions.toml");
+    let mut command = cluster.build_command(&["function", "deploy", &path.to_string_lossy()]);
+    let mut process = command.stderr(Stdio::null()).spawn()?;
+    wait_until("version 2 is staged", TIMEOUT, || {
+        Ok(list_versions(&cluster)?.len() == 2)
+    })?;
+    process.kill()?;
+    process.wait()?;
+    assert_fails_with(
+        cluster.run_command(&["function", "activate", FUNCTION, "2", "--force"]),
+        "has not finished",
+    );
+    assert_answers(&cluster, 0..6, "1", "old");
+
+    // Neither attempt could have made a result, so the name is still free.
+    project.write_file("worker.sh", script)?;
+    project.deploy_model(&cluster, "2", "new")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 0..6, "2", "new");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_was_down_is_empty_or_has_a_damaged_copy_gets_the_package_by_itself() -> Result<()> {
+    let (project, mut cluster) = (Project::new("")?, start_cluster(&[])?);
+    let weights = create_weights((3 << 20) + 17);
+    project.write_file("weights.txt", &weights)?;
+    cluster.apply_fault(Kill, NODES[0])?;
+    project.deploy_model(&cluster, "1", "old")?;
+    drop(project);
+    for (action, node) in [(Restart, NODES[0]), (RestartEmpty, NODES[1])] {
+        cluster.apply_fault(action, node)?;
+        cluster.run_command(&["status", "--wait", "60s"])?;
+        assert!(has_weights(&cluster, node, &weights), "{node}");
+    }
+
+    cluster.stop()?;
+    for package in std::fs::read_dir(cluster.get_directory().join("nodes/compute-2/packages"))? {
+        let path = package?.path().join("files/model.txt");
+        std::fs::remove_file(&path)?;
+        std::fs::write(path, "bad\n")?;
+    }
+    cluster.resume(&[])?;
+    wait_for_ready_workers(&cluster, 3)?;
+    assert_answers(&cluster, 0..30, "1", "old");
+    Ok(())
+}
+
+#[test]
+fn labels_choose_the_nodes_and_others_keep_the_package() -> Result<()> {
+    let project = Project::new(&format!("labels = ['tpu']\n{WORKER_KEYS}"))?;
+    let cluster = start_cluster(&["--set", "node.compute-1.labels=[\"gpu\"]"])?;
+    assert_fails_with(project.deploy(&cluster), "function[0].labels");
+    project.write_declaration(&format!("labels = ['gpu']\n{WORKER_KEYS}"))?;
+    project.deploy(&cluster)?;
+    let version = list_versions(&cluster)?.remove(0);
+    assert_eq!(
+        version["version"],
+        version["digest"].as_str().unwrap()[..12]
+    );
+
+    // The only node that runs the function loses its disk.
+    cluster.apply_fault(RestartEmpty, NODES[1])?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    wait_for_ready_workers(&cluster, 1)?;
+    assert_answers(&cluster, 0..9, version["version"].as_str().unwrap(), "old");
+    assert_eq!(
+        cluster.get_metric(NODES[1], "nearfield_executions_started_total")?,
+        9.0
+    );
+    Ok(())
+}
