@@ -55,6 +55,7 @@ pub struct VersionProposal {
 pub enum Intent {
     #[default]
     Serve,
+    /// It makes no new claim. Unless an operator has drained it, its shards wait for its restart.
     Drain,
     /// It holds no claim and will neither claim nor witness again, so it may be declared dead.
     Leave,
@@ -79,6 +80,8 @@ pub struct Heartbeat {
     /// The sender has missed a delta.
     pub needs_snapshot: bool,
     pub intent: Intent,
+    /// The sender has executions or transfers, which a drain must finish.
+    pub has_work: bool,
     /// The evicting incarnations that the sender, as their witness, has stopped renewing.
     pub refusals: Vec<Incarnation>,
     /// The completed steps of reconfigurations that are still pending.

@@ -45,6 +45,7 @@ impl Agent {
             map_position: map.get_position(),
             needs_snapshot: self.needs_snapshot,
             intent: self.intent,
+            has_work: self.has_work,
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
         })));

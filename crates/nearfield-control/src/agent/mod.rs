@@ -74,6 +74,7 @@ pub struct Agent {
     lease: Holder,
     witness: Witness,
     intent: Intent,
+    has_work: bool,
     is_drained: bool,
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
@@ -104,6 +105,7 @@ impl Agent {
             lease: Holder::default(),
             witness: Witness::default(),
             intent: Intent::Serve,
+            has_work: false,
             is_drained: false,
             has_exited: false,
             leader_index: None,
@@ -183,12 +185,19 @@ impl Agent {
         self.intent != Intent::Serve
     }
 
-    /// Stops claiming and asks the controllers to move this node's shards.
+    /// Stops claiming, and asks the controllers when the node may exit for a restart.
     pub fn start_drain(&mut self, now: Time) {
         self.intent = self.intent.max(Intent::Drain);
         match self.membership {
             Some(_) => self.next_heartbeat_at = now,
             None => self.exit(ExitReason::Left),
+        }
+    }
+
+    /// Records whether the node has executions or transfers, which a drain must finish.
+    pub fn set_has_work(&mut self, has_work: bool) {
+        if mem::replace(&mut self.has_work, has_work) && !has_work && self.is_draining() {
+            self.next_heartbeat_at = self.last_heartbeat_at;
         }
     }
 

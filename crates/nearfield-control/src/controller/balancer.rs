@@ -44,7 +44,7 @@ impl Balancer {
         }
         let mut candidates =
             vec![BTreeSet::new(); zone_indexes.iter().max().map_or(0, |index| index + 1)];
-        for node in nodes.iter().filter(|node| node.is_active()) {
+        for node in nodes.iter().filter(|node| context.is_serving(node)) {
             let index = node.id.to_index();
             let incarnation = context.get_working_incarnation(node);
             candidates[zone_indexes[index]]

@@ -1,4 +1,7 @@
 //! Decides when a draining node may exit.
+//!
+//! A node that an operator has drained moves its shards first. One that drains by itself, for a
+//! restart, keeps them and afterwards copies only what it missed. It stays `Active` until it may exit.
 
 use std::time::Duration;
 
@@ -9,14 +12,32 @@ use crate::map::*;
 /// How long a draining node stays for shards that cannot move and would lack a quorum without it.
 /// It covers another member's restart or eviction.
 const QUORUM_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this much of that wait, the other member is replaced without the usual `repair_delay`.
+pub(super) const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(15);
+
+impl Context<'_> {
+    /// Returns whether `node` is active and has not begun to drain by itself.
+    pub fn is_serving(&self, node: &Node) -> bool {
+        node.is_active()
+            && self.observations.get_intent(node.get_latest_incarnation()) == crate::Intent::Serve
+    }
+}
 
 pub(super) fn finish_drains(context: &Context, balancer: &Balancer, draft: &mut Draft) {
-    for record in draft
-        .get_base()
-        .iter_records()
-        .filter(|record| record.liveness == Liveness::Draining)
-    {
-        if may_exit(context, record.incarnation, balancer, draft) {
+    let Context {
+        now, observations, ..
+    } = *context;
+    for record in draft.get_base().iter_records() {
+        let exit_delay = observations.get_exit_delay(now, record.incarnation);
+        let keeps_shards = match draft
+            .get_record(record.incarnation)
+            .map(|record| record.liveness)
+        {
+            Some(Liveness::Active) if exit_delay.is_some() => true,
+            Some(Liveness::Draining) if record.liveness == Liveness::Draining => false,
+            _ => continue,
+        };
+        if may_exit(context, record.incarnation, keeps_shards, balancer, draft) {
             draft.advance_liveness(record.incarnation, Liveness::Drained);
         }
     }
@@ -25,6 +46,7 @@ pub(super) fn finish_drains(context: &Context, balancer: &Balancer, draft: &mut 
 fn may_exit(
     context: &Context,
     incarnation: Incarnation,
+    keeps_shards: bool,
     balancer: &Balancer,
     draft: &Draft,
 ) -> bool {
@@ -41,9 +63,12 @@ fn may_exit(
         return copysets.next().is_none();
     }
 
-    let is_cluster_stopping = !draft.get_nodes().iter().any(|node| node.is_active());
+    let is_cluster_stopping = !draft
+        .get_nodes()
+        .iter()
+        .any(|node| context.is_serving(node));
     let may_break_quorum = is_cluster_stopping
-        || observations.get_drain_duration(now, incarnation) >= QUORUM_WAIT_TIMEOUT;
+        || observations.get_exit_delay(now, incarnation) >= Some(QUORUM_WAIT_TIMEOUT);
     let is_staying = |member: &&Incarnation| {
         member.node != id
             && draft
@@ -56,7 +81,12 @@ fn may_exit(
         let is_changing =
             copyset.next.is_some() || draft.get_base().get_copyset(copyset.id) != Some(copyset);
         let keeps_quorum = members.iter().filter(is_staying).count() >= QUORUM;
-        let can_move = draft.count_live_members(copyset) >= QUORUM
+        // A restart does not wait for a bulk copy, which takes as long as the store is large.
+        if keeps_shards && (keeps_quorum || is_cluster_stopping) {
+            return !copyset.is_sealed();
+        }
+        let can_move = !keeps_shards
+            && draft.count_live_members(copyset) >= QUORUM
             && balancer.find_candidate(members, Some(id)).is_some();
         !is_changing && !can_move && (keeps_quorum || may_break_quorum || members.len() <= QUORUM)
     })

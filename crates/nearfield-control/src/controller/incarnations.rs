@@ -37,8 +37,6 @@ pub(super) fn update_liveness(
             && (!is_majority_silent || confirmed_dead.contains(&incarnation.node))
         {
             draft.advance_liveness(incarnation, Liveness::Evicting);
-        } else if intent == Intent::Drain {
-            draft.advance_liveness(incarnation, Liveness::Draining);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Chooses the members of a copyset's next configuration.
 
 use super::balancer::Balancer;
+use super::drain::URGENT_REPAIR_DELAY;
 use super::recovery::{Context, RecoveryPlan};
 use crate::map::*;
 
@@ -35,9 +36,15 @@ pub(super) fn choose_members(
     // With a quorum, one member changes at a time and a lost one goes first. The two members that
     // continue then serve through the seal.
     let is_draining =
-        |member: &Incarnation| !member.is_placeholder() && !map[member.node].is_active();
+        |member: &Incarnation| !member.is_placeholder() && must_move_shards(&map[member.node]);
+    let is_waiting_to_exit = |member: &Incarnation| {
+        context.observations.get_exit_delay(context.now, *member) >= Some(URGENT_REPAIR_DELAY)
+    };
     let has_one_copy = lacks_quorum || copyset.has_deferred_copy();
-    let is_urgent = has_one_copy || members.iter().any(is_draining);
+    let is_urgent = has_one_copy
+        || members
+            .iter()
+            .any(|member| is_draining(member) || is_waiting_to_exit(member));
     let is_lost = |member: &Incarnation| {
         member.is_placeholder() && (is_urgent || context.is_overdue(&map[member.node]))
     };
@@ -75,4 +82,31 @@ pub(super) fn choose_members(
         members.remove(index);
     }
     members
+}
+
+/// A member that is `Drained` is about to exit, with whichever shards it still has.
+fn must_move_shards(node: &Node) -> bool {
+    node.state != NodeState::Member || node.get_liveness() == Some(Liveness::Draining)
+}
+
+/// Returns whether `copyset` is copying to a replacement for a node that is back with its disk. That
+/// node catches up sooner.
+pub(super) fn is_repair_obsolete(context: &Context, copyset: &Copyset, map: &ClusterMap) -> bool {
+    let Some(next) = &copyset.next else {
+        return false;
+    };
+    let has_returned = |member: &Incarnation| {
+        let node = &map[member.node];
+        node.is_active()
+            && node.disk_generations.contains(&member.generation)
+            && context.get_working_incarnation(node).is_some()
+            && !next
+                .configuration
+                .members
+                .iter()
+                .any(|other| other.node == node.id)
+    };
+    next.phase == Phase::Copying
+        && next.recovery == Recovery::Quorum
+        && copyset.current.members.iter().any(has_returned)
 }

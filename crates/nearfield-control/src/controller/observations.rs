@@ -17,8 +17,8 @@ struct NodeObservation {
     /// When the incarnation last reported a valid lease, or else when the leader first saw it.
     last_lease_at: Time,
     intent: Intent,
-    /// When the incarnation first asked to drain.
-    draining_since: Option<Time>,
+    /// When the draining incarnation finished its work.
+    idle_since: Option<Time>,
     /// When any incarnation of the node last reported a valid lease.
     last_working_at: Time,
 }
@@ -53,12 +53,14 @@ impl Observations {
             node.last_lease_at = now;
             node.last_working_at = now;
         }
-        if heartbeat.intent != Intent::Serve {
-            node.draining_since.get_or_insert(now);
+        let is_newly_idle =
+            heartbeat.intent != Intent::Serve && !heartbeat.has_work && node.idle_since.is_none();
+        if is_newly_idle {
+            node.idle_since = Some(now);
         }
         let has_new_intent = heartbeat.intent > node.intent;
         node.intent = node.intent.max(heartbeat.intent);
-        has_new_intent || !was_responsive
+        has_new_intent || is_newly_idle || !was_responsive
     }
 
     pub fn record_quorum(&mut self, now: Time) {
@@ -86,11 +88,9 @@ impl Observations {
             .map_or(Intent::Serve, |node| node.intent)
     }
 
-    pub fn get_drain_duration(&self, now: Time, incarnation: Incarnation) -> Duration {
-        now - self
-            .get_observation(incarnation)
-            .and_then(|node| node.draining_since)
-            .unwrap_or(now)
+    /// Returns for how long `incarnation` has waited to exit, or `None` while it serves or has work.
+    pub fn get_exit_delay(&self, now: Time, incarnation: Incarnation) -> Option<Duration> {
+        Some(now - self.get_observation(incarnation)?.idle_since?)
     }
 
     /// Returns how long ago `incarnation` last reported a valid lease.

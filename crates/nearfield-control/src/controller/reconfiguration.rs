@@ -9,7 +9,7 @@ use nearfield_wire::Time;
 
 use super::balancer::Balancer;
 use super::drain::finish_drains;
-use super::members::choose_members;
+use super::members::{choose_members, is_repair_obsolete};
 use super::recovery::{Context, IncompleteMembers, RecoveryPlan, plan_recovery};
 use crate::map::*;
 use crate::placement::compute_copyset_count;
@@ -51,7 +51,7 @@ impl Reconfigurator {
             .iter()
             .partition(|copyset| copyset.next.is_some());
         for copyset in pending {
-            self.advance_reconfiguration(context.now, copyset, draft);
+            self.advance_reconfiguration(context, copyset, draft);
         }
 
         // Repairs and drains come first, and get the moves that the throttle allows.
@@ -97,8 +97,9 @@ impl Reconfigurator {
         progress
     }
 
-    fn advance_reconfiguration(&mut self, now: Time, copyset: &Copyset, draft: &mut Draft) {
+    fn advance_reconfiguration(&mut self, context: &Context, copyset: &Copyset, draft: &mut Draft) {
         let Some(next) = &copyset.next else { return };
+        let now = context.now;
         let progress = self.get_progress(copyset.id, next.configuration.number);
         let seal_timeout = INITIAL_SEAL_TIMEOUT
             * (1 << progress.seal_timeout_count.min(MAX_SEAL_TIMEOUT_DOUBLINGS));
@@ -127,6 +128,7 @@ impl Reconfigurator {
             .chain(&next.receivers);
 
         if incomplete_survivor.is_some()
+            || is_repair_obsolete(context, copyset, draft)
             || !participants.all(|participant| draft.is_live(*participant))
         {
             let copyset = draft.edit_copyset(copyset.id);

@@ -30,7 +30,8 @@ fn run_until_map_is_stable(cluster: &mut Cluster) {
 }
 
 fn drain_and_restart(cluster: &mut Cluster, index: usize) {
-    cluster.hosts[index].agent.start_drain(cluster.now);
+    let node = index.to_string();
+    cluster.submit_operation(Operation::Drain { node }).unwrap();
     cluster.run_until(seconds(10), |cluster| cluster.is_dead(index));
     cluster.restart_host(index);
     run_until_map_is_stable(cluster);

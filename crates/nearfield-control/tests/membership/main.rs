@@ -9,3 +9,4 @@ mod placement;
 mod recovery;
 mod registration;
 mod resizing;
+mod restarts;
