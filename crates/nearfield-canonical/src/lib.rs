@@ -49,6 +49,12 @@ pub const MAX_DEPTH: usize = 64;
 /// The first byte selects the format: JSON starts with ASCII or a byte order mark, and a CBOR map
 /// starts with neither.
 pub fn canonicalize(input: &[u8]) -> Result<Cow<'_, [u8]>, Error> {
+    if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [b'{', 0, ..] | [0, b'{', ..] = input {
+        return Err(Error::at_offset(
+            Reason::Expected("JSON in UTF-8, not UTF-16"),
+            0,
+        ));
+    }
     if input.first().is_none_or(u8::is_ascii) || input.starts_with(json::BYTE_ORDER_MARK) {
         canonicalize_json(input).map(Cow::Owned)
     } else {

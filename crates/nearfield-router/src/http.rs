@@ -56,7 +56,7 @@ async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>)
         }
         (method, _) if is_edge && is_call => Ok(create_method_refusal(method)),
         (&Method::GET, WEBSOCKET_PATH) if is_edge => {
-            websocket::accept_upgrade(router, request, caller)
+            Ok(websocket::accept_upgrade(router, request, caller))
         }
         (&Method::POST, CLEAR_CACHE_PATH) => clear_cache(&router, request).await,
         (&Method::GET, FAILURES_PATH) if is_edge => serve_failures(&router, &request).await,

@@ -12,6 +12,7 @@ use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, LocalResult};
 use nearfield_server::http::{Request, Response, create_failure_response, discard_body};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use nearfield_wire::{ErrorCode, Failure, Method, Peer, Priority};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, timeout_at};
@@ -127,6 +128,7 @@ async fn respond(
 ) -> Result<Response, Failure> {
     let started_at = Instant::now();
     let (method, function) = parse_call_path(head.uri.path()).expect("the route has matched");
+    let function = &*percent_decode_str(function).decode_utf8_lossy();
     let exchange = Exchange {
         router,
         device: peer.name.clone(),
@@ -174,6 +176,15 @@ async fn start_call(
             "this edge router is shutting down; use another",
         ));
     }
+    if let Some(encoding) = head
+        .headers
+        .get(header::CONTENT_ENCODING)
+        .filter(|value| *value != "identity")
+    {
+        let message =
+            format!("Content-Encoding {encoding:?} is not supported; send the body uncompressed");
+        return Err(Failure::new(ErrorCode::InvalidParams, message));
+    }
     let query: CallQuery = parse_query(&head.uri)?;
     let deadline = Instant::now() + query.parse_timeout()?;
     let options = query.parse_options(method)?;
@@ -198,10 +209,15 @@ async fn start_call(
 }
 
 fn accepts_event_stream(headers: &HeaderMap) -> bool {
-    let mut values = headers.get_all(header::ACCEPT).iter();
-    values.any(|value| {
-        value
-            .to_str()
-            .is_ok_and(|text| text.contains(EVENT_STREAM_TYPE))
-    })
+    let values = headers.get_all(header::ACCEPT).iter();
+    values
+        .filter_map(|value| value.to_str().ok())
+        .flat_map(|text| text.split(','))
+        .filter_map(|range| range.trim().parse::<mime::Mime>().ok())
+        .any(|range| {
+            let is_excluded = range
+                .get_param("q")
+                .is_some_and(|weight| weight.as_str().parse() == Ok(0.0));
+            range.essence_str() == EVENT_STREAM_TYPE && !is_excluded
+        })
 }

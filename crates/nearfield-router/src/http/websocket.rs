@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use http_body_util::{Either, Full};
+use hyper::header::SEC_WEBSOCKET_VERSION;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use nearfield_server::http::{Request, Response};
+use nearfield_server::http::{Request, Response, create_failure_response};
 use nearfield_server::{Caller, spawn_task};
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{ErrorCode, Failure, tlv};
@@ -32,24 +33,25 @@ const PIPE_BYTES: usize = 128 << 10;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) fn accept_upgrade(
-    router: Rc<Router>,
-    request: Request,
-    caller: Rc<Caller>,
-) -> Result<Response, Failure> {
-    let response =
-        create_response_with_body(&request, || Either::Left(Full::default())).map_err(|error| {
-            Failure::new(
-                ErrorCode::InvalidParams,
-                format!("invalid WebSocket handshake: {error}"),
-            )
-        })?;
+pub(super) fn accept_upgrade(router: Rc<Router>, request: Request, caller: Rc<Caller>) -> Response {
+    let response = match create_response_with_body(&request, || Either::Left(Full::default())) {
+        Ok(response) => response,
+        Err(error) => {
+            let message = format!("invalid WebSocket handshake: {error}");
+            let mut response =
+                create_failure_response(&Failure::new(ErrorCode::InvalidParams, message));
+            response
+                .headers_mut()
+                .insert(SEC_WEBSOCKET_VERSION, 13.into());
+            return response;
+        }
+    };
     spawn_task(async move {
         if let Ok(upgraded) = hyper::upgrade::on(request).await {
             serve_connection(&router, upgraded, &caller).await;
         }
     });
-    Ok(response)
+    response
 }
 
 async fn serve_connection(router: &Router, upgraded: Upgraded, caller: &Caller) {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use hyper::header::{self, HeaderValue};
-use hyper::{Method, StatusCode};
+use hyper::{Method, StatusCode, Version};
 use nearfield_config::split_address;
 use nearfield_security::Access;
 use nearfield_wire::{ErrorCode, Failure};
@@ -25,6 +25,11 @@ pub(super) fn check_origin(
     context: &NodeContext,
     request: &Request,
 ) -> Result<Option<HeaderValue>, Failure> {
+    let host_count = request.headers().get_all(header::HOST).iter().count();
+    if host_count > 1 || (host_count == 0 && request.version() == Version::HTTP_11) {
+        let message = format!("the request has {host_count} Host headers; it must have one");
+        return Err(Failure::new(ErrorCode::InvalidParams, message));
+    }
     let host = request
         .headers()
         .get(header::HOST)
@@ -72,8 +77,9 @@ fn is_own_host(context: &NodeContext, host_header: &str) -> bool {
         return true;
     }
     let host = split_address(host_header).map_or(host_header, |(host, _)| host);
-    matches!(host, "" | "localhost")
-        || host.parse::<IpAddr>().is_ok()
+    host.is_empty()
+        || host.eq_ignore_ascii_case("localhost")
+        || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         || split_address(&context.node.http_address)
             .is_some_and(|(own_host, _)| own_host.eq_ignore_ascii_case(host))
 }

@@ -263,3 +263,42 @@ fn headers_name_the_executor_the_source_and_the_stages() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn equivalent_spellings_of_a_request_work_and_other_encodings_are_named() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let call = |target, headers: &[&str], body: &[u8]| {
+        read_reply(send_call(&cluster, target, headers, body)?)
+    };
+    for header in [
+        "Host: [::1]",
+        "Host: LOCALHOST",
+        "Accept: text/event-stream;q=0, */*",
+    ] {
+        let reply = call("/test/f%61ult", &[header], b"{}")?;
+        assert_eq!(
+            reply.get_header("Nearfield-Function"),
+            Some(FAULT_FUNCTION),
+            "{header}"
+        );
+    }
+    let reply = call(FAULT_FUNCTION, &["Accept: */*, Text/Event-Stream"], b"{}")?;
+    assert!(reply.get_text().starts_with("event: result"));
+    for (headers, body, cause) in [
+        (
+            &["Host: localhost", "Host: localhost"][..],
+            &b"{}"[..],
+            "2 Host headers",
+        ),
+        (&["Content-Encoding: gzip"], b"\x1f\x8b", "gzip"),
+        (&[], b"\xff\xfe{\0}\0", "UTF-16"),
+    ] {
+        assert_failure(
+            &call(FAULT_FUNCTION, headers, body)?,
+            400,
+            "invalid-params",
+            cause,
+        );
+    }
+    Ok(())
+}
