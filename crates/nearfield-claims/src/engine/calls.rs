@@ -3,17 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_control::NodeId;
-use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
-use super::hedging::Hedge;
-use crate::database::StorageResult;
-use crate::limits::MAX_INLINE_BYTES;
 use crate::message::Message;
-use crate::operation::Goal;
-use crate::{Event, Outcome, OutcomeKind, Storage};
+use crate::operation::{Goal, Operation};
+use crate::{Notice, Outcome, OutcomeKind, Storage};
 
 impl<S: Storage> Engine<S> {
     /// Looks for a saved outcome or a running holder. It never claims.
@@ -41,7 +36,7 @@ impl<S: Storage> Engine<S> {
         self.start_operation(now, key, identity, Goal::Reset { has_cleared: false })
     }
 
-    /// Saves the outcome of the execution that [`Event::Granted`] allowed, retrying until it is
+    /// Saves the outcome of the execution that [`Granted`](crate::Event::Granted) allowed, retrying until it is
     /// saved. It expires after `retention`, if there is one.
     pub fn save_outcome(
         &mut self,
@@ -55,10 +50,76 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Records that the granted execution has used its attempt, and that its process is dead. The
-    /// operation ends with [`Event::NotFound`] once two replicas have synced that. The count of
+    /// operation ends with [`NotFound`](crate::Event::NotFound) once two replicas have synced that. The count of
     /// attempts expires after `retention`, if there is one.
     pub fn report_crash(&mut self, now: Time, key: Key, retention: Option<Duration>) {
         self.store_record(now, key, OutcomeKind::Tombstone, Bytes::new(), retention);
+    }
+
+    /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
+    /// may be cancelled only if no process is running it; it then uses no attempt.
+    pub fn cancel_operation(&mut self, now: Time, key: Key) {
+        self.process_input(now, |engine| {
+            engine.abort_operation(key);
+            Ok(())
+        });
+    }
+
+    /// Like [`cancel_operation`](Self::cancel_operation) for a granted claim whose execution has
+    /// ended, but the operations of other nodes end with [`Released`](crate::Event::Released) instead of claiming.
+    pub fn release_claim(&mut self, now: Time, key: Key, notice: Notice) {
+        let followers = self
+            .coordinator
+            .get_operation(key)
+            .map(Operation::get_followers);
+        let mut receivers = followers.unwrap_or_default().to_vec();
+        if notice != Notice::Cancelled {
+            let replicas = &self
+                .shared
+                .topology
+                .get_configuration(key.get_shard())
+                .members;
+            receivers.extend(replicas.iter().map(|replica| replica.node));
+        }
+        receivers.sort_unstable();
+        receivers.dedup();
+        for node in receivers {
+            self.shared
+                .links
+                .send(node, Message::Notice(key, notice.clone()));
+        }
+        self.cancel_operation(now, key);
+    }
+
+    /// Relays the progress of this node's execution to the nodes that are attached to it.
+    pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
+        self.coordinator
+            .relay_progress(&mut self.shared, key, fraction);
+    }
+
+    pub(super) fn abort_operation(&mut self, key: Key) {
+        if self.coordinator.cancel_operation(&mut self.shared, key) {
+            self.downloads.cancel_delivery(key);
+        }
+    }
+
+    fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {
+        // A failed engine ignores every input, cancellations included, so no key counts as busy.
+        if self.storage_error.is_none() && self.coordinator.get_operation(key).is_some() {
+            return false;
+        }
+        self.process_input(now, |engine| {
+            let local_result = engine.acceptor.read_final_result(&engine.shared, key)?;
+            engine.coordinator.start_operation(
+                &mut engine.shared,
+                key,
+                identity,
+                goal,
+                local_result,
+            );
+            Ok(())
+        });
+        true
     }
 
     fn store_record(
@@ -69,84 +130,12 @@ impl<S: Storage> Engine<S> {
         content: Bytes,
         retention: Option<Duration>,
     ) {
-        self.replica.lifetimes.now = now;
-        let stamp = self.replica.lifetimes.create_stamp(retention);
         self.process_input(now, |engine| {
-            let Some(entry) = engine.operations.get_mut(&key) else {
-                return Ok(());
-            };
-            entry.content.get_or_insert_with(|| content.clone());
-            let spare = match entry.hedge {
-                Hedge::Withheld { node, .. } if content.len() <= MAX_INLINE_BYTES => {
-                    engine.select_spare_replica(key, Some(node))
-                }
-                _ => {
-                    engine.bypass_slow_replica(key);
-                    None
-                }
-            };
-            engine.drive_hedged_operation(key, spare, |operation, context| {
-                operation.save_outcome(context, kind, &content, stamp)
-            })
+            let stamp = engine.acceptor.replica.lifetimes.create_stamp(retention);
+            engine
+                .coordinator
+                .save_outcome(&mut engine.shared, key, kind, &content, stamp);
+            Ok(())
         });
-    }
-
-    /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
-    /// may be cancelled only if no process is running it; it then uses no attempt.
-    pub fn cancel_operation(&mut self, now: Time, key: Key) {
-        self.process_input(now, |engine| engine.remove_operation(key));
-    }
-
-    pub(super) fn remove_operation(&mut self, key: Key) -> StorageResult {
-        let mut is_cancelled = true;
-        self.drive_operation(key, |operation, context| {
-            is_cancelled = operation.cancel(context)
-        })?;
-        if is_cancelled {
-            self.operations.swap_remove(&key);
-            self.cancel_delivery(key);
-            self.events.retain(|event| event.get_key() != Some(key));
-        }
-        Ok(())
-    }
-
-    /// Relays the progress of this node's execution to the nodes that are attached to it.
-    pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
-        let followers = self
-            .operations
-            .get(&key)
-            .map_or(&[][..], |entry| entry.operation.get_followers());
-        for follower in followers
-            .iter()
-            .filter(|follower| **follower != self.topology.local.node)
-        {
-            self.links
-                .send(*follower, Message::Progress { key, fraction });
-        }
-    }
-
-    pub(super) fn handle_progress(&mut self, sender: NodeId, key: Key, fraction: Option<f32>) {
-        if self
-            .operations
-            .get_mut(&key)
-            .is_some_and(|entry| entry.operation.handle_progress(sender))
-        {
-            self.events.push_back(Event::Progress { key, fraction });
-        }
-    }
-
-    /// Reports that segments of the outcome of `key` have been transferred.
-    pub(super) fn report_transfer_progress(&mut self, key: Key) {
-        if let Some(entry) = self.operations.get_mut(&key)
-            && entry.next_transfer_report <= self.now
-        {
-            entry.next_transfer_report = self.now + PROGRESS_INTERVAL;
-            entry.quorum_wait = Duration::ZERO;
-            self.events.push_back(Event::Progress {
-                key,
-                fraction: None,
-            });
-            self.report_progress(key, None);
-        }
     }
 }

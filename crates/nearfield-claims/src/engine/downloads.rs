@@ -4,20 +4,21 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nearfield_control::NodeId;
 use nearfield_wire::{Key, Time};
 
-use super::Engine;
 use super::links::Links;
-use crate::database::StorageResult;
+use super::shared::Shared;
+use crate::Storage;
+use crate::database::{Database, StorageResult};
 use crate::limits::{
     BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, MAX_REQUESTED_SEGMENTS,
     SEGMENT_WINDOW,
 };
-use crate::message::{Message, Request, SegmentMessage};
-use crate::operation::{LocatedOutcome, Operation};
+use crate::message::{Message, SegmentMessage};
+use crate::operation::LocatedOutcome;
 use crate::outcome::{OutcomeRecord, SegmentedBody};
-use crate::{Event, Outcome, Storage};
 
 /// What waits for a download.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,17 +33,17 @@ pub(super) enum Consumer {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DownloadId {
-    key: Key,
-    body: SegmentedBody,
-    is_to_disk: bool,
+    pub key: Key,
+    pub body: SegmentedBody,
+    pub is_to_disk: bool,
 }
 
 pub(super) struct Download {
-    source: NodeId,
+    pub source: NodeId,
     /// The records differ at most in their ballots.
-    consumers: BTreeMap<Consumer, Arc<OutcomeRecord>>,
+    pub consumers: BTreeMap<Consumer, Arc<OutcomeRecord>>,
     /// The content so far, unless it goes to the disk.
-    content: Vec<u8>,
+    pub content: Vec<u8>,
     /// The segments that are requested and have not arrived. All earlier ones have.
     window: Range<u32>,
     /// The store is behind, so the download takes one segment per pause. Otherwise the store would
@@ -52,9 +53,18 @@ pub(super) struct Download {
     retry_count: u32,
 }
 
-pub(super) type Downloads = BTreeMap<DownloadId, Download>;
+#[derive(Default)]
+pub(super) struct Downloads {
+    active: BTreeMap<DownloadId, Download>,
+    /// Those that have completed or failed, until the engine hands them to their consumers.
+    pub finished: Vec<(DownloadId, Download)>,
+}
 
 impl Download {
+    pub fn is_complete(&self, id: DownloadId) -> bool {
+        self.window.start == id.body.count_segments()
+    }
+
     /// Requests the segments from `start` to the end of the window.
     fn request_segments(&mut self, id: DownloadId, start: u32, links: &mut Links) {
         let window_size = if self.is_throttled { 1 } else { SEGMENT_WINDOW };
@@ -72,14 +82,17 @@ impl Download {
     }
 }
 
-impl<S: Storage> Engine<S> {
-    /// Downloads the segments of `outcome`, or joins the download that is in progress.
-    pub(super) fn start_download(
+impl Downloads {
+    /// Downloads the segments of `outcome`, or joins the download that is in progress. Returns false
+    /// if there is no memory for it now.
+    pub fn start_download(
         &mut self,
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
         key: Key,
         outcome: LocatedOutcome,
         consumer: Consumer,
-    ) -> StorageResult {
+    ) -> StorageResult<bool> {
         let body = outcome
             .record
             .get_segmented_body()
@@ -89,23 +102,23 @@ impl<S: Storage> Engine<S> {
             body,
             is_to_disk: consumer != Consumer::Operation,
         };
-        if let Some(download) = self.downloads.get_mut(&id) {
+        if let Some(download) = self.active.get_mut(&id) {
             if download.retry_count > 0 {
                 download.source = outcome.source;
             }
             download.consumers.insert(consumer, outcome.record);
-            return Ok(());
+            return Ok(true);
         }
         if id.is_to_disk {
-            self.replica.database.mark_body(key, body)?;
+            database.mark_body(key, body)?;
         } else {
             let used_bytes: usize = self
-                .downloads
+                .active
                 .values()
                 .map(|download| download.content.capacity())
                 .sum();
             if used_bytes + body.length as usize > MAX_DELIVERY_BYTES {
-                return self.drive_operation(key, Operation::back_off);
+                return Ok(false);
             }
         }
         let mut download = Download {
@@ -118,58 +131,67 @@ impl<S: Storage> Engine<S> {
             }),
             window: 0..0,
             is_throttled: false,
-            deadline: self.wakeup.schedule_retransmission(self.now),
+            deadline: shared.wakeup.schedule_retransmission(shared.now),
             retry_count: 0,
         };
-        download.request_segments(id, 0, &mut self.links);
-        self.downloads.insert(id, download);
-        Ok(())
+        download.request_segments(id, 0, &mut shared.links);
+        self.active.insert(id, download);
+        Ok(true)
     }
 
     /// Stops downloading content for the operation on `key`.
-    pub(super) fn cancel_delivery(&mut self, key: Key) {
-        self.downloads
-            .retain(|id, _| id.is_to_disk || id.key != key);
+    pub fn cancel_delivery(&mut self, key: Key) {
+        self.active.retain(|id, _| id.is_to_disk || id.key != key);
     }
 
-    pub(super) fn handle_segment_message(
+    pub fn count_downloads(&self) -> usize {
+        self.active.len()
+    }
+
+    /// Returns whether the segment has advanced a download.
+    pub fn handle_segment(
         &mut self,
-        sender: NodeId,
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
         key: Key,
         body: SegmentedBody,
-        message: SegmentMessage,
-    ) -> StorageResult {
-        let mut ids = [false, true].into_iter().map(|is_to_disk| DownloadId {
-            key,
-            body,
-            is_to_disk,
-        });
-        match message {
-            SegmentMessage::Fetch(indexes) => self.send_segments(sender, key, body, indexes),
-            SegmentMessage::Content(index, content) => {
-                ids.try_for_each(|id| self.append_segment(id, index, &content))
+        index: u32,
+        content: &[u8],
+    ) -> StorageResult<bool> {
+        list_ids(key, body)
+            .into_iter()
+            .try_fold(false, |has_advanced, id| {
+                Ok(self.append_segment(shared, database, id, index, content)? || has_advanced)
+            })
+    }
+
+    /// Fails the downloads from `sender`, which does not have `body`.
+    pub fn handle_missing_body(&mut self, sender: NodeId, key: Key, body: SegmentedBody) {
+        for id in list_ids(key, body) {
+            if self
+                .active
+                .get(&id)
+                .is_some_and(|download| download.source == sender)
+            {
+                self.finish_download(id);
             }
-            SegmentMessage::Missing => ids.try_for_each(|id| match self.downloads.get(&id) {
-                Some(download) if download.source == sender => self.finish_download(id),
-                _ => Ok(()),
-            }),
         }
     }
 
-    pub(super) fn retransmit_downloads(&mut self, node: NodeId) {
+    pub fn retransmit_downloads(&mut self, shared: &mut Shared, node: NodeId) {
         for (id, download) in self
-            .downloads
+            .active
             .iter_mut()
             .filter(|(_, download)| download.source == node)
         {
-            download.request_segments(*id, download.window.start, &mut self.links);
+            download.request_segments(*id, download.window.start, &mut shared.links);
         }
     }
 
-    pub(super) fn expire_download_timers(&mut self) -> StorageResult {
+    pub fn expire_download_timers(&mut self, shared: &mut Shared) {
         let mut failed_ids = Vec::new();
-        for (id, download) in &mut self.downloads {
-            if !self.wakeup.check_deadline(self.now, download.deadline) {
+        for (id, download) in &mut self.active {
+            if !shared.wakeup.check_deadline(shared.now, download.deadline) {
                 continue;
             }
             if download.retry_count == MAX_DOWNLOAD_RETRIES {
@@ -177,125 +199,87 @@ impl<S: Storage> Engine<S> {
             } else {
                 // A throttled download with an empty window has only paused.
                 download.retry_count += u32::from(!download.window.is_empty());
-                download.deadline = self.wakeup.schedule_retransmission(self.now);
-                download.request_segments(*id, download.window.start, &mut self.links);
+                download.deadline = shared.wakeup.schedule_retransmission(shared.now);
+                download.request_segments(*id, download.window.start, &mut shared.links);
             }
         }
         failed_ids
             .into_iter()
-            .try_for_each(|id| self.finish_download(id))
+            .for_each(|id| self.finish_download(id));
     }
 
-    fn send_segments(
+    fn append_segment(
         &mut self,
-        receiver: NodeId,
-        key: Key,
-        body: SegmentedBody,
-        indexes: Range<u32>,
-    ) -> StorageResult {
-        let own_content = self
-            .operations
-            .get(&key)
-            .and_then(|entry| entry.get_content(body));
-        for index in (indexes.start..indexes.end.min(body.count_segments()))
-            .take(MAX_REQUESTED_SEGMENTS as usize)
-        {
-            let segment = match own_content {
-                Some(content) => Some(content.slice(body.get_segment_range(index))),
-                None => self.replica.database.read_segment(key, body, index)?,
-            };
-            let Some(segment) = segment else {
-                self.links.send(
-                    receiver,
-                    Message::Segment(key, body, SegmentMessage::Missing),
-                );
-                return Ok(());
-            };
-            self.links.send(
-                receiver,
-                Message::Segment(key, body, SegmentMessage::Content(index, segment)),
-            );
-        }
-        if own_content.is_some() {
-            self.report_transfer_progress(key);
-        }
-        Ok(())
-    }
-
-    fn append_segment(&mut self, id: DownloadId, index: u32, content: &[u8]) -> StorageResult {
-        let Some(download) = self.downloads.get_mut(&id) else {
-            return Ok(());
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
+        id: DownloadId,
+        index: u32,
+        content: &[u8],
+    ) -> StorageResult<bool> {
+        let Some(download) = self.active.get_mut(&id) else {
+            return Ok(false);
         };
         if index != download.window.start || content.len() != id.body.get_segment_range(index).len()
         {
-            return Ok(());
+            return Ok(false);
         }
         if id.is_to_disk {
-            self.replica
-                .database
-                .write_segment(id.key, id.body, index, content)?;
+            database.write_segment(id.key, id.body, index, content)?;
         } else {
             download.content.extend_from_slice(content);
         }
         download.window.start += 1;
         if download.window.start >= id.body.count_segments() {
-            return self.finish_download(id);
+            self.finish_download(id);
+            return Ok(true);
         }
         download.retry_count = 0;
-        download.deadline = self.wakeup.schedule_retransmission(self.now);
-        download.is_throttled =
-            id.is_to_disk && self.replica.database.storage.is_write_backlogged();
+        download.deadline = shared.wakeup.schedule_retransmission(shared.now);
+        download.is_throttled = id.is_to_disk && database.storage.is_write_backlogged();
         if download.is_throttled {
             if download.window.is_empty() {
-                download.deadline = self.wakeup.schedule(self.now + BACKGROUND_PAUSE);
+                download.deadline = shared.wakeup.schedule(shared.now + BACKGROUND_PAUSE);
             }
         } else if download.window.len() <= SEGMENT_WINDOW as usize / 2 {
-            download.request_segments(id, download.window.end, &mut self.links);
+            download.request_segments(id, download.window.end, &mut shared.links);
         }
-        self.report_transfer_progress(id.key);
-        Ok(())
+        Ok(true)
     }
 
-    /// Hands a download to its consumers. It has failed if segments are missing.
-    fn finish_download(&mut self, id: DownloadId) -> StorageResult {
-        let Some(mut download) = self.downloads.remove(&id) else {
-            return Ok(());
-        };
-        let (key, is_complete) = (id.key, download.window.start == id.body.count_segments());
-        if id.is_to_disk {
-            for record in download.consumers.values().filter(|_| is_complete) {
-                self.replica.merge_outcome(key, record)?;
-            }
-            self.replica.database.collect_body(key, id.body)?;
-        }
-        for (consumer, record) in download.consumers {
-            match consumer {
-                Consumer::Operation if is_complete => {
-                    let outcome = Outcome::from_parts(
-                        record.header.kind,
-                        std::mem::take(&mut download.content).into(),
-                    );
-                    self.operations.swap_remove(&key);
-                    self.events.push_back(Event::Saved { key, outcome });
-                }
-                Consumer::Operation => self.drive_operation(key, Operation::back_off)?,
-                Consumer::Store { coordinator } if is_complete => {
-                    self.handle_request(
-                        coordinator,
-                        key,
-                        Request::Store {
-                            record,
-                            source: download.source,
-                        },
-                    )?;
-                }
-                // The coordinator retransmits its store for as long as it needs this replica.
-                Consumer::Store { .. } => {}
-                Consumer::CatchUp { source } => {
-                    self.handle_copied_body(source, key, is_complete)?
-                }
-            }
-        }
-        Ok(())
+    fn finish_download(&mut self, id: DownloadId) {
+        self.finished.extend(self.active.remove_entry(&id));
     }
+}
+
+fn list_ids(key: Key, body: SegmentedBody) -> [DownloadId; 2] {
+    [false, true].map(|is_to_disk| DownloadId {
+        key,
+        body,
+        is_to_disk,
+    })
+}
+
+/// Returns the messages that answer a request for the segments at `indexes`. They come from
+/// `content` if this node has it in memory, and from its disk otherwise.
+pub(super) fn read_segments(
+    database: &Database<impl Storage>,
+    content: Option<&Bytes>,
+    key: Key,
+    body: SegmentedBody,
+    indexes: Range<u32>,
+) -> StorageResult<Vec<SegmentMessage>> {
+    let mut messages = Vec::new();
+    for index in (indexes.start..indexes.end.min(body.count_segments()))
+        .take(MAX_REQUESTED_SEGMENTS as usize)
+    {
+        let segment = match content {
+            Some(content) => Some(content.slice(body.get_segment_range(index))),
+            None => database.read_segment(key, body, index)?,
+        };
+        let Some(segment) = segment else {
+            return Ok(vec![SegmentMessage::Missing]);
+        };
+        messages.push(SegmentMessage::Content(index, segment));
+    }
+    Ok(messages)
 }

@@ -1,46 +1,48 @@
-//! The engine that a compute node embeds: its inputs, its timers and the dispatch of messages.
+//! The engine that a compute node embeds.
+//!
+//! The coordinator, the acceptor, repair, downloads and upload elections each own their state. The
+//! engine routes inputs and timers to them, and their results to each other.
 
+mod acceptor;
 mod calls;
-mod catch_up;
-mod claim_messages;
+mod completions;
+mod coordinator;
+mod dispatch;
 mod downloads;
 mod gaps;
-mod hedging;
-mod latencies;
 mod links;
-mod maintenance;
 mod membership;
-mod notices;
-mod operations;
-mod reconfiguration;
+mod repair;
 mod report;
-
 mod search;
+mod shared;
 mod uploads;
 mod wakeup;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_control::{ClusterMap, CopysetId, Incarnation, NodeId};
+use nearfield_control::{ClusterMap, Incarnation};
 use nearfield_wire::{FaceId, Outbox, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub use report::{GrantReport, KeyReport, OutcomeReport, Statistics};
-
-pub use search::{Match, SearchPage};
-use wakeup::Wakeup;
-
-use crate::ballot::BallotClock;
+use self::acceptor::Acceptor;
+use self::coordinator::Coordinator;
+use self::downloads::Downloads;
+use self::gaps::Polls;
+use self::links::Links;
+use self::repair::Repair;
+pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
+pub use self::search::{Match, SearchPage};
+use self::shared::Shared;
+use self::uploads::Uploads;
+use self::wakeup::Wakeup;
 use crate::database::{Database, StorageResult};
-use crate::limits::{MAINTENANCE_INTERVAL, MAX_SYNC_DELAY, TIMER_GRANULARITY};
-use crate::message::Message;
-use crate::operation::Action;
-use crate::replica::Replica;
+use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL};
 use crate::topology::Topology;
-use crate::{Event, KeyMap, OpenError, Settings, Storage, StorageError, SyncId};
+use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
 /// The pause between two windows of segments that a node transfers to or from its own disk.
 const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
@@ -50,38 +52,14 @@ const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
 /// After any input, drain [`poll_event`](Self::poll_event). Nothing is sent until
 /// [`handle_batch_end`](Self::handle_batch_end).
 pub struct Engine<S> {
-    settings: Settings,
-    topology: Topology,
-    replica: Replica<S>,
-    links: links::Links,
-    latencies: latencies::Latencies,
-    clock: BallotClock,
-    operations: KeyMap<operations::Entry>,
-    /// The number of operations that hold a claim or may still send one.
-    claiming_count: usize,
-    claim_deadline: Time,
-    /// Reused by every operation, and empty between calls.
-    actions: Vec<Action>,
-    /// Those of claims, then those of stores.
-    hedges: [hedging::HedgeQueue; 2],
-    /// Messages that wait for a sync.
-    unsynced_messages: Vec<(SyncId, NodeId, Message)>,
-    /// When to sync the writes that nothing waits for.
-    sync_deadline: Time,
-    downloads: downloads::Downloads,
-    uploads: uploads::Uploads,
-    transient_errors: notices::TransientErrors,
-    catch_up: catch_up::CatchUp,
-    gaps: gaps::Gaps,
-    /// Since when each copyset has had no quorum of voters in the map.
-    outage_starts: BTreeMap<CopysetId, Time>,
-    steps: reconfiguration::Steps,
-    maintenance: maintenance::Maintenance,
-    events: VecDeque<Event>,
-    counters: Statistics,
-    random: SmallRng,
-    now: Time,
-    wakeup: Wakeup,
+    shared: Shared,
+    coordinator: Coordinator,
+    acceptor: Acceptor<S>,
+    repair: Repair,
+    downloads: Downloads,
+    uploads: Uploads,
+    next_maintenance: Time,
+    next_deletion: Time,
     storage_error: Option<StorageError>,
 }
 
@@ -101,32 +79,21 @@ impl<S: Storage> Engine<S> {
         // A random phase keeps the nodes of one host from polling at the same instant.
         let maintenance_time = now + MAINTENANCE_INTERVAL.mul_f64(random.random());
         let mut engine = Self {
-            settings,
-            gaps: gaps::Gaps::load(now, incarnation, &map, &database)?,
-            topology: Topology::new(incarnation, map),
-            replica: Replica::load(database)?,
-            links: links::Links::new(incarnation.node),
-            latencies: latencies::Latencies::default(),
-            clock: BallotClock::new(incarnation),
-            operations: KeyMap::default(),
-            claiming_count: 0,
-            claim_deadline: Time::ZERO,
-            actions: Vec::new(),
-            hedges: Default::default(),
-            unsynced_messages: Vec::new(),
-            sync_deadline: Time::MAX,
-            downloads: downloads::Downloads::new(),
-            uploads: uploads::Uploads::default(),
-            transient_errors: notices::TransientErrors::default(),
-            catch_up: catch_up::CatchUp::new(incarnation),
-            outage_starts: BTreeMap::new(),
-            steps: reconfiguration::Steps::default(),
-            maintenance: maintenance::Maintenance::new(maintenance_time),
-            events: VecDeque::new(),
-            counters: Statistics::default(),
-            random,
-            now,
-            wakeup: Wakeup(now),
+            coordinator: Coordinator::new(incarnation, settings, random),
+            repair: Repair::new(incarnation, Polls::load(now, incarnation, &map, &database)?),
+            acceptor: Acceptor::load(now, database)?,
+            shared: Shared {
+                now,
+                topology: Topology::new(incarnation, map),
+                links: Links::new(incarnation.node),
+                wakeup: Wakeup(now),
+                events: VecDeque::new(),
+                counters: Statistics::default(),
+            },
+            downloads: Downloads::default(),
+            uploads: Uploads::default(),
+            next_maintenance: maintenance_time,
+            next_deletion: maintenance_time,
             storage_error: None,
         };
         engine.apply_map(None)?;
@@ -135,26 +102,35 @@ impl<S: Storage> Engine<S> {
 
     /// Allows new claims before `deadline` only. It is [`Time::ZERO`] at first, and for a drain.
     pub fn set_claim_deadline(&mut self, deadline: Time) {
-        self.claim_deadline = deadline;
+        self.coordinator.claim_deadline = deadline;
+    }
+
+    /// Sets the wall clock, which only retention and the times of outcomes use. Until it is set,
+    /// nothing expires.
+    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
+        self.acceptor
+            .replica
+            .lifetimes
+            .set_unix_time(now, unix_time);
     }
 
     /// Returns whether the node holds a claim or is about to send one. The kill timer must then be
     /// armed before [`handle_batch_end`](Self::handle_batch_end).
     pub fn holds_claims(&self) -> bool {
-        self.claiming_count > 0
+        self.coordinator.holds_claims()
     }
 
     /// Handles the payload of a message on the Replica channel.
     pub fn handle_message(&mut self, now: Time, face: FaceId, payload: &[u8]) {
-        let Some(node) = self.links.record_arrival(face) else {
+        let Some(node) = self.shared.links.record_arrival(face) else {
             return;
         };
         let Ok((generation, message)) = decode_message(payload) else {
-            self.counters.malformed_messages += 1;
+            self.shared.counters.malformed_messages += 1;
             return;
         };
         let sender = Incarnation::new(node, generation);
-        if !self.topology.is_dead(sender) {
+        if !self.shared.topology.is_dead(sender) {
             self.process_input(now, |engine| engine.dispatch_message(sender, message));
         }
     }
@@ -162,64 +138,50 @@ impl<S: Storage> Engine<S> {
     /// Reports that the sync `id`, and so every earlier one, has completed.
     pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
         self.process_input(now, |engine| {
-            engine.replica.database.complete_sync(id);
-            for (_, node, message) in engine
-                .unsynced_messages
-                .extract_if(.., |(sync, ..)| *sync <= id)
-            {
-                engine.links.send(node, message);
-            }
-            engine.advance_steps()
+            engine
+                .acceptor
+                .handle_sync_completed(&mut engine.shared, id);
+            engine.run_repair(|repair, context| repair.advance_steps(context))
         });
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        if now < self.wakeup.0 {
+        if now < self.shared.wakeup.0 {
             return;
         }
-        self.wakeup = Wakeup(Time::MAX);
+        self.shared.wakeup = Wakeup(Time::MAX);
         self.process_input(now, |engine| {
-            engine.links.release_bulk_loopback();
-            if engine.wakeup.check_deadline(now, engine.sync_deadline) {
-                engine.replica.database.schedule_sync();
-            }
+            engine.shared.links.release_bulk_loopback();
+            engine.acceptor.handle_timeout(&mut engine.shared);
             // Maintenance drives operations, which would reschedule their expired deadlines.
-            engine.expire_operation_timers()?;
+            engine.coordinator.handle_timeout(&mut engine.shared);
             engine.run_maintenance()?;
-            engine.expire_download_timers()?;
-            engine.expire_upload_timers();
-            engine
-                .gaps
-                .permits
-                .end_unneeded_permits(now, &engine.topology, &mut engine.links);
-            engine.gaps.permits.schedule_check(now, &mut engine.wakeup);
-            engine.advance_pulls();
-            engine.advance_steps()
+            engine.downloads.expire_download_timers(&mut engine.shared);
+            engine.uploads.expire_upload_timers(&mut engine.shared);
+            engine.run_repair(|repair, context| {
+                repair.advance_pulls(context);
+                repair.advance_steps(context)
+            })
         });
     }
 
     /// Writes the log, then sends the messages of the batch.
     pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.process_input(now, |engine| {
-            engine.send_overdue_requests();
-            engine.replica.database.flush()?;
-            engine.sync_deadline = if engine.replica.database.has_uncovered_writes {
-                let deadline = (now + MAX_SYNC_DELAY).round_up(TIMER_GRANULARITY);
-                engine.wakeup.schedule(engine.sync_deadline.min(deadline))
-            } else {
-                Time::MAX
-            };
-            engine.counters.messages_sent += engine.links.flush(&engine.topology, out);
+            engine.coordinator.send_overdue_requests(&mut engine.shared);
+            engine.acceptor.flush_writes(&mut engine.shared)?;
+            engine.shared.counters.messages_sent +=
+                engine.shared.links.flush(&engine.shared.topology, out);
             Ok(())
         });
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.wakeup.0
+        self.shared.wakeup.0
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.shared.events.pop_front()
     }
 
     /// Returns the failure that has stopped the engine. The process must then exit.
@@ -228,69 +190,78 @@ impl<S: Storage> Engine<S> {
     }
 
     pub fn get_storage(&self) -> &S {
-        &self.replica.database.storage
+        &self.acceptor.replica.database.storage
     }
 
     pub fn get_storage_mut(&mut self) -> &mut S {
-        &mut self.replica.database.storage
+        &mut self.acceptor.replica.database.storage
     }
 
     pub fn into_storage(self) -> S {
-        self.replica.database.storage
+        self.acceptor.replica.database.storage
     }
 
-    /// Runs `handle` and the messages that it makes this node send to itself.
+    /// Runs `handle` and all that follows from it on this node.
     fn process_input(&mut self, now: Time, handle: impl FnOnce(&mut Self) -> StorageResult) {
         if self.storage_error.is_some() {
             return;
         }
-
-        (self.now, self.replica.lifetimes.now) = (now, now);
-        let mut result = handle(self);
-        while result.is_ok()
-            && let Some(message) = self.links.pop_loopback()
-        {
-            result = self.dispatch_message(self.topology.local, message);
+        (self.shared.now, self.acceptor.replica.lifetimes.now) = (now, now);
+        self.storage_error = handle(self).and_then(|()| self.drain_local_work()).err();
+        if self.shared.links.has_bulk_loopback() {
+            self.shared.wakeup.schedule(now + BULK_LOOPBACK_PAUSE);
         }
-        if self.links.has_bulk_loopback() {
-            self.wakeup.schedule(now + BULK_LOOPBACK_PAUSE);
-        }
-        self.storage_error = result.err();
     }
 
-    fn dispatch_message(&mut self, sender: Incarnation, message: Message) -> StorageResult {
-        match message {
-            Message::Claim(key, message) => self.handle_claim_message(sender, key, message),
-            Message::ThirdCopy(key, request) => {
-                self.replica
-                    .store_third_copy(&mut self.topology, key, &request)
-            }
-            Message::Progress { key, fraction } => {
-                self.handle_progress(sender.node, key, fraction);
-                Ok(())
-            }
-            Message::Segment(key, body, message) => {
-                self.handle_segment_message(sender.node, key, body, message)
-            }
-            Message::CatchUp(id, message) => self.handle_catch_up_message(sender, id, message),
-            Message::Step(step, message) => self.handle_step_message(sender, step, message),
-            Message::Gap(gap, number, message) => {
-                self.handle_gap_message(sender.node, gap, number, message)
-            }
-            Message::Notice(key, notice) => self.handle_notice(key, notice),
-            Message::Upload(key, message) => {
-                self.handle_upload_message(sender.node, key, message);
-                Ok(())
+    fn drain_local_work(&mut self) -> StorageResult {
+        loop {
+            if let Some((key, conclusion)) = self.coordinator.conclusions.pop_front() {
+                self.handle_conclusion(key, conclusion)?;
+            } else if let Some((id, download)) = self.downloads.finished.pop() {
+                self.handle_finished_download(id, download)?;
+            } else if let Some(message) = self.shared.links.pop_loopback() {
+                self.dispatch_message(self.shared.topology.local, message)?;
+            } else {
+                return Ok(());
             }
         }
     }
 
-    fn send_after_sync(&mut self, sync: SyncId, node: NodeId, message: Message) {
-        if self.replica.database.is_synced(sync) {
-            self.links.send(node, message);
-        } else {
-            self.replica.database.require_sync(sync);
-            self.unsynced_messages.push((sync, node, message));
+    fn run_repair<T>(&mut self, run: impl FnOnce(&mut Repair, &mut repair::Context<S>) -> T) -> T {
+        let mut context = repair::Context {
+            shared: &mut self.shared,
+            replica: &mut self.acceptor.replica,
+            downloads: &mut self.downloads,
+            coordinator: &self.coordinator,
+        };
+        run(&mut self.repair, &mut context)
+    }
+
+    fn run_maintenance(&mut self) -> StorageResult {
+        let (now, shared) = (self.shared.now, &mut self.shared);
+        if shared.wakeup.check_deadline(now, self.next_maintenance) {
+            self.next_maintenance = shared.wakeup.schedule(now + MAINTENANCE_INTERVAL);
+            shared.links.close_silent_faces();
+            self.repair.request_polls();
+            self.uploads.maintain_upload_announcements(shared);
+            self.coordinator
+                .drive_all_operations(shared, |operation, context| {
+                    operation.repeat_held_claim(context)
+                });
+            self.acceptor.run_maintenance(shared);
         }
+        if shared.wakeup.check_deadline(now, self.next_deletion) {
+            let has_more = self
+                .run_repair(|repair, context| repair.remove_unused_shards(context))?
+                | self.acceptor.replica.expire_outcomes()?
+                | self.acceptor.replica.sweep_outcomes()?;
+            let next_deletion = if has_more {
+                now + BACKGROUND_PAUSE
+            } else {
+                self.next_maintenance
+            };
+            self.next_deletion = self.shared.wakeup.schedule(next_deletion);
+        }
+        Ok(())
     }
 }

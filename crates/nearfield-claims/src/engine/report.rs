@@ -64,12 +64,12 @@ pub struct OutcomeReport {
 impl<S: Storage> Engine<S> {
     /// Returns whether this node's disk has an outcome for `key`, which is then likely to be saved.
     pub fn has_local_outcome(&self, key: Key) -> bool {
-        matches!(self.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
+        matches!(self.acceptor.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
     }
 
     /// Returns the version of the map whose deletions and retentions this node applies.
     pub fn get_map_version(&self) -> u64 {
-        self.topology.map.get_version()
+        self.shared.topology.map.get_version()
     }
 
     /// Returns whether this node votes on every shard that the map assigns to it.
@@ -79,37 +79,39 @@ impl<S: Storage> Engine<S> {
 
     /// Takes time in proportion to the copysets and the claim records.
     pub fn get_statistics(&self) -> Statistics {
-        let map = &self.topology.map;
+        let map = &self.shared.topology.map;
         let all_shards = 0..SHARD_COUNT as Shard;
-        let iter_records = || self.replica.iter_records(&all_shards);
+        let iter_records = || self.acceptor.replica.iter_records(&all_shards);
         Statistics {
-            operations: self.operations.len(),
-            downloads: self.downloads.len(),
+            operations: self.coordinator.count_operations(),
+            downloads: self.downloads.count_downloads(),
             upload_entries: self.uploads.count_entries(),
             live_grants: iter_records()
                 .filter(|(_, record)| record.iter_live_grants(map).next().is_some())
                 .count(),
             claim_records: iter_records().count(),
-            replica_shards: map.count_shards(|copyset| copyset.has_member(self.topology.local)),
+            replica_shards: map
+                .count_shards(|copyset| copyset.has_member(self.shared.topology.local)),
             joining_shards: self.count_joining_shards(),
-            is_disk_full: self.replica.database.is_full(),
-            ..self.counters
+            is_disk_full: self.acceptor.replica.database.is_full(),
+            ..self.shared.counters
         }
     }
 
     /// Reads the local state of `key`. It changes nothing and contacts no other node.
     pub fn inspect_key(&self, key: Key) -> Result<KeyReport, StorageError> {
         let shard = key.get_shard();
-        let record = self.replica.get_record(key);
+        let record = self.acceptor.replica.get_record(key);
         let grants = record
             .iter()
             .flat_map(|record| record.iter_grants())
             .map(|grant| GrantReport {
                 holder: grant.ballot.owner,
-                is_holder_dead: self.topology.map.is_dead(grant.ballot.owner),
+                is_holder_dead: self.shared.topology.map.is_dead(grant.ballot.owner),
                 attempt: grant.attempt,
             });
         let outcome = self
+            .acceptor
             .replica
             .read_live_outcome(key)?
             .map(|outcome| OutcomeReport {
@@ -125,9 +127,14 @@ impl<S: Storage> Engine<S> {
                 },
             });
         Ok(KeyReport {
-            replicas: self.topology.get_configuration(shard).members.clone(),
-            is_replica: self.topology.is_replica(shard),
-            is_in_doubt: self.topology.has_missing_disks(shard)
+            replicas: self
+                .shared
+                .topology
+                .get_configuration(shard)
+                .members
+                .clone(),
+            is_replica: self.shared.topology.is_replica(shard),
+            is_in_doubt: self.shared.topology.has_missing_disks(shard)
                 && record.is_some_and(|record| record.is_in_doubt()),
             grants: grants.collect(),
             outcome,
@@ -135,8 +142,8 @@ impl<S: Storage> Engine<S> {
     }
 
     fn count_joining_shards(&self) -> usize {
-        let local = self.topology.local;
-        self.topology.map.count_shards(|copyset| {
+        let local = self.shared.topology.local;
+        self.shared.topology.map.count_shards(|copyset| {
             !copyset.has_member(local)
                 && copyset
                     .get_target_members()

@@ -40,10 +40,10 @@ impl<S: Storage> Engine<S> {
         selector: &Selector,
         start: Option<Key>,
     ) -> Result<SearchPage, StorageError> {
-        if !self.replica.has_failure_index()? {
+        if !self.acceptor.replica.has_failure_index()? {
             return self.scan_outcomes(selector, start, |record| record.header.is_failure());
         }
-        let database = &self.replica.database;
+        let database = &self.acceptor.replica.database;
         let entries = database.list_failures(start.unwrap_or(get_first_key(0)), SCAN_BATCH_SIZE)?;
         let mut page = SearchPage {
             matches: Vec::new(),
@@ -79,10 +79,11 @@ impl<S: Storage> Engine<S> {
     ) -> Result<SearchPage, StorageError> {
         let shards = selector.get_shards();
         let start = start.unwrap_or(get_first_key(shards.start));
-        let records = self
-            .replica
-            .database
-            .read_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
+        let records =
+            self.acceptor
+                .replica
+                .database
+                .read_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
         let next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));
@@ -97,10 +98,10 @@ impl<S: Storage> Engine<S> {
     }
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
-        let (topology, saved_at) = (&self.topology, record.header.stamp.saved_at);
+        let (topology, saved_at) = (&self.shared.topology, record.header.stamp.saved_at);
         if !selector.matches(record.identity.as_ref(), saved_at)
             || !topology.is_replica(key.get_shard())
-            || self.replica.lifetimes.has_ended(&record)
+            || self.acceptor.replica.lifetimes.has_ended(&record)
         {
             return None;
         }

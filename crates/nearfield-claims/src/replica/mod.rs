@@ -152,8 +152,7 @@ impl<S: Storage> Replica<S> {
             {
                 Arc::make_mut(outcome).header.is_committed = true;
             }
-        })?;
-        Ok(())
+        })
     }
 
     /// Marks every unfinished claim in `shards` as possibly saved on lost disks.

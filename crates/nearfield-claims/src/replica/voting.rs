@@ -23,17 +23,6 @@ struct Conditions<'a> {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Handles a store that nobody waits for. It reaches the log with the next write or sync.
-    pub fn store_third_copy(
-        &mut self,
-        topology: &mut Topology,
-        key: Key,
-        request: &Request,
-    ) -> StorageResult {
-        self.handle_request(topology, key, request)?;
-        Ok(())
-    }
-
     /// Returns the reply to `request`, and the sync that must complete before it is sent.
     /// Returns `None` for a store whose segments must be downloaded first.
     pub fn handle_request(
@@ -172,6 +161,13 @@ impl Entry {
                         .outcome
                         .as_ref()
                         .is_some_and(|stored| stored.body == record.body);
+                // An outcome that has ended would be deleted again after each download.
+                if conditions.expiries.lifetimes.has_ended(record)
+                    && !has_content
+                    && !is_below_promise
+                {
+                    return Some(Vote::Accepted);
+                }
                 if !has_content && ballot > self.get_outcome_ballot() {
                     return None;
                 }

@@ -11,7 +11,7 @@ use nearfield_wire::{Shard, Time};
 
 use super::observers::Observers;
 use super::polls::Polls;
-use crate::engine::catch_up::covers_range;
+use crate::engine::repair::covers_range;
 use crate::limits::GAP_REPORT_VALIDITY;
 use crate::message::GapHistory;
 use crate::rule::Rule;

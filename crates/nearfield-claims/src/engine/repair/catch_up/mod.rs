@@ -13,10 +13,10 @@ use hashbrown::HashSet;
 use nearfield_control::{Incarnation, NodeId};
 use nearfield_wire::{Key, Shard, Time};
 
-pub(super) use source::covers_range;
+pub(in crate::engine) use source::covers_range;
 use source::{Cursors, Source};
 
-use super::Engine;
+use super::{Context, Repair};
 use crate::database::{MetadataTag, StorageResult};
 use crate::limits::{FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL};
 use crate::message::{CatchUpMessage, ListRequest, Listing, Message, ShardSet};
@@ -91,7 +91,7 @@ impl CatchUp {
             .filter(|source| source.incarnation == incarnation)
     }
 
-    /// Makes the next [`Engine::advance_pulls`] poll the change logs of the selected peers.
+    /// Makes the next [`Repair::advance_pulls`] poll the change logs of the selected peers.
     pub fn request_polls(&mut self, is_selected: impl Fn(NodeId) -> bool) {
         for (node, peer) in &mut self.peers {
             peer.is_poll_due |= is_selected(*node);
@@ -113,10 +113,10 @@ fn encode_cursors_key(node: NodeId) -> [u8; 3] {
     [MetadataTag::Cursors as u8, high, low]
 }
 
-impl<S: Storage> Engine<S> {
+impl Repair {
     /// Derives from the map which shards to copy from which peers.
-    pub(super) fn update_sources(&mut self) -> StorageResult {
-        let (map, local) = (&self.topology.map, self.topology.local);
+    pub(super) fn update_sources(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
+        let (map, local) = (&context.shared.topology.map, context.shared.topology.local);
         let mut shared_shards = BTreeMap::<Incarnation, ShardSet>::new();
         for copyset in map
             .get_copysets()
@@ -151,10 +151,13 @@ impl<S: Storage> Engine<S> {
             let mut peer = match self.catch_up.peers.remove(&incarnation.node) {
                 Some(peer) => peer,
                 None => Peer {
-                    source: Source::new(incarnation, self.read_cursors(incarnation.node)?),
+                    source: Source::new(
+                        incarnation,
+                        Self::read_cursors(context, incarnation.node)?,
+                    ),
                     pulls: [None, None],
                     is_poll_due: false,
-                    next_scan_time: self.now,
+                    next_scan_time: context.shared.now,
                 },
             };
             if peer.source.set_shards(shards) {
@@ -167,15 +170,19 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Forgets how much of `shards` was copied. It must precede the deletion of their outcomes.
-    pub(super) fn discard_cursors(&mut self, shards: &Range<Shard>) -> StorageResult {
+    pub(super) fn discard_cursors(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        shards: &Range<Shard>,
+    ) -> StorageResult {
         for peer in self.catch_up.peers.values_mut() {
             peer.source.discard_cursors(shards.clone());
         }
-        for node in Arc::clone(&self.topology.map).get_nodes() {
-            let mut cursors = self.read_cursors(node.id)?;
+        for node in Arc::clone(&context.shared.topology.map).get_nodes() {
+            let mut cursors = Self::read_cursors(context, node.id)?;
             if cursors.overlaps(shards) {
                 cursors.remove(shards.clone());
-                self.replica.database.write(
+                context.replica.database.write(
                     Table::Metadata,
                     &encode_cursors_key(node.id),
                     &cursors,
@@ -186,9 +193,9 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Starts the pulls that are due, and sends or repeats their requests.
-    pub(super) fn advance_pulls(&mut self) {
+    pub fn advance_pulls(&mut self, context: &mut Context<impl Storage>) {
         let catch_up = &mut self.catch_up;
-        if !self.replica.database.is_full() {
+        if !context.replica.database.is_full() {
             catch_up.full_disk_bytes = 0;
         } else if catch_up.full_disk_bytes > FULL_DISK_COPY_BYTES {
             return;
@@ -198,7 +205,7 @@ impl<S: Storage> Engine<S> {
         for (_, peer) in catch_up
             .peers
             .iter()
-            .filter(|(node, _)| !self.links.is_suspected(**node))
+            .filter(|(node, _)| !context.shared.links.is_suspected(**node))
         {
             scanned_shards.extend(peer.source.get_scanned_shards());
             let sent_pulls = peer
@@ -215,24 +222,27 @@ impl<S: Storage> Engine<S> {
                 peer.pulls[CHANGES] = peer
                     .source
                     .create_changes_request()
-                    .map(|request| Pull::new(request, self.now, self.now));
+                    .map(|request| Pull::new(request, context.shared.now, context.shared.now));
             }
             if peer.pulls[SCAN].is_none() {
                 let request = peer.source.create_scan_request(&scanned_shards);
-                peer.pulls[SCAN] =
-                    request.map(|request| Pull::new(request, self.now, peer.next_scan_time));
+                peer.pulls[SCAN] = request
+                    .map(|request| Pull::new(request, context.shared.now, peer.next_scan_time));
                 scanned_shards.extend(peer.source.get_scanned_shards());
             }
             for pull in peer.pulls.iter_mut().flatten() {
                 if !pull.downloading_keys.is_empty()
-                    || !self.wakeup.check_deadline(self.now, pull.send_time)
+                    || !context
+                        .shared
+                        .wakeup
+                        .check_deadline(context.shared.now, pull.send_time)
                 {
                     continue;
                 }
                 if pull.message_id.is_some() {
-                    self.links.suspect_node(self.now, *node);
+                    context.shared.links.suspect_node(context.shared.now, *node);
                 } else {
-                    let recent_writes = &self.replica.database.recent_writes;
+                    let recent_writes = &context.replica.database.recent_writes;
                     pull.missing_entries
                         .retain(|(key, ballot)| !recent_writes.contains(*key, *ballot));
                     if pull
@@ -249,29 +259,35 @@ impl<S: Storage> Engine<S> {
                     None => CatchUpMessage::List(pull.request.clone()),
                     Some(_) => CatchUpMessage::Fetch(pull.iter_missing_keys().collect()),
                 };
-                self.links.send(*node, Message::CatchUp(id, message));
+                context
+                    .shared
+                    .links
+                    .send(*node, Message::CatchUp(id, message));
                 // Only a reconfiguration is urgent enough for a wake-up of its own.
                 let interval = if self.steps.is_empty() {
                     MAINTENANCE_INTERVAL
                 } else {
                     RETRANSMIT_INTERVAL
                 };
-                pull.send_time = self.wakeup.schedule(self.now + interval);
+                pull.send_time = context
+                    .shared
+                    .wakeup
+                    .schedule(context.shared.now + interval);
             }
         }
     }
 
-    pub(super) fn retransmit_pulls(&mut self, node: NodeId) {
+    pub(super) fn retransmit_pulls(&mut self, context: &mut Context<impl Storage>, node: NodeId) {
         if let Some(peer) = self.catch_up.peers.get_mut(&node) {
             for pull in peer.pulls.iter_mut().flatten() {
-                (pull.message_id, pull.send_time) = (None, self.now);
+                (pull.message_id, pull.send_time) = (None, context.shared.now);
             }
-            self.advance_pulls();
+            self.advance_pulls(context);
         }
     }
 
-    fn read_cursors(&self, node: NodeId) -> StorageResult<Cursors> {
-        Ok(self
+    fn read_cursors(context: &Context<impl Storage>, node: NodeId) -> StorageResult<Cursors> {
+        Ok(context
             .replica
             .database
             .read(Table::Metadata, &encode_cursors_key(node))?

@@ -3,45 +3,15 @@
 use nearfield_control::{Incarnation, NodeId, Step, StepKind};
 
 use super::{Work, find_reconfiguration};
+use crate::Storage;
 use crate::database::StorageResult;
+use crate::engine::repair::{Context, Repair};
 use crate::message::{Message, StepMessage};
-use crate::{Engine, Storage};
 
-impl<S: Storage> Engine<S> {
-    pub(in crate::engine) fn handle_step_message(
+impl Repair {
+    pub fn handle_step_reply(
         &mut self,
-        sender: Incarnation,
-        step: Step,
-        message: StepMessage,
-    ) -> StorageResult {
-        match message {
-            StepMessage::FetchSnapshot => self.send_snapshot(sender.node, step),
-            StepMessage::Reassert(claims) => {
-                for (key, claim) in claims {
-                    self.replica
-                        .update_record(key, |record| record.reassert_claim(claim, step.number))?;
-                }
-                let sync = self.replica.database.schedule_sync();
-                self.send_after_sync(
-                    sync,
-                    sender.node,
-                    Message::Step(step, StepMessage::Reasserted),
-                );
-            }
-            StepMessage::QueryGaps(member, shards) => {
-                let history = self.gaps.reports.get_history(self.now, member, &shards);
-                self.links.send(
-                    sender.node,
-                    Message::Step(step, StepMessage::GapHistory(history)),
-                );
-            }
-            reply => self.handle_step_reply(sender, step, reply)?,
-        }
-        Ok(())
-    }
-
-    fn handle_step_reply(
-        &mut self,
+        context: &mut Context<impl Storage>,
         sender: Incarnation,
         step: Step,
         reply: StepMessage,
@@ -56,34 +26,39 @@ impl<S: Storage> Engine<S> {
         };
         match (&mut task.work, reply) {
             (Work::Copy(Some(check)), StepMessage::GapHistory(history)) => {
-                check.record_history(self.now, &self.gaps.polls, sender, history)
+                check.record_history(context.shared.now, &self.polls, sender, history)
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
             (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
-                self.replica.merge_records(&records)?;
+                context.replica.merge_records(&records)?;
                 positions.insert(sender, position);
                 self.catch_up.request_polls(|node| node == sender.node);
             }
             _ => {
-                self.counters.malformed_messages += 1;
+                context.shared.counters.malformed_messages += 1;
                 return Ok(());
             }
         }
         task.awaited_peers.remove(&sender);
-        self.advance_pulls();
-        self.advance_steps()
+        self.advance_pulls(context);
+        self.advance_steps(context)
     }
 
-    pub(super) fn send_snapshot(&mut self, receiver: NodeId, step: Step) {
-        let map = &self.topology.map;
+    pub fn send_snapshot(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        receiver: NodeId,
+        step: Step,
+    ) {
+        let map = &context.shared.topology.map;
         if let Some((copyset, _)) = find_reconfiguration(map, step) {
-            let records = self
+            let records = context
                 .replica
                 .iter_records(&copyset.shards)
                 .map(|(key, record)| (key, record.clone()))
                 .collect();
-            let position = self.replica.database.get_log_end();
-            self.links.send(
+            let position = context.replica.database.get_log_end();
+            context.shared.links.send(
                 receiver,
                 Message::Step(step, StepMessage::Snapshot { records, position }),
             );

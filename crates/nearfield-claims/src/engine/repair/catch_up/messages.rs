@@ -8,25 +8,27 @@ use nearfield_wire::Key;
 use super::{CHANGES, Pull, SCAN, encode_cursors_key};
 use crate::database::StorageResult;
 use crate::engine::downloads::Consumer;
+use crate::engine::repair::{Context, Repair};
 use crate::limits::{BACKGROUND_PAUSE, FETCH_BYTES, LISTING_SIZE, MAINTENANCE_INTERVAL};
 use crate::message::{CatchUpMessage, ListRequest, Message};
 use crate::operation::LocatedOutcome;
 use crate::outcome::OutcomeRecord;
-use crate::{Engine, Storage, Table};
+use crate::{Storage, Table};
 
-impl<S: Storage> Engine<S> {
-    pub(in crate::engine) fn handle_catch_up_message(
+impl Repair {
+    pub fn handle_catch_up_message(
         &mut self,
+        context: &mut Context<impl Storage>,
         sender: Incarnation,
         id: u64,
         message: CatchUpMessage,
     ) -> StorageResult {
         let reply = match message {
-            CatchUpMessage::List(request) => self.create_listing(request)?,
+            CatchUpMessage::List(request) => Self::create_listing(context, request)?,
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
                 for key in keys {
-                    let record = self.replica.database.read_outcome(key)?;
+                    let record = context.replica.database.read_outcome(key)?;
                     size += record.as_ref().map_or(0, OutcomeRecord::estimate_size);
                     records.push(record);
                     if size >= FETCH_BYTES {
@@ -35,15 +37,19 @@ impl<S: Storage> Engine<S> {
                 }
                 CatchUpMessage::Outcomes(records)
             }
-            reply => return self.handle_pull_reply(sender, id, reply),
+            reply => return self.handle_pull_reply(context, sender, id, reply),
         };
-        self.links.send(sender.node, Message::CatchUp(id, reply));
+        context
+            .shared
+            .links
+            .send(sender.node, Message::CatchUp(id, reply));
         Ok(())
     }
 
     /// Continues the pulls that waited for the segments of `key`. After a failure they start over.
-    pub(in crate::engine) fn handle_copied_body(
+    pub fn handle_copied_body(
         &mut self,
+        context: &mut Context<impl Storage>,
         node: NodeId,
         key: Key,
         is_complete: bool,
@@ -54,14 +60,17 @@ impl<S: Storage> Engine<S> {
         {
             pull.downloading_keys.remove(&key);
             if is_complete {
-                self.continue_pull(node, pull)?;
+                self.continue_pull(context, node, pull)?;
             }
         }
         Ok(())
     }
 
-    fn create_listing(&self, request: ListRequest) -> StorageResult<CatchUpMessage> {
-        let database = &self.replica.database;
+    fn create_listing(
+        context: &Context<impl Storage>,
+        request: ListRequest,
+    ) -> StorageResult<CatchUpMessage> {
+        let database = &context.replica.database;
         let (listing, shards, cursor) = match request {
             ListRequest::Changes { shards, position } => {
                 let Some(listing) = database.list_changes(&shards, position)? else {
@@ -78,19 +87,20 @@ impl<S: Storage> Engine<S> {
                 (listing, vec![listed_shards], None)
             }
         };
-        let records = self
+        let records = context
             .replica
             .iter_tracked_claims(cursor)
             .filter(|(key, _)| shards.iter().any(|range| range.contains(&key.get_shard())));
         Ok(CatchUpMessage::Listing {
             listing,
-            map_version: self.topology.map.get_version(),
+            map_version: context.shared.topology.map.get_version(),
             records: records.map(|(key, record)| (key, record.clone())).collect(),
         })
     }
 
     fn handle_pull_reply(
         &mut self,
+        context: &mut Context<impl Storage>,
         sender: Incarnation,
         id: u64,
         reply: CatchUpMessage,
@@ -112,11 +122,15 @@ impl<S: Storage> Engine<S> {
                 },
                 _,
             ) => {
-                self.replica.merge_records(&records)?;
-                pull.is_peer_map_current = map_version >= self.gaps.polls.last_join.1;
+                context.replica.merge_records(&records)?;
+                pull.is_peer_map_current = map_version >= self.polls.last_join.1;
                 for (key, ballot) in &listing.entries {
-                    if !self.replica.database.recent_writes.contains(*key, *ballot)
-                        && self
+                    if !context
+                        .replica
+                        .database
+                        .recent_writes
+                        .contains(*key, *ballot)
+                        && context
                             .replica
                             .database
                             .read_outcome_header(*key)?
@@ -135,7 +149,7 @@ impl<S: Storage> Engine<S> {
                     .zip(records)
                     .filter_map(|((key, _), record)| Some((key, record?)))
                 {
-                    if self.copy_outcome(sender.node, key, Arc::new(record))? {
+                    if self.copy_outcome(context, sender.node, key, Arc::new(record))? {
                         pull.downloading_keys.insert(key);
                     }
                 }
@@ -147,39 +161,47 @@ impl<S: Storage> Engine<S> {
                         .for_each(|range| peer.source.discard_cursors(range.clone()));
                 }
             }
-            _ => self.counters.malformed_messages += 1,
+            _ => context.shared.counters.malformed_messages += 1,
         }
-        self.continue_pull(sender.node, pull)
+        self.continue_pull(context, sender.node, pull)
     }
 
     /// Stores a fetched outcome, and returns whether that waits for a download of its segments.
     fn copy_outcome(
         &mut self,
+        context: &mut Context<impl Storage>,
         source: NodeId,
         key: Key,
         record: Arc<OutcomeRecord>,
     ) -> StorageResult<bool> {
-        if self.replica.lifetimes.has_ended(&record) {
+        if context.replica.lifetimes.has_ended(&record) {
             return Ok(false);
         }
-        self.counters.outcomes_copied += 1;
+        context.shared.counters.outcomes_copied += 1;
         self.catch_up.full_disk_bytes += record.estimate_size();
         if let Some(body) = record.get_segmented_body()
-            && !self.replica.database.has_body(key, body)?
+            && !context.replica.database.has_body(key, body)?
         {
-            self.start_download(
+            context.downloads.start_download(
+                context.shared,
+                &mut context.replica.database,
                 key,
                 LocatedOutcome { record, source },
                 Consumer::CatchUp { source },
             )?;
             return Ok(true);
         }
-        self.replica.merge_outcome(key, &record)?;
+        context.replica.merge_outcome(key, &record)?;
         Ok(false)
     }
 
     /// Puts `pull` back if it has outcomes left to copy, and advances the cursors otherwise.
-    fn continue_pull(&mut self, node: NodeId, pull: Pull) -> StorageResult {
+    fn continue_pull(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        node: NodeId,
+        pull: Pull,
+    ) -> StorageResult {
         let Some(peer) = self.catch_up.peers.get_mut(&node) else {
             return Ok(());
         };
@@ -191,14 +213,14 @@ impl<S: Storage> Engine<S> {
         if !pull.missing_entries.is_empty() || !pull.downloading_keys.is_empty() {
             peer.pulls[index] = Some(Pull {
                 message_id: None,
-                send_time: self.now,
+                send_time: context.shared.now,
                 ..pull
             });
         } else if let Some(listing) = &pull.listing {
             let previous_cursors = peer.source.cursors.clone();
             peer.source.complete_listing(&pull.request, listing);
             if peer.source.cursors != previous_cursors {
-                self.replica.database.write(
+                context.replica.database.write(
                     Table::Metadata,
                     &encode_cursors_key(node),
                     &peer.source.cursors,
@@ -206,26 +228,33 @@ impl<S: Storage> Engine<S> {
             }
             match (&pull.request, listing.is_complete) {
                 (ListRequest::Changes { shards, .. }, true)
-                    if pull.is_peer_map_current
-                        && pull.start_time >= self.gaps.polls.last_join.0 =>
+                    if pull.is_peer_map_current && pull.start_time >= self.polls.last_join.0 =>
                 {
                     let source = peer.source.incarnation;
-                    self.record_poll(source, shards, pull.start_time)?;
+                    let map = &context.shared.topology.map;
+                    self.polls.record_poll(map, source, shards, pull.start_time);
+                    self.polls
+                        .store_polled_shards(map, &mut context.replica.database)?;
                 }
                 // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
                 (ListRequest::Changes { .. }, true)
-                    if self.now < self.gaps.polls.last_join.0 + MAINTENANCE_INTERVAL =>
+                    if context.shared.now < self.polls.last_join.0 + MAINTENANCE_INTERVAL =>
                 {
                     let request = peer.source.create_changes_request();
-                    peer.pulls[CHANGES] = request
-                        .map(|request| Pull::new(request, self.now, self.now + BACKGROUND_PAUSE));
+                    peer.pulls[CHANGES] = request.map(|request| {
+                        Pull::new(
+                            request,
+                            context.shared.now,
+                            context.shared.now + BACKGROUND_PAUSE,
+                        )
+                    });
                 }
                 (ListRequest::Changes { .. }, false) => peer.is_poll_due = true,
                 (_, true) => {}
-                (_, false) => peer.next_scan_time = self.now + BACKGROUND_PAUSE,
+                (_, false) => peer.next_scan_time = context.shared.now + BACKGROUND_PAUSE,
             }
         }
-        self.advance_pulls();
-        self.advance_steps()
+        self.advance_pulls(context);
+        self.advance_steps(context)
     }
 }

@@ -11,8 +11,8 @@ use nearfield_control::{NodeId, REPLICA_COUNT};
 use nearfield_wire::{Key, Time};
 use rand::seq::IteratorRandom;
 
-use super::Engine;
-use crate::Storage;
+use super::Coordinator;
+use crate::engine::shared::Shared;
 use crate::limits::TIMER_GRANULARITY;
 use crate::message::{ClaimMessage, Message, Request};
 
@@ -60,19 +60,23 @@ impl HedgeQueue {
     }
 }
 
-impl<S: Storage> Engine<S> {
+impl Coordinator {
     /// Returns whether a replica of `key` is slow, after asking for the right to bypass it. That
     /// arrives during the run, so neither round waits for the replica.
-    pub(super) fn bypass_slow_replica(&mut self, key: Key) -> bool {
+    pub(super) fn bypass_slow_replica(&mut self, shared: &mut Shared, key: Key) -> bool {
         let shard = key.get_shard();
-        let members = &self.topology.get_configuration(shard).members;
-        let slow_member = self.latencies.find_slow_member(self.now, members);
+        let members = &shared.topology.get_configuration(shard).members;
+        let slow_member = self.latencies.find_slow_member(shared.now, members);
         if let Some(member) =
-            slow_member.filter(|member| !self.topology.is_excluded_from_recovery(shard, *member))
+            slow_member.filter(|member| !shared.topology.is_excluded_from_recovery(shard, *member))
         {
-            self.gaps
-                .permits
-                .report_gap(self.now, &self.topology, member, shard, &mut self.links);
+            self.permits.report_gap(
+                shared.now,
+                &shared.topology,
+                member,
+                shard,
+                &mut shared.links,
+            );
         }
         slow_member.is_some()
     }
@@ -80,25 +84,23 @@ impl<S: Storage> Engine<S> {
     /// Selects a replica other than `required` that a round on `key` can do without.
     pub(super) fn select_spare_replica(
         &mut self,
+        shared: &mut Shared,
         key: Key,
         required: Option<NodeId>,
     ) -> Option<NodeId> {
-        if self.bypass_slow_replica(key) {
-            return None;
-        }
         let shard = key.get_shard();
         let (members, local) = (
-            &self.topology.get_configuration(shard).members,
-            self.topology.local.node,
+            &shared.topology.get_configuration(shard).members,
+            shared.topology.local.node,
         );
         let peers = members
             .iter()
             .map(|member| member.node)
             .filter(|node| *node != local);
         let is_stable = members.len() == REPLICA_COUNT
-            && self.topology.get_reconfiguration(shard).is_none()
-            && !self.topology.may_have_unknown_attempts(shard)
-            && peers.clone().all(|node| self.links.is_responsive(node));
+            && shared.topology.get_reconfiguration(shard).is_none()
+            && !shared.topology.may_have_unknown_attempts(shard)
+            && peers.clone().all(|node| shared.links.is_responsive(node));
         if !is_stable || self.settings.hedge_delay.is_zero() {
             return None;
         }
@@ -109,13 +111,19 @@ impl<S: Storage> Engine<S> {
 
     /// Sends the withheld request of `key`, if there is one whose deadline is at most `limit`.
     /// Returns whether it did.
-    pub(super) fn send_withheld_request(&mut self, key: Key, limit: Time) -> bool {
+    pub(super) fn send_withheld_request(
+        &mut self,
+        shared: &mut Shared,
+        key: Key,
+        limit: Time,
+    ) -> bool {
         if let Some(entry) = self.operations.get_mut(&key)
             && matches!(entry.hedge, Hedge::Withheld { deadline, .. } if deadline <= limit)
             && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
         {
-            self.latencies.record_request(self.now, node, &request);
-            self.links
+            self.latencies.record_request(shared.now, node, &request);
+            shared
+                .links
                 .send(node, Message::Claim(key, ClaimMessage::Request(request)));
             return true;
         }
@@ -124,17 +132,17 @@ impl<S: Storage> Engine<S> {
 
     /// Runs after every batch. The timer is coarse, because a busy node wakes often anyway and an
     /// exact timer would cost the wake-ups that withholding saves.
-    pub(super) fn send_overdue_requests(&mut self) {
+    pub fn send_overdue_requests(&mut self, shared: &mut Shared) {
         for index in 0..self.hedges.len() {
             while let Some((_, key)) = self.hedges[index]
                 .rounds
-                .pop_front_if(|(deadline, _)| *deadline <= self.now)
+                .pop_front_if(|(deadline, _)| *deadline <= shared.now)
             {
-                let was_overdue = self.send_withheld_request(key, self.now);
+                let was_overdue = self.send_withheld_request(shared, key, shared.now);
                 self.hedges[index].adjust_delay(was_overdue);
             }
             if let Some((deadline, _)) = self.hedges[index].rounds.front() {
-                self.wakeup.schedule(deadline.round_up(TIMER_GRANULARITY));
+                shared.wakeup.schedule(deadline.round_up(TIMER_GRANULARITY));
             }
         }
     }

@@ -12,9 +12,9 @@ use nearfield_control::{
 };
 use nearfield_wire::{Key, Time};
 
-use super::Engine;
-use super::gaps::SurvivorCheck;
+use super::{Context, Repair};
 use crate::database::{LogPosition, StorageResult};
+use crate::engine::gaps::SurvivorCheck;
 use crate::message::{Message, Reassertion, StepMessage};
 use crate::topology::has_enough_sources;
 use crate::{Event, Storage, SyncId};
@@ -76,10 +76,14 @@ fn find_reconfiguration(map: &ClusterMap, step: Step) -> Option<(&Copyset, &Reco
     (next.configuration.number == step.number && next.phase == phase).then_some((copyset, next))
 }
 
-impl<S: Storage> Engine<S> {
+impl Repair {
     /// Drops the tasks that the map has made obsolete, and creates those that are new in it.
-    pub(super) fn update_steps(&mut self, previous: Option<&ClusterMap>) {
-        let map = Arc::clone(&self.topology.map);
+    pub(super) fn update_steps(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        previous: Option<&ClusterMap>,
+    ) {
+        let map = Arc::clone(&context.shared.topology.map);
         self.steps
             .tasks
             .retain(|step, _| find_reconfiguration(&map, *step).is_some());
@@ -97,41 +101,55 @@ impl<S: Storage> Engine<S> {
                 if find_reconfiguration(&map, step).is_some()
                     && previous
                         .is_none_or(|previous| find_reconfiguration(previous, step).is_none())
-                    && let Some((work, awaited_peers)) = self.plan_step(copyset, next, kind)
+                    && let Some((work, awaited_peers)) =
+                        self.plan_step(context, copyset, next, kind)
                 {
                     self.steps.tasks.insert(
                         step,
                         Task {
                             work,
                             awaited_peers,
-                            send_time: self.now,
+                            send_time: context.shared.now,
                         },
                     );
                 }
             }
         }
         for (step, receiver) in std::mem::take(&mut self.steps.early_requests) {
-            self.send_snapshot(receiver, step);
+            self.send_snapshot(context, receiver, step);
         }
     }
 
     /// Reports the steps that are complete, and sends or repeats the requests of the others.
-    pub(super) fn advance_steps(&mut self) -> StorageResult {
+    pub fn advance_steps(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
         for (step, mut task) in std::mem::take(&mut self.steps.tasks) {
-            if let Some(kind) = self.check_completion(step, &mut task)? {
+            if let Some(kind) = self.check_completion(context, step, &mut task)? {
                 tracing::debug!(
                     copyset = step.copyset.0,
                     number = step.number,
                     ?kind,
                     "completed a reconfiguration step"
                 );
-                self.events.push_back(Event::Step(Step { kind, ..step }));
+                context
+                    .shared
+                    .events
+                    .push_back(Event::Step(Step { kind, ..step }));
                 continue;
             }
-            if self.wakeup.check_deadline(self.now, task.send_time) {
-                task.send_time = self.wakeup.schedule_retransmission(self.now);
+            if context
+                .shared
+                .wakeup
+                .check_deadline(context.shared.now, task.send_time)
+            {
+                task.send_time = context
+                    .shared
+                    .wakeup
+                    .schedule_retransmission(context.shared.now);
                 for peer in &task.awaited_peers {
-                    self.links.send(peer.node, task.create_request(step));
+                    context
+                        .shared
+                        .links
+                        .send(peer.node, task.create_request(step));
                 }
             }
             self.steps.tasks.insert(step, task);
@@ -139,10 +157,10 @@ impl<S: Storage> Engine<S> {
         Ok(())
     }
 
-    pub(super) fn retransmit_steps(&mut self, node: NodeId) {
+    pub(super) fn retransmit_steps(&mut self, context: &mut Context<impl Storage>, node: NodeId) {
         for (step, task) in &self.steps.tasks {
             if task.awaited_peers.iter().any(|peer| peer.node == node) {
-                self.links.send(node, task.create_request(*step));
+                context.shared.links.send(node, task.create_request(*step));
             }
         }
     }
@@ -150,17 +168,18 @@ impl<S: Storage> Engine<S> {
     /// Returns what this node must do for the step of `kind`, and whom it must ask.
     fn plan_step(
         &self,
+        context: &Context<impl Storage>,
         copyset: &Copyset,
         next: &Reconfiguration,
         kind: StepKind,
     ) -> Option<(Work, BTreeSet<Incarnation>)> {
-        let local = self.topology.local;
+        let local = context.shared.topology.local;
         let is_receiver = next.receivers.contains(&local);
         match kind {
             StepKind::Copied if copyset.list_checked_sources().contains(&local) => {
                 let (check, observers) = SurvivorCheck::start(
-                    &self.gaps.polls,
-                    &self.topology.map,
+                    &self.polls,
+                    &context.shared.topology.map,
                     copyset,
                     next,
                     local,
@@ -184,13 +203,7 @@ impl<S: Storage> Engine<S> {
                 ))
             }
             StepKind::Reasserted if next.recovery != Recovery::Quorum => {
-                let operations = self
-                    .operations
-                    .iter()
-                    .filter(|(key, _)| copyset.shards.contains(&key.get_shard()));
-                let claims: Vec<_> = operations
-                    .filter_map(|(key, entry)| Some((*key, entry.operation.create_reassertion()?)))
-                    .collect();
+                let claims = context.coordinator.list_reassertions(&copyset.shards);
                 let receivers = next
                     .receivers
                     .iter()
@@ -204,16 +217,21 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Returns the report to make if `task` is complete.
-    fn check_completion(&mut self, step: Step, task: &mut Task) -> StorageResult<Option<StepKind>> {
-        let Some((copyset, next)) = find_reconfiguration(&self.topology.map, step) else {
+    fn check_completion(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        step: Step,
+        task: &mut Task,
+    ) -> StorageResult<Option<StepKind>> {
+        let Some((copyset, next)) = find_reconfiguration(&context.shared.topology.map, step) else {
             return Ok(None);
         };
-        let local = self.topology.local;
+        let local = context.shared.topology.local;
         if let Work::Copy(Some(check)) = &task.work {
             match check.get_decision(
                 task.awaited_peers
                     .iter()
-                    .any(|observer| self.topology.map.is_live(*observer)),
+                    .any(|observer| context.shared.topology.map.is_live(*observer)),
             ) {
                 None => return Ok(None),
                 Some(false) => {
@@ -239,7 +257,7 @@ impl<S: Storage> Engine<S> {
             }),
             Work::Merge {
                 sync: Some(sync), ..
-            } => self.replica.database.is_synced(*sync),
+            } => context.replica.database.is_synced(*sync),
             Work::Merge { positions, sync } => {
                 let is_merged = has_enough_sources(next, |peer| {
                     let progress = self.catch_up.get_source(peer).zip(positions.get(&peer));
@@ -250,10 +268,12 @@ impl<S: Storage> Engine<S> {
                 });
                 if is_merged {
                     if next.recovery == Recovery::Survivor {
-                        self.replica.mark_in_doubt(&copyset.shards, step.number)?;
+                        context
+                            .replica
+                            .mark_in_doubt(&copyset.shards, step.number)?;
                     }
                     task.awaited_peers.clear();
-                    *sync = Some(self.replica.database.schedule_sync());
+                    *sync = Some(context.replica.database.schedule_sync());
                 }
                 false
             }

@@ -1,0 +1,213 @@
+//! The replica's side of the protocol: its votes, and all other replies that wait for its disk.
+
+mod notices;
+
+use std::sync::Arc;
+
+use nearfield_control::{NodeId, Step};
+use nearfield_wire::{Key, Time};
+
+use self::notices::TransientErrors;
+use super::gaps::Reports;
+use super::shared::Shared;
+use crate::database::{Database, StorageResult};
+use crate::limits::{MAX_SYNC_DELAY, TIMER_GRANULARITY};
+use crate::message::{
+    ClaimMessage, Gap, GapMessage, Message, Reassertion, Reply, Request, StepMessage, Vote,
+};
+use crate::operation::LocatedOutcome;
+use crate::replica::Replica;
+use crate::{Storage, SyncId};
+
+pub(super) struct Acceptor<S> {
+    pub replica: Replica<S>,
+    pub gap_reports: Reports,
+    pub transient_errors: TransientErrors,
+    /// Messages that wait for a sync.
+    unsynced_messages: Vec<(SyncId, NodeId, Message)>,
+    /// When to sync the writes that nothing waits for.
+    sync_deadline: Time,
+}
+
+impl<S: Storage> Acceptor<S> {
+    pub fn load(now: Time, database: Database<S>) -> StorageResult<Self> {
+        Ok(Self {
+            gap_reports: Reports::load(now, &database)?,
+            replica: Replica::load(database)?,
+            transient_errors: TransientErrors::default(),
+            unsynced_messages: Vec::new(),
+            sync_deadline: Time::MAX,
+        })
+    }
+
+    /// Returns this replica's result for `key`, if that needs no vote of another replica.
+    pub fn read_final_result(
+        &self,
+        shared: &Shared,
+        key: Key,
+    ) -> StorageResult<Option<LocatedOutcome>> {
+        let (topology, shard) = (&shared.topology, key.get_shard());
+        if !topology.is_replica(shard) || topology.has_deferred_copy(shard) {
+            return Ok(None);
+        }
+        let record = self.replica.database.read_outcome(key)?;
+        let record = record.filter(|record| self.replica.lifetimes.is_final(record));
+        Ok(record.map(|record| LocatedOutcome {
+            record: Arc::new(record),
+            source: topology.local.node,
+        }))
+    }
+
+    /// Answers `request`, or returns its outcome if that has segments which must be downloaded first.
+    pub fn handle_request(
+        &mut self,
+        shared: &mut Shared,
+        sender: NodeId,
+        key: Key,
+        request: Request,
+    ) -> StorageResult<Option<LocatedOutcome>> {
+        if let Some(notice) = self.transient_errors.find_notice(shared.now, key, &request) {
+            shared.links.send(sender, Message::Notice(key, notice));
+            return Ok(None);
+        }
+        let Some((reply, sync)) =
+            self.replica
+                .handle_request(&mut shared.topology, key, &request)?
+        else {
+            let Request::Store { record, source } = request else {
+                unreachable!("only a store has segments");
+            };
+            return Ok(Some(LocatedOutcome { record, source }));
+        };
+        let create_message = |reply| Message::Claim(key, ClaimMessage::Reply(reply));
+        // A repeated claim tells a slow disk from a silent node.
+        if matches!(request, Request::Claim { .. }) && self.replica.database.is_syncing(sync) {
+            let abstention = Reply {
+                vote: Vote::Abstained,
+                ..reply
+            };
+            shared.links.send(sender, create_message(abstention));
+        }
+        self.send_after_sync(shared, sync, sender, create_message(reply));
+        Ok(None)
+    }
+
+    pub fn handle_reassertions(
+        &mut self,
+        shared: &mut Shared,
+        sender: NodeId,
+        step: Step,
+        claims: Vec<(Key, Reassertion)>,
+    ) -> StorageResult {
+        for (key, claim) in claims {
+            self.replica
+                .update_record(key, |record| record.reassert_claim(claim, step.number))?;
+        }
+        self.send_when_durable(shared, sender, Message::Step(step, StepMessage::Reasserted));
+        Ok(())
+    }
+
+    pub fn handle_gap_report(
+        &mut self,
+        shared: &mut Shared,
+        sender: NodeId,
+        gap: Gap,
+        number: u64,
+    ) -> StorageResult {
+        self.gap_reports
+            .record_report(shared.now, gap, number, &mut self.replica.database)?;
+        self.send_when_durable(
+            shared,
+            sender,
+            Message::Gap(gap, number, GapMessage::Recorded),
+        );
+        Ok(())
+    }
+
+    pub fn handle_gap_closed(&mut self, gap: Gap, number: u64) -> StorageResult {
+        self.gap_reports
+            .delete_reports(&mut self.replica.database, |other, latest| {
+                other == gap && latest <= number
+            })
+    }
+
+    pub fn handle_map_change(&mut self, shared: &Shared) -> StorageResult {
+        let map = &shared.topology.map;
+        self.replica.lifetimes.set_map(map);
+        self.replica.plan_sweep()?;
+        // A dead member's disk may still return, and ask about its gaps.
+        self.gap_reports
+            .delete_reports(&mut self.replica.database, |gap, _| {
+                map.is_dead(gap.replica) && gap.iter_copysets(map).next().is_none()
+            })
+    }
+
+    pub fn run_maintenance(&mut self, shared: &mut Shared) {
+        let map = &shared.topology.map;
+        self.transient_errors.remove_expired(shared.now);
+        self.replica.database.rotate_recent_writes();
+        // The reporters of these gaps may have died.
+        for (gap, number) in self.gap_reports.iter_expired_reports(shared.now, map) {
+            shared.links.send(
+                gap.replica.node,
+                Message::Gap(gap, number, GapMessage::Expired),
+            );
+        }
+        // A grant whose release was lost would count as an attempt once its holder restarts.
+        for (key, ballot) in self.replica.age_records(map) {
+            shared.links.send(
+                ballot.owner.node,
+                Message::Claim(key, ClaimMessage::QueryHolder(ballot)),
+            );
+        }
+    }
+
+    pub fn handle_timeout(&mut self, shared: &mut Shared) {
+        if shared.wakeup.check_deadline(shared.now, self.sync_deadline) {
+            self.replica.database.schedule_sync();
+        }
+    }
+
+    pub fn handle_sync_completed(&mut self, shared: &mut Shared, id: SyncId) {
+        self.replica.database.complete_sync(id);
+        for (_, node, message) in self
+            .unsynced_messages
+            .extract_if(.., |(sync, ..)| *sync <= id)
+        {
+            shared.links.send(node, message);
+        }
+    }
+
+    /// Hands the batch's writes to the store, and requests the sync that its replies wait for.
+    pub fn flush_writes(&mut self, shared: &mut Shared) -> StorageResult {
+        self.replica.database.flush()?;
+        self.sync_deadline = if self.replica.database.has_uncovered_writes {
+            let deadline = (shared.now + MAX_SYNC_DELAY).round_up(TIMER_GRANULARITY);
+            shared.wakeup.schedule(self.sync_deadline.min(deadline))
+        } else {
+            Time::MAX
+        };
+        Ok(())
+    }
+
+    /// Sends `message` once every write so far is synced.
+    pub fn send_when_durable(&mut self, shared: &mut Shared, node: NodeId, message: Message) {
+        let sync = self.replica.database.schedule_sync();
+        self.send_after_sync(shared, sync, node, message);
+    }
+
+    fn send_after_sync(
+        &mut self,
+        shared: &mut Shared,
+        sync: SyncId,
+        node: NodeId,
+        message: Message,
+    ) {
+        if self.replica.database.is_synced(sync) {
+            shared.links.send(node, message);
+        } else {
+            self.replica.database.require_sync(sync);
+            self.unsynced_messages.push((sync, node, message));
+        }
+    }
+}

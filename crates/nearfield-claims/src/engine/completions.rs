@@ -1,0 +1,118 @@
+//! Hands ended operations and downloads to what waits for them.
+
+use bytes::Bytes;
+use nearfield_wire::Key;
+
+use super::Engine;
+use super::downloads::{Consumer, Download, DownloadId};
+use crate::database::StorageResult;
+use crate::message::Request;
+use crate::operation::{Conclusion, LocatedOutcome, Operation};
+use crate::outcome::{Body, OutcomeHeader};
+use crate::{Event, FailureReason, Outcome, Storage};
+
+impl<S: Storage> Engine<S> {
+    pub(super) fn handle_conclusion(&mut self, key: Key, conclusion: Conclusion) -> StorageResult {
+        let replica = &mut self.acceptor.replica;
+        let event = match conclusion {
+            Conclusion::NotFound => Event::NotFound { key },
+            Conclusion::Failed(reason) => {
+                if reason == FailureReason::Exhausted
+                    && let Some(operation) = self.coordinator.get_operation(key)
+                {
+                    let exhaustion = (
+                        operation.get_identity().clone(),
+                        replica.lifetimes.get_unix_seconds(),
+                    );
+                    replica.database.add_failure(key, Some(exhaustion))?;
+                }
+                Event::Failed { key, reason }
+            }
+            Conclusion::Reset(result) => {
+                if !replica
+                    .database
+                    .read_outcome_header(key)?
+                    .is_some_and(OutcomeHeader::is_failure)
+                {
+                    replica.database.remove_failure(key)?;
+                }
+                Event::Reset { key, result }
+            }
+            Conclusion::Saved { outcome, is_own } => {
+                let content = match &outcome.record.body {
+                    Body::Inline(content) => Some(content),
+                    Body::Segmented(_) => self.coordinator.get_content(key).filter(|_| is_own),
+                };
+                let Some(content) = content.cloned() else {
+                    return self.start_download(key, outcome, Consumer::Operation);
+                };
+                Event::Saved {
+                    key,
+                    outcome: Outcome::from_parts(outcome.record.header.kind, content),
+                }
+            }
+        };
+        self.end_operation(key, event);
+        Ok(())
+    }
+
+    pub(super) fn start_download(
+        &mut self,
+        key: Key,
+        outcome: LocatedOutcome,
+        consumer: Consumer,
+    ) -> StorageResult {
+        let database = &mut self.acceptor.replica.database;
+        if !self
+            .downloads
+            .start_download(&mut self.shared, database, key, outcome, consumer)?
+        {
+            self.coordinator
+                .drive_operation(&mut self.shared, key, Operation::back_off);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_finished_download(
+        &mut self,
+        id: DownloadId,
+        mut download: Download,
+    ) -> StorageResult {
+        let (key, source, is_complete) = (id.key, download.source, download.is_complete(id));
+        if id.is_to_disk {
+            let replica = &mut self.acceptor.replica;
+            for record in download.consumers.values().filter(|_| is_complete) {
+                replica.merge_outcome(key, record)?;
+            }
+            replica.database.collect_body(key, id.body)?;
+        }
+        for (consumer, record) in download.consumers {
+            match consumer {
+                Consumer::Operation if is_complete => {
+                    let content = Bytes::from(std::mem::take(&mut download.content));
+                    let outcome = Outcome::from_parts(record.header.kind, content);
+                    self.end_operation(key, Event::Saved { key, outcome });
+                }
+                Consumer::Operation => {
+                    self.coordinator
+                        .drive_operation(&mut self.shared, key, Operation::back_off)
+                }
+
+                Consumer::Store { coordinator } if is_complete => {
+                    self.dispatch_request(coordinator, key, Request::Store { record, source })?
+                }
+                // The coordinator retransmits its store for as long as it needs this replica.
+                Consumer::Store { .. } => {}
+                Consumer::CatchUp { source } => self.run_repair(|repair, context| {
+                    repair.handle_copied_body(context, source, key, is_complete)
+                })?,
+            }
+        }
+        Ok(())
+    }
+
+    fn end_operation(&mut self, key: Key, event: Event) {
+        self.coordinator.remove_operation(key);
+        self.shared.events.push_back(event);
+    }
+}
