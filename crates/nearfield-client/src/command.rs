@@ -42,10 +42,10 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct RequestArguments {
     /// Function name, such as /port/ocr-container-id
-    name: String,
+    pub name: String,
     /// Parameters as a JSON object; @FILE reads JSON or CBOR from a file, and @- from standard input
     #[arg(long, value_name = "JSON|@FILE")]
-    params: String,
+    pub params: String,
 }
 
 #[derive(Debug, clap::Args)]

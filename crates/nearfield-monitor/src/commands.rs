@@ -13,6 +13,8 @@ use nearfield_server::{AdminClient, create_runtime};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+pub use failures::parse_time;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show the nodes, pending entries and under-replicated shards

@@ -1,12 +1,13 @@
 //! The request and response of `POST /v1/admin/inspect`, which every compute node serves.
 
+use nearfield_wire::{IdentityRef, format_name};
 use serde::{Deserialize, Serialize};
 
 pub const INSPECT_PATH: &str = "/v1/admin/inspect";
 /// Clears the saved failure of the identity in an [`InspectRequest`].
 pub const RESET_PATH: &str = "/v1/admin/reset";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InspectRequest {
     pub function: String,
     /// Defaults to the function's active version.
@@ -16,6 +17,14 @@ pub struct InspectRequest {
 }
 
 impl InspectRequest {
+    pub fn from_identity(identity: IdentityRef) -> Self {
+        Self {
+            function: format_name(identity.function),
+            version: Some(String::from_utf8_lossy(identity.version).into()),
+            params_hex: hex::encode(identity.params),
+        }
+    }
+
     pub fn new(request: &nearfield_client::Request, version: Option<String>) -> Self {
         Self {
             function: request.get_function().to_string(),
@@ -58,7 +67,7 @@ pub struct GrantSummary {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct OutcomeSummary {
-    /// `result`, `function-error`, `attempts-exhausted` or `reset`.
+    /// `result`, `function-error`, `worker-crash` or `reset`.
     pub kind: String,
     /// Equal on two replicas exactly when they stored the outcome under one ballot.
     pub ballot: String,

@@ -14,9 +14,10 @@ mod latency;
 mod metrics;
 mod overview;
 mod polling;
+pub mod search;
 pub mod status;
 
-pub use commands::{Command, format_table};
+pub use commands::{Command, format_table, parse_time};
 pub use dashboard::Dashboard;
 pub use endpoints::serve_node_endpoint;
 pub use latency::LatencyHistogram;

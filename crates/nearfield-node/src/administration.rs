@@ -1,5 +1,7 @@
 //! The node's HTTP endpoints: status, inspection and reset.
 
+mod search;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use nearfield_monitor::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
     ReplicaRecord,
 };
+use nearfield_monitor::search::{MAP_VERSION_PATH, SEARCH_PATH};
 use nearfield_monitor::serve_node_endpoint;
 use nearfield_server::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
@@ -43,6 +46,8 @@ pub(crate) async fn handle_request(
     }
     let result = match (request.method(), request.uri().path()) {
         (&Method::POST, INSPECT_PATH) => handle_inspection(&reactor, request).await,
+        (&Method::POST, SEARCH_PATH) => search::handle_search(&reactor, request).await,
+        (&Method::GET, MAP_VERSION_PATH) => search::handle_map_version(&reactor),
         (&Method::POST, RESET_PATH) => handle_reset(&reactor, request).await,
         (&Method::GET, FUNCTIONS_PATH) => Ok(create_json_response(
             StatusCode::OK,
@@ -171,6 +176,7 @@ fn inspect_identity(
         kind: match outcome.kind {
             OutcomeKind::Result => "result",
             OutcomeKind::Error => ErrorCode::FunctionError.as_str(),
+            OutcomeKind::Tombstone if outcome.attempt > 0 => "worker-crash",
             OutcomeKind::Tombstone => "reset",
         }
         .into(),

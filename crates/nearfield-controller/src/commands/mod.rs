@@ -1,13 +1,13 @@
-//! The `controller`, `bootstrap`, `node`, `function` and `reset` commands.
+//! The `controller`, `bootstrap`, `node`, `function`, `reset` and `delete` commands.
 
 mod client;
+mod delete;
 mod functions;
 mod node;
 mod reset;
 
 use std::process::ExitCode;
 
-use nearfield_client::RequestArguments;
 use nearfield_config::{ClusterArguments, NodeArguments};
 use nearfield_server::{create_runtime, run_node};
 use nearfield_wire::Role;
@@ -44,13 +44,17 @@ pub enum Command {
     /// Deploy, list, activate or retire the versions of functions
     #[command(subcommand)]
     Function(FunctionCommand),
-    /// Clear a request's saved failure or exhausted attempts, so that it may run again
+    /// Delete saved results and errors from every replica and cache
+    Delete {
+        #[command(flatten)]
+        arguments: delete::Arguments,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Clear saved errors and exhausted attempts, so that their requests may run again
     Reset {
         #[command(flatten)]
-        request: RequestArguments,
-        /// Version of the function [default: the active one]
-        #[arg(long, value_name = "VERSION")]
-        function_version: Option<String>,
+        arguments: reset::Arguments,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
@@ -158,21 +162,12 @@ impl Command {
                     ),
                 })
             }),
-            Self::Reset {
-                request,
-                function_version,
-                cluster,
-            } => run_with_client(&cluster, async |client| {
-                let was_cleared = client
-                    .reset_request(&request.to_request()?, function_version)
-                    .await?;
-                Ok(if was_cleared {
-                    "cleared; the next request runs the function"
-                } else {
-                    "nothing to clear"
-                }
-                .to_owned())
-            }),
+            Self::Reset { arguments, cluster } => {
+                run_with_client(&cluster, async |client| arguments.run(client).await)
+            }
+            Self::Delete { arguments, cluster } => {
+                run_with_client(&cluster, async |client| arguments.run(client).await)
+            }
             Self::Function(command) => command.run(),
         }
     }

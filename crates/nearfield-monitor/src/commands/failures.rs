@@ -126,7 +126,8 @@ fn format_records(records: &[FailureRecord]) -> String {
     )
 }
 
-fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+/// Parses a timestamp, a local time or an age.
+pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     resolve_time(text, &Zoned::now())
 }
 

@@ -1,26 +1,29 @@
 //! `nearfield inspect`.
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use nearfield_client::RequestArguments;
+
 use nearfield_config::ClusterConfig;
 use nearfield_server::{AdminClient, AdminError};
-use nearfield_wire::Role;
+use nearfield_wire::{Role, Selector};
 use serde::Serialize;
 
 use super::{CommonArguments, format_table};
 use crate::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, ReplicaRecord,
 };
+use crate::search::{SearchKind, TargetArguments, search_node};
 
 /// The number of compute nodes asked at once for an identity's replicas.
 const LOCATE_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("target").required(true)))]
 pub struct Arguments {
     #[command(flatten)]
-    request: RequestArguments,
+    target: TargetArguments,
     /// Version of the function [default: the active one]
     #[arg(long, value_name = "VERSION")]
     function_version: Option<String>,
@@ -53,8 +56,11 @@ struct Replica {
 
 pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
     let (config, client) = arguments.common.load_cluster()?;
-    let identity = arguments.request.to_request()?;
-    let mut request = InspectRequest::new(&identity, arguments.function_version);
+    let (identity, selector) = arguments.target.parse_target(arguments.function_version)?;
+    let mut request = match identity {
+        Some(identity) => InspectRequest::new(&identity, selector.version.clone()),
+        None => find_identity(&config, &client, &selector).await?,
+    };
     let location = locate_identity(&config, &client, &request).await?;
     request.version = Some(location.version.clone());
     let replicas = join_all(location.replicas.into_iter().map(async |node| {
@@ -74,7 +80,7 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
     let report = Report {
         function: request.function,
         version: location.version,
-        params_sha256: hex::encode(identity.get_params_sha256()),
+        params_sha256: selector.params_sha256.map(hex::encode).unwrap_or_default(),
         shard: location.shard,
         holder: find_repeated(live_grants.map(|grant| &grant.holder)).cloned(),
         attempts: records().map(|record| record.attempts).max().unwrap_or(0),
@@ -82,6 +88,44 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
         replicas,
     };
     arguments.common.format_report(&report, format_identity)
+}
+
+/// Searches the indexed failures and then all outcomes for the parameters that have a digest.
+async fn find_identity(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    selector: &Selector,
+) -> anyhow::Result<InspectRequest> {
+    let mut last_error = None;
+    for kind in [SearchKind::ListFailures, SearchKind::ListOutcomes] {
+        let searches = config.list_nodes(Role::Compute).map(async |node| {
+            let mut found = None;
+            search_node(client, node, selector, kind, |mut page| {
+                found = page.identities.pop();
+                found.is_none()
+            })
+            .await
+            .map(|()| found)
+        });
+        let mut results = FuturesUnordered::from_iter(searches);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(Some(found)) => {
+                    return Ok(InspectRequest {
+                        version: selector.version.clone(),
+                        ..found
+                    });
+                }
+                Ok(None) => {}
+                Err(error) => last_error = Some(error),
+            }
+        }
+    }
+    bail!(
+        "no node has an outcome of {} with that digest; a request that is running needs --params{}",
+        selector.function,
+        last_error.map_or(String::new(), |error| format!(" ({error})"))
+    )
 }
 
 /// Returns the first answer of any compute node, since each of them has the cluster map.

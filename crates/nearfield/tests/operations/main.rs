@@ -3,6 +3,7 @@
 mod deployment;
 mod exit_codes;
 mod monitoring;
+mod saved_outcomes;
 
 use std::time::Duration;
 

@@ -1,0 +1,149 @@
+//! `delete`, and `reset` and `inspect` without parameters.
+
+use anyhow::Result;
+use nearfield_local::FaultAction::{Heal, Isolate, Kill, Restart};
+use nearfield_local::harness::{LocalCluster, compute_params_sha256};
+use serde_json::Value;
+use tempfile::NamedTempFile;
+
+use crate::BINARY;
+
+const FUNCTION: &str = "/test/fault";
+const EDGES: [&str; 2] = ["edge-0", "edge-1"];
+
+fn start_cluster() -> Result<(NamedTempFile, LocalCluster)> {
+    let functions_file = NamedTempFile::new()?;
+    std::fs::write(
+        &functions_file,
+        format!("[[function]]\nname = '{FUNCTION}'\nversion = '1'\nkind = 'fault'"),
+    )?;
+    let functions = format!("--functions={}", functions_file.path().display());
+    let cluster = LocalCluster::start(BINARY, &["--compute-nodes=3", &functions])?;
+    Ok((functions_file, cluster))
+}
+
+fn format_params(seed: u32, then: &str) -> String {
+    format!(r#"{{"seed": {seed}, "then": "{then}"}}"#)
+}
+
+/// Returns the execution that has produced each of five results, which every edge router then caches.
+fn read_execution_ids(cluster: &LocalCluster) -> Result<Vec<Value>> {
+    let read_id = |edge, seed| {
+        anyhow::Ok(
+            cluster
+                .call(edge, FUNCTION, &format_params(seed, "result"))?
+                .into_result()?["execution_id"]
+                .take(),
+        )
+    };
+    (0..5)
+        .map(|seed| {
+            let id = read_id(EDGES[0], seed)?;
+            assert_eq!(read_id(EDGES[1], seed)?, id);
+            Ok(id)
+        })
+        .collect()
+}
+
+fn list_changes(before: &[Value], after: &[Value]) -> Vec<bool> {
+    before
+        .iter()
+        .zip(after)
+        .map(|(before, after)| before != after)
+        .collect()
+}
+
+#[test]
+fn deleted_results_return_from_no_cache_and_no_restarted_replica() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    let first_ids = read_execution_ids(&cluster)?;
+    let error = cluster
+        .run_command(&["delete", FUNCTION, "--function-version=1"])
+        .unwrap_err();
+    assert!(error.to_string().contains("nothing was deleted"), "{error}");
+    let output = cluster.run_command(&["delete", FUNCTION, "--older-than=1h", "--yes"])?;
+    assert!(output.starts_with("deleted 0 "), "{output}");
+
+    let digest = compute_params_sha256(&format_params(1, "result"))?;
+    let report = cluster.run_command(&["inspect", FUNCTION, "--params-sha256", &digest])?;
+    assert!(report.contains("Outcome: saved result"), "{report}");
+    for target in [
+        ["--params", &format_params(0, "result")],
+        ["--params-sha256", &digest],
+    ] {
+        let output = cluster.run_command(&["delete", FUNCTION, target[0], target[1], "--yes"])?;
+        assert!(output.starts_with("deleted 1 "), "{output}");
+    }
+    let second_ids = read_execution_ids(&cluster)?;
+    assert_eq!(
+        list_changes(&first_ids, &second_ids),
+        [true, true, false, false, false]
+    );
+
+    cluster.apply_fault(Kill, "compute-2")?;
+    cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"])?;
+    cluster.apply_fault(Restart, "compute-2")?;
+    cluster.wait_until_ready("compute-2")?;
+    assert_eq!(
+        list_changes(&second_ids, &read_execution_ids(&cluster)?),
+        [true; 5]
+    );
+    Ok(())
+}
+
+#[test]
+fn delete_names_a_replica_that_may_still_serve_the_results() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];
+    cluster.apply_fault(Isolate, "compute-1")?;
+    let error = cluster.run_command(&delete).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("may still serve the old bytes: compute-1\n"),
+        "{error}"
+    );
+    cluster.apply_fault(Heal, "compute-1")?;
+    cluster.run_command(&delete).map(drop)
+}
+
+#[test]
+fn reset_selects_errors_by_digest_time_or_function() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    let result_ids = read_execution_ids(&cluster)?;
+    let call_failing_requests = || {
+        for seed in 0..20 {
+            assert_eq!(
+                cluster
+                    .call(EDGES[0], FUNCTION, &format_params(seed, "error"))?
+                    .status,
+                422
+            );
+        }
+        anyhow::Ok(cluster.read_executions()?.len() - result_ids.len())
+    };
+    let reset = |target: &str| {
+        anyhow::Ok(
+            cluster
+                .run_command(&["reset", FUNCTION, target])?
+                .trim()
+                .to_owned(),
+        )
+    };
+    assert_eq!(call_failing_requests()?, 20);
+
+    let by_digest = format!(
+        "--params-sha256={}",
+        compute_params_sha256(&format_params(3, "error"))?
+    );
+    let report = cluster.run_command(&["inspect", FUNCTION, &by_digest])?;
+    assert!(report.contains("Outcome: saved function-error"), "{report}");
+    assert_eq!(reset(&by_digest)?, "cleared 1 request");
+    assert_eq!(reset("--since=2200-01-01T00:00Z")?, "cleared 0 requests");
+    assert_eq!(reset("--since=10m")?, "cleared 19 requests");
+    assert_eq!(call_failing_requests()?, 40);
+    assert_eq!(reset("--all")?, "cleared 20 requests");
+    assert_eq!(reset("--all")?, "cleared 0 requests");
+    assert_eq!(read_execution_ids(&cluster)?, result_ids);
+    Ok(())
+}
