@@ -4,7 +4,7 @@ set -euo pipefail
 
 python3 -m venv target/examples-venv
 . target/examples-venv/bin/activate
-pip install --quiet --constraint python/requirements-dev.txt mypy pytest --requirement examples/requirements.txt
+pip install --quiet --constraint python/requirements-dev.txt mypy pytest uv --requirement examples/requirements.txt
 examples/ocr/download_model.sh
 
 # A worker does not load the package's native module, so the source directory is enough.

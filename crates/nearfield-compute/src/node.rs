@@ -199,7 +199,6 @@ impl<S: Storage> ComputeNode<S> {
                 !executor.engine.is_ready(),
                 "the node is catching up on its shards",
             ),
-            (executor.lacks_workers(), "a function has no ready worker"),
             (
                 !executor.has_router(),
                 "the node has no connection to a zone router",

@@ -5,12 +5,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hyper::Method;
 use nearfield_config::{ClusterConfig, NodeConfig};
+use nearfield_monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 use nearfield_server::{AdminClient, create_runtime};
 use tokio::time::{Instant, sleep};
+
+use crate::up::print_warning;
 
 pub const READY_TIMEOUT: Duration = Duration::from_secs(120);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Also accepts a compute node whose only fault is that a function's workers fail to start.
 pub async fn wait_for_nodes(
     config: &ClusterConfig,
     nodes: impl IntoIterator<Item = &NodeConfig>,
@@ -19,6 +23,11 @@ pub async fn wait_for_nodes(
     let deadline = Instant::now() + READY_TIMEOUT;
     for node in nodes {
         while let Err(reason) = check_readiness(&client, node).await {
+            // The cluster is of use without the function, and its author needs the worker's output.
+            if let Some(failure) = find_worker_failure(&client, node).await {
+                print_warning(format!("{}: {failure}", node.name));
+                break;
+            }
             ensure!(
                 Instant::now() < deadline,
                 "{} is not ready after {READY_TIMEOUT:?}: {reason}",
@@ -46,6 +55,18 @@ pub fn find_node<'a>(config: &'a ClusterConfig, name: &str) -> Result<&'a NodeCo
     config.find_node(name).with_context(|| {
         format!("the cluster has no node named {name:?}; `nearfield status` lists them")
     })
+}
+
+async fn find_worker_failure(client: &AdminClient, node: &NodeConfig) -> Option<String> {
+    let status: NodeStatus = client.get_json(node, STATUS_PATH).await.ok()?;
+    let RoleStatus::Compute(compute) = status.detail else {
+        return None;
+    };
+    let version = (compute.functions.find_version_without_workers())
+        .filter(|version| version.error.is_some())?;
+    status
+        .not_ready_reason
+        .filter(|reason| *reason == version.describe_missing_workers())
 }
 
 async fn check_readiness(client: &AdminClient, node: &NodeConfig) -> Result<()> {

@@ -137,7 +137,7 @@ async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> 
     Ok(stream.write_all(&serde_json::to_vec(&response)?).await?)
 }
 
-fn print_warning(message: impl std::fmt::Display) {
+pub(crate) fn print_warning(message: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{message:#}");
 }
 

@@ -57,7 +57,42 @@ pub enum VersionPhase {
     Draining,
 }
 
+impl VersionStatus {
+    pub fn describe_missing_workers(&self) -> String {
+        let cause = self.error.as_deref().unwrap_or("they are starting");
+        format!(
+            "version {} of {} has no ready worker: {cause}",
+            self.version, self.function
+        )
+    }
+}
+
 impl FunctionsStatus {
+    /// Returns an active or canary version that has no ready worker, preferring one whose workers
+    /// have not failed.
+    pub fn find_version_without_workers(&self) -> Option<&VersionStatus> {
+        let versions = self.routes.iter().flat_map(|route| {
+            let canaries = route
+                .other_versions
+                .iter()
+                .filter(|other| other.share_ppm > 0);
+            let versions = canaries
+                .map(|canary| &canary.version)
+                .chain([&route.version]);
+            versions.map(|version| (route.function.to_string(), version))
+        });
+        let unready = versions.filter_map(|(function, version)| {
+            // After a change of settings, a version has two installations for a moment.
+            let statuses = self.versions.iter();
+            let statuses =
+                statuses.filter(|status| status.function == function && status.version == *version);
+            statuses
+                .max_by_key(|status| status.ready_workers)
+                .filter(|status| status.ready_workers == 0)
+        });
+        unready.min_by_key(|status| status.error.is_some())
+    }
+
     /// Returns the newest installation of `version` of `function`.
     pub fn find_version(&self, function: &str, version: &str) -> Option<&VersionStatus> {
         let mut versions = self.versions.iter();

@@ -30,11 +30,20 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             elapsed_ms: (now - execution.started_at).as_millis() as u64,
             fraction: execution.fraction,
         });
-    let not_ready_reason = (node.find_not_ready_reason(now).map(String::from)).or_else(|| {
-        driver
-            .functions
-            .find_not_ready_reason(node.get_agent().get_map()?)
-    });
+    let functions = driver.get_functions_status();
+    let not_ready_reason = (node.find_not_ready_reason(now).map(String::from))
+        .or_else(|| {
+            driver
+                .functions
+                .find_not_ready_reason(node.get_agent().get_map()?)
+        })
+        .or_else(|| {
+            Some(
+                functions
+                    .find_version_without_workers()?
+                    .describe_missing_workers(),
+            )
+        });
     NodeStatus {
         name: context.node.name.clone(),
         not_ready_reason,
@@ -46,7 +55,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             executions: executions.collect(),
-            functions: driver.get_functions_status(),
+            functions,
         }),
     }
 }

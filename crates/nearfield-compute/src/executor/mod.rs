@@ -28,7 +28,6 @@ use crate::inputs::InputStore;
 use crate::job::Phase;
 use crate::job_table::JobTable;
 use crate::overload::OverloadDetector;
-use crate::peer_message::VersionName;
 use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
@@ -107,14 +106,6 @@ impl<S: Storage> Executor<S> {
     /// The sync `id`, and so every earlier one, has completed.
     pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
         self.engine.handle_sync_completed(now, id);
-    }
-
-    /// Returns whether a version that the node offers has no ready worker.
-    pub(crate) fn lacks_workers(&self) -> bool {
-        self.scheduler.iter_unready_functions().any(|index| {
-            let name = VersionName::new(self.catalog.get_installed(index));
-            self.catalog.find_installed(name.to_identity()) == Some(index)
-        })
     }
 
     pub fn count_jobs(&self) -> usize {

@@ -109,12 +109,6 @@ impl Scheduler {
         };
     }
 
-    /// Lists the functions for which the driver has reported no ready worker.
-    pub fn iter_unready_functions(&self) -> impl Iterator<Item = usize> {
-        let functions = self.functions.iter();
-        functions.filter_map(|(index, state)| (state.ready_workers == Some(0)).then_some(*index))
-    }
-
     /// Uploads count as being ahead of a job that needs one too and has other nodes to try.
     pub fn decide_admission(
         &mut self,

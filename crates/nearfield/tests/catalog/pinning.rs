@@ -172,3 +172,15 @@ fn a_restart_of_up_runs_edited_code_as_a_new_version() -> Result<()> {
     assert_ne!(restart_with_model("edited\n")?.0, version);
     Ok(())
 }
+
+#[test]
+fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
+    let project = Project::new(WORKER_KEYS)?;
+    project.write_file("worker.sh", "echo 'No module named cv2'; exit 1")?;
+    let cluster = project.start_cluster()?;
+    assert_fails_with(
+        cluster.run_command(&["status", "--wait", "1s"]),
+        "No module named cv2",
+    );
+    Ok(())
+}
