@@ -28,6 +28,10 @@ impl Work {
             was_deferred: false,
         })
     }
+
+    pub fn get_ticket(&self) -> &Ticket {
+        self.ticket.as_ref().expect("the job has been queued")
+    }
 }
 
 #[derive(Debug)]

@@ -151,9 +151,13 @@ impl<S: Storage> Executor<S> {
                 return self.refuse_job(now, key, work, reply, needs_lookup, out);
             }
         };
-        if was_admitted {
-            return self.enqueue_job(now, key, work.expect("a ticket belongs to work"));
-        } else if preparation == Preparation::Uploaded {
+        // A change of a version's settings gives it a new index, and so a new queue.
+        if let Some(work) = work.as_mut().filter(|work| work.function_index != index) {
+            (work.function_index, work.ticket) = (index, None);
+        }
+        if let Some(work) = work.take_if(|work| work.ticket.is_some()) {
+            return self.enqueue_job(now, key, work);
+        } else if was_admitted || preparation == Preparation::Uploaded {
             demand.policy = QueuePolicy::IfOnTime;
         } else if preparation == Preparation::LookedUp && work.is_none() {
             work = self.assemble_work(key, Attachments::default());
@@ -238,7 +242,8 @@ impl<S: Storage> Executor<S> {
     /// Returns whether a queued job should still run here. Otherwise it has left the queue.
     pub(super) fn review_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> bool {
         let job = self.jobs.get_job(key);
-        let Ok(index) = self.find_runnable_function(now, job.identity.as_ref()) else {
+        let index = self.find_runnable_function(now, job.identity.as_ref()).ok();
+        let Some(index) = index.filter(|_| index == job.phase.get_function_index()) else {
             // Its router then finds another node.
             self.readmit_job(now, key, out);
             return false;

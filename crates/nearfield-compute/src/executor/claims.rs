@@ -43,7 +43,8 @@ impl<S: Storage> Executor<S> {
         }
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
-        self.scheduler.begin_claim(work.function_index);
+        self.scheduler
+            .begin_claim(work.function_index, work.get_ticket());
         self.set_phase(key, Phase::Claiming(work));
         let identity = self.jobs.get_job(key).identity.clone();
         let has_started = self.engine.start_claim(now, key, identity, is_long);
@@ -141,7 +142,7 @@ impl<S: Storage> Executor<S> {
         } else {
             let grant = Grant {
                 key,
-                rank: work.ticket.expect("a claim follows the queue").flow.rank,
+                precedence: work.get_ticket().get_precedence(),
                 granted_at: now,
                 runs_alone: attempt > 1,
             };

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use nearfield_claims::{Notice, Outcome, Storage};
 use nearfield_wire::{ErrorCode, Key, Outbox, Source, Time};
 use smallvec::SmallVec;
@@ -105,30 +104,6 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
     }
 
-    pub fn handle_execution_finished(
-        &mut self,
-        now: Time,
-        id: u64,
-        result: Result<Bytes, String>,
-        out: &mut impl Outbox,
-    ) {
-        self.handle_execution_ended(now, id, result.into(), out);
-    }
-
-    pub fn handle_execution_not_started(
-        &mut self,
-        now: Time,
-        id: u64,
-        message: String,
-        out: &mut impl Outbox,
-    ) {
-        self.handle_execution_ended(now, id, Ending::NotStarted(message), out);
-    }
-
-    pub fn handle_execution_disk_full(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
-        self.handle_execution_ended(now, id, Ending::DiskFull, out);
-    }
-
     /// Ends a job without an outcome and without an attempt, and tells the nodes that follow it.
     fn release_claim(&mut self, now: Time, key: Key, notice: Notice, out: &mut impl Outbox) {
         self.engine.release_claim(now, key, notice.clone());
@@ -144,8 +119,7 @@ impl<S: Storage> Executor<S> {
     ) {
         let index = running.work.function_index;
         let has_completed = matches!(ending, Ending::Result(_) | Ending::Error(_));
-        let completed_flow =
-            (running.work.ticket.filter(|_| has_completed)).map(|ticket| ticket.flow);
+        let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
         let was_measured = self.scheduler.get_runtime(index).is_some();
         (self.scheduler).end_execution(now, index, running.run_id, completed_flow);
         if let Some(runtime) = self.scheduler.get_runtime(index)

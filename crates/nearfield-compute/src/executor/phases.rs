@@ -24,11 +24,12 @@ impl<S: Storage> Executor<S> {
                 self.inputs.fetcher.cancel(&key, &mut send_to(out));
             }
             Phase::Queued(work) => {
-                let ticket = work.ticket.as_ref().expect("a queued job has a ticket");
-                (self.scheduler).remove_queued_job(work.function_index, ticket);
+                (self.scheduler).remove_queued_job(work.function_index, work.get_ticket());
             }
             Phase::HandedOff { token, .. } => self.balancer.end_handoff(*token),
-            Phase::Claiming(work) => self.scheduler.end_claim(work.function_index),
+            Phase::Claiming(work) => self
+                .scheduler
+                .end_claim(work.function_index, work.get_ticket()),
             Phase::Granted { work, .. } => self.scheduler.remove_grant(work.function_index, key),
             Phase::Deferred(_) => self.rerun_gate.remove_rerun(key),
             _ => {}

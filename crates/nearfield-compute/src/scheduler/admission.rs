@@ -6,7 +6,7 @@ use nearfield_wire::Time;
 use smallvec::SmallVec;
 
 use super::function::{FunctionState, MIN_RUN_COST};
-use super::queue::{Flow, Rank};
+use super::queue::{Flow, Precedence};
 use super::sharing::{STALL_TIMEOUT, Share};
 
 /// A job that waits no longer counts as starting now: another node would start it no sooner.
@@ -53,25 +53,25 @@ pub(crate) enum Admission {
 impl Share<'_> {
     /// `extra_count` jobs that are not yet queued count as being ahead.
     pub fn decide_admission(&self, demand: &Demand, extra_count: usize) -> Admission {
-        let (function, rank) = (self.function, demand.flow.rank);
-        let position = (function.queue).find_position(demand.flow, function.get_job_cost());
-        let queued_count = position.ahead_count + extra_count;
-        if let Some(admission) = self.admit_without_queueing(rank, queued_count) {
+        let function = self.function;
+        let position = function.queue.find_position(demand.flow);
+        let precedence = position.precedence;
+        let present_count = position.ahead_count + extra_count;
+        if let Some(admission) = self.admit_without_queueing(precedence, present_count) {
             return admission;
         }
         // A job behind an overdue run is admitted, since an idle node would take it over.
-        let overtaken_factor = 1 + u32::from(position.may_be_overtaken);
-        let wait = self.predict_wait(rank, queued_count, 1);
+        let queued_count = position.predicted_ahead_count + extra_count;
+        let wait = self.predict_wait(precedence, queued_count, 1);
         let capacity = function.max_slots * function.batch_size * self.get_pool().queue_per_slot;
         let is_full = match demand.policy {
             QueuePolicy::Never => true,
-            QueuePolicy::IfSpace => queued_count * overtaken_factor as usize >= capacity,
+            QueuePolicy::IfSpace => queued_count >= capacity,
             QueuePolicy::IfOnTime => false,
         };
-        let finish_time = wait.map(|wait| {
-            let padded_wait = (wait + wait / 16) * overtaken_factor;
-            self.now + padded_wait + self.scheduler.predict_service_time(function)
-        });
+        // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
+        let service_time = self.scheduler.predict_service_time(function);
+        let finish_time = wait.map(|wait| self.now + wait + wait / 8 + service_time);
         let retry_after = self.convert_to_retry_delay(wait);
         match finish_time {
             _ if is_full => Admission::QueueFull { retry_after },
@@ -82,11 +82,15 @@ impl Share<'_> {
         }
     }
 
-    pub fn admit_without_queueing(&self, rank: Rank, queued_count: usize) -> Option<Admission> {
+    pub fn admit_without_queueing(
+        &self,
+        precedence: Precedence,
+        queued_count: usize,
+    ) -> Option<Admission> {
         let lead = self
             .function
             .get_claim_lead(self.scheduler.get_claim_lead());
-        match self.predict_wait(rank, queued_count, u32::MAX)? {
+        match self.predict_wait(precedence, queued_count, u32::MAX)? {
             Duration::ZERO => Some(Admission::Immediate),
             wait => (wait <= MAX_IMMINENT_WAIT.max(lead)).then_some(Admission::Imminent),
         }
@@ -97,21 +101,22 @@ impl Share<'_> {
         delay.max(MIN_RETRY_DELAY)
     }
 
-    /// Predicts the wait of a job behind `queued_count` queued ones and every claimed one. Returns
+    /// Predicts the wait of a job behind `queued_count` queued ones and the claimed ones. Returns
     /// `None` if the job would wait for a worker to start, or for a run that has no predicted end.
     pub fn predict_wait(
         &self,
-        rank: Rank,
+        precedence: Precedence,
         queued_count: usize,
         max_overrun: u32,
     ) -> Option<Duration> {
-        let function = self.function;
-        let batch_index = (function.count_claimed_jobs() + queued_count) / function.batch_size;
+        let (function, rank) = (self.function, precedence.rank);
+        let batch_index =
+            (function.count_claimed_jobs(precedence) + queued_count) / function.batch_size;
         let idle_count =
             self.count_available_slots(rank, |other: &FunctionState| {
                 match std::ptr::eq(other, function) {
                     true => other.runs.len(),
-                    false => other.count_committed_slots(),
+                    false => other.count_committed_slots(Precedence::get_lowest(rank)),
                 }
             });
         if batch_index < idle_count {

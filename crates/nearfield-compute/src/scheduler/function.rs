@@ -7,7 +7,7 @@ use nearfield_config::{FunctionClass, FunctionConfig};
 use nearfield_wire::{Key, Time};
 use smallvec::SmallVec;
 
-use super::queue::{FairQueue, Rank};
+use super::queue::{FairQueue, Precedence};
 use super::runtime::RuntimeEstimator;
 use super::{MAX_GRANT_WAIT, RunId};
 
@@ -29,7 +29,7 @@ const _: () = assert!(
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grant {
     pub key: Key,
-    pub rank: Rank,
+    pub precedence: Precedence,
     pub granted_at: Time,
     /// A second attempt shares its worker with no other job.
     pub runs_alone: bool,
@@ -55,7 +55,8 @@ pub(super) struct FunctionState {
     pub queue: FairQueue,
     /// Jobs that pull their inputs. They hold nothing, but will soon need a worker.
     pub upload_count: usize,
-    pub claim_count: usize,
+    /// One entry for each claim in progress.
+    pub claims: Vec<Precedence>,
     /// Oldest first.
     pub grants: VecDeque<Grant>,
     pub runs: Vec<Run>,
@@ -72,7 +73,7 @@ impl FunctionState {
             ready_workers: None,
             queue: FairQueue::default(),
             upload_count: 0,
-            claim_count: 0,
+            claims: Vec::new(),
             grants: VecDeque::new(),
             runs: Vec::new(),
             estimator: RuntimeEstimator::default(),
@@ -85,20 +86,32 @@ impl FunctionState {
         self.max_slots.min(self.ready_workers.unwrap_or(usize::MAX))
     }
 
-    /// Returns the worker time that a job is charged before its own is known.
+    /// Returns the worker time that one job is expected to take.
     pub fn get_job_cost(&self) -> Duration {
         let runtime = self.estimator.get_runtime();
         let mean = runtime.map_or(Duration::ZERO, |runtime| runtime.mean);
         mean.max(MIN_RUN_COST) / self.batch_size as u32
     }
 
-    pub fn count_claimed_jobs(&self) -> usize {
-        self.claim_count + self.grants.len()
+    /// Counts the claiming and granted jobs that would start before a new one of `precedence`.
+    pub fn count_claimed_jobs(&self, precedence: Precedence) -> usize {
+        let grants = self.grants.iter().map(|grant| &grant.precedence);
+        grants
+            .chain(&self.claims)
+            .filter(|other| **other >= precedence)
+            .count()
     }
 
-    /// Counts the running batches and those that the claimed jobs will form.
-    pub fn count_committed_slots(&self) -> usize {
-        self.runs.len() + self.count_claimed_jobs().div_ceil(self.batch_size)
+    /// Counts the running batches and those that [`Self::count_claimed_jobs`] will form.
+    pub fn count_committed_slots(&self, precedence: Precedence) -> usize {
+        self.runs.len()
+            + self
+                .count_claimed_jobs(precedence)
+                .div_ceil(self.batch_size)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.queue.count_jobs() + self.claims.len() + self.grants.len() + self.runs.len() > 0
     }
 
     /// Returns how long before a worker is free its next job should claim.
@@ -110,8 +123,13 @@ impl FunctionState {
     }
 
     /// Like [`Self::count_committed_slots`], at the time when a claim that starts now is granted.
-    pub fn predict_used_slots(&self, now: Time, claim_lead: Duration) -> usize {
-        let committed_count = self.count_committed_slots();
+    pub fn predict_used_slots(
+        &self,
+        now: Time,
+        precedence: Precedence,
+        claim_lead: Duration,
+    ) -> usize {
+        let committed_count = self.count_committed_slots(precedence);
         let Some(runtime) = self.estimator.get_runtime() else {
             return committed_count;
         };
@@ -144,16 +162,16 @@ impl FunctionState {
     /// began together with the oldest grant's, because their jobs would otherwise wait a whole run.
     pub fn get_batch_start_time(&self, claim_lead: Duration) -> Option<Time> {
         let oldest = self.grants.front()?;
-        let awaits_members = self.claim_count > 0
+        let awaits_members = !self.claims.is_empty()
             && self.grants.len() < self.batch_size
             && self.runs.len() + 1 == self.get_slot_limit();
         Some(oldest.granted_at + claim_lead * u32::from(awaits_members))
     }
 
-    /// Lists the members of the next run: the oldest grant of the highest rank, and its batch mates.
+    /// Lists the members of the next run: the oldest grant of the highest precedence, and its batch mates.
     pub fn list_batch_members(&self) -> SmallVec<[Key; 1]> {
         let mut grants = SmallVec::<[_; 8]>::from_iter(&self.grants);
-        grants.sort_by_key(|grant| std::cmp::Reverse(grant.rank));
+        grants.sort_by_key(|grant| std::cmp::Reverse(grant.precedence));
         if grants[0].runs_alone {
             return [grants[0].key].into();
         }

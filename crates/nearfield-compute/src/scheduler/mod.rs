@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 pub(crate) use self::admission::{Admission, Demand, QueuePolicy};
 pub(crate) use self::function::Grant;
 use self::function::{FunctionState, Run};
+use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};
 use self::sharing::{STALL_TIMEOUT, Share};
 use crate::SlotUsage;
@@ -37,6 +38,11 @@ pub(crate) const DEFAULT_RANK: Rank = Rank {
     is_child: false,
     priority: Priority::Normal,
 };
+
+const LOWEST_PRECEDENCE: Precedence = Precedence::get_lowest(Rank {
+    is_child: false,
+    priority: Priority::Low,
+});
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RunId(u64);
@@ -130,7 +136,9 @@ impl Scheduler {
     pub fn count_idle_capacity(&self, now: Time, index: usize) -> usize {
         let function = &self.functions[&index];
         let slot_count = (self.get_share(now, function))
-            .count_available_slots(DEFAULT_RANK, FunctionState::count_committed_slots);
+            .count_available_slots(DEFAULT_RANK, |other| {
+                other.count_committed_slots(LOWEST_PRECEDENCE)
+            });
         (slot_count * function.batch_size).saturating_sub(function.queue.count_jobs())
     }
 
@@ -142,7 +150,7 @@ impl Scheduler {
         match self.count_idle_capacity(now, index) {
             0 if function.queue.count_jobs() == 0 => {
                 let share = self.get_share(now, function);
-                usize::from(share.admit_without_queueing(DEFAULT_RANK, 0).is_some())
+                usize::from(share.admit_without_queueing(LOWEST_PRECEDENCE, 0).is_some())
             }
             idle_count => idle_count,
         }
@@ -153,7 +161,7 @@ impl Scheduler {
         let function = &self.functions[&index];
         let share = self.get_share(now, function);
         share.convert_to_retry_delay(share.predict_wait(
-            DEFAULT_RANK,
+            Precedence::get_lowest(DEFAULT_RANK),
             function.queue.count_jobs(),
             1,
         ))
@@ -193,10 +201,9 @@ impl Scheduler {
         ticket: Option<Ticket>,
     ) -> Ticket {
         let function = self.get_function_mut(index);
-        let cost = function.get_job_cost();
         let ticket = ticket
             .filter(|ticket| ticket.flow.rank >= flow.rank)
-            .unwrap_or_else(|| function.queue.issue_ticket(flow, cost));
+            .unwrap_or_else(|| function.queue.issue_ticket(flow));
         function.queue.insert_job(now, ticket, key);
         ticket
     }
@@ -219,29 +226,39 @@ impl Scheduler {
     /// the fewest slots and has had the least worker time.
     pub fn select_job_to_claim(&self, now: Time) -> Option<Key> {
         let lead = self.get_claim_lead();
-        let count_used = |function: &FunctionState| function.predict_used_slots(now, lead);
         let candidates = self.functions.values().filter_map(|function| {
             let (ticket, key) = function.queue.get_head()?;
-            let (share, rank) = (self.get_share(now, function), ticket.flow.rank);
-            let joins_batch = !(function.count_claimed_jobs()).is_multiple_of(function.batch_size)
-                && count_used(function) <= function.get_slot_limit();
-            (joins_batch || share.count_available_slots(rank, count_used) > 0)
-                .then_some((function, rank, *key))
+            let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
+            let own_count = function.predict_used_slots(now, precedence, lead);
+            // Callers compete only within a function.
+            let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+                true => own_count,
+                false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
+            };
+            let joins_batch = !(function.count_claimed_jobs(precedence))
+                .is_multiple_of(function.batch_size)
+                && own_count <= function.get_slot_limit();
+            let share = self.get_share(now, function);
+            (joins_batch || share.count_available_slots(rank, count_used) > 0).then(|| {
+                let load = (function.estimator.get_load(now) * 1e6) as u64;
+                ((Reverse(rank), own_count, load), *key)
+            })
         });
-        let get_order = |function: &FunctionState, rank| {
-            let load = function.estimator.get_load(now);
-            (Reverse(rank), count_used(function), (load * 1e6) as u64)
-        };
-        let best = candidates.min_by(|a, b| get_order(a.0, a.1).cmp(&get_order(b.0, b.1)));
-        best.map(|(_, _, key)| key)
+        candidates.min().map(|(_, key)| key)
     }
 
-    pub fn begin_claim(&mut self, index: usize) {
-        self.get_function_mut(index).claim_count += 1;
+    pub fn begin_claim(&mut self, index: usize, ticket: &Ticket) {
+        self.get_function_mut(index)
+            .claims
+            .push(ticket.get_precedence());
     }
 
-    pub fn end_claim(&mut self, index: usize) {
-        self.get_function_mut(index).claim_count -= 1;
+    pub fn end_claim(&mut self, index: usize, ticket: &Ticket) {
+        let claims = &mut self.get_function_mut(index).claims;
+        let position = claims
+            .iter()
+            .position(|claim| *claim == ticket.get_precedence());
+        claims.swap_remove(position.expect("the job has a claim"));
     }
 
     pub fn add_grant(&mut self, index: usize, grant: Grant, claim_latency: Duration) {
@@ -270,7 +287,11 @@ impl Scheduler {
         let candidates =
             self.functions.iter().filter_map(|(index, function)| {
                 let start_time = function.get_batch_start_time(lead)?;
-                let rank = function.grants.iter().map(|grant| grant.rank).max()?;
+                let rank = function
+                    .grants
+                    .iter()
+                    .map(|grant| grant.precedence.rank)
+                    .max()?;
                 (start_time <= now && self.get_share(now, function).may_start_run(rank))
                     .then_some((Reverse(rank), start_time, *index))
             });

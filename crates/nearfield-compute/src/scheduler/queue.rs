@@ -1,12 +1,20 @@
-//! One function's waiting jobs, ordered by rank and then by self-clocked fair queueing of callers.
+//! One function's waiting jobs, ordered by rank and then by fair queueing among callers.
+//!
+//! Each rank is served in rounds, in which every caller gets the worker time of one average job.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nearfield_wire::{Key, Priority, Time};
 
 use crate::HashMap;
+
+/// A caller whose new job is more than this many rounds away has a backlog.
+const BACKLOG_ROUND_COUNT: u64 = 3;
+
+/// The weight of one served job in each rank's share of the service.
+const SERVICE_SHARE_WEIGHT: f64 = 1.0 / 32.0;
 
 /// A greater rank is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,6 +22,23 @@ pub(crate) struct Rank {
     /// A running function has made the call, and occupies a worker until the reply.
     pub is_child: bool,
     pub priority: Priority,
+}
+
+/// A job of greater precedence takes a worker even from one that has claimed before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Precedence {
+    pub rank: Rank,
+    /// The caller had no backlog when the job arrived.
+    pub is_sparse: bool,
+}
+
+impl Precedence {
+    pub const fn get_lowest(rank: Rank) -> Self {
+        Self {
+            rank,
+            is_sparse: false,
+        }
+    }
 }
 
 /// The jobs of one caller at one rank.
@@ -27,33 +52,55 @@ pub(crate) struct Flow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Ticket {
     pub flow: Flow,
-    /// The worker time that the flow will have had once the job has run.
-    finish_tag: Duration,
+    round: u64,
+    is_sparse: bool,
     sequence: u64,
 }
 
 impl Ticket {
+    pub fn get_precedence(&self) -> Precedence {
+        Precedence {
+            rank: self.flow.rank,
+            is_sparse: self.is_sparse,
+        }
+    }
+
     fn get_order(&self) -> impl Ord + use<> {
-        (Reverse(self.flow.rank), self.finish_tag, self.sequence)
+        (
+            Reverse(self.flow.rank),
+            self.round,
+            !self.is_sparse,
+            self.sequence,
+        )
     }
 }
 
 /// Where a new job would enter the queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Position {
+    pub precedence: Precedence,
     pub ahead_count: usize,
-    /// Other callers are waiting, and their later jobs may be inserted ahead of this one.
-    pub may_be_overtaken: bool,
+    /// Includes the jobs that are expected to arrive later and be served earlier.
+    pub predicted_ahead_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct RankState {
+    round: u64,
+    served_count: usize,
+    /// The number of jobs that a round has recently had.
+    round_size: f64,
+    /// This rank's share of the recently served jobs.
+    service_share: f64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
     /// In service order.
     entries: VecDeque<(Ticket, Key)>,
-    /// The finish tag of each flow's last job.
-    flow_tags: HashMap<Flow, Duration>,
-    /// The finish tag of each rank's last served job.
-    virtual_times: HashMap<Rank, Duration>,
+    /// The round of each flow's last job. The fraction is worker time not yet charged in whole rounds.
+    flow_rounds: HashMap<Flow, f64>,
+    ranks: BTreeMap<Rank, RankState>,
     last_sequence: u64,
     /// When the queue was last empty, if it is not now.
     backlog_started_at: Option<Time>,
@@ -77,22 +124,33 @@ impl FairQueue {
             .partition_point(|(ticket, _)| ticket.flow.rank > rank)
     }
 
-    /// `cost` is the worker time that a job is expected to take.
-    pub fn find_position(&self, flow: Flow, cost: Duration) -> Position {
-        let ticket = self.create_ticket(flow, cost);
-        let has_other_flow = || self.flow_tags.keys().any(|other| *other != flow);
+    pub fn find_position(&self, flow: Flow) -> Position {
+        let (ticket, state) = (self.create_ticket(flow).0, self.get_rank_state(flow.rank));
+        let count_before = |round| {
+            let order = (Reverse(flow.rank), round);
+            (self.entries)
+                .partition_point(|(other, _)| (Reverse(other.flow.rank), other.round) < order)
+        };
+        // Callers can still add jobs to the rounds between the present one and the new job's.
+        let round_count = (ticket.round - state.round - 1) as f64;
+        let queued_count = count_before(ticket.round) - count_before(state.round + 1);
+        let future_count = round_count * state.round_size - round_count.max(queued_count as f64);
+        let ahead_count = self.find_index(&ticket);
+        let same_rank_count = ahead_count as f64 + future_count.max(0.0);
+        let higher_ranks = self.ranks.iter().filter(|(rank, _)| **rank > flow.rank);
+        let higher_share: f64 = higher_ranks.map(|(_, state)| state.service_share).sum();
         Position {
-            ahead_count: self.find_index(&ticket),
-            may_be_overtaken: ticket.finish_tag > self.get_virtual_time(flow.rank) + cost
-                && has_other_flow(),
+            precedence: ticket.get_precedence(),
+            ahead_count,
+            predicted_ahead_count: (same_rank_count / (1.0 - higher_share).max(0.125)) as usize,
         }
     }
 
-    /// Charges `cost` to the flow, and returns the ticket of its next job.
-    pub fn issue_ticket(&mut self, flow: Flow, cost: Duration) -> Ticket {
-        let ticket = self.create_ticket(flow, cost);
+    /// Charges the flow for one job, and returns that job's ticket.
+    pub fn issue_ticket(&mut self, flow: Flow) -> Ticket {
+        let (ticket, flow_round) = self.create_ticket(flow);
         self.last_sequence = ticket.sequence;
-        self.flow_tags.insert(flow, ticket.finish_tag);
+        self.flow_rounds.insert(flow, flow_round);
         ticket
     }
 
@@ -106,47 +164,65 @@ impl FairQueue {
         let removed = self.entries.remove(index);
         assert_eq!(removed.map(|entry| entry.0), Some(*ticket));
         if index == 0 {
-            let virtual_time = self.virtual_times.entry(ticket.flow.rank).or_default();
-            *virtual_time = ticket.finish_tag.max(*virtual_time);
+            self.record_service(ticket);
         }
         if self.entries.is_empty() {
             self.backlog_started_at = None;
             // Without contention nobody is charged. Later tickets still follow every earlier one.
-            for (flow, tag) in self.flow_tags.drain() {
-                let virtual_time = self.virtual_times.entry(flow.rank).or_default();
-                *virtual_time = tag.max(*virtual_time);
+            for (flow, round) in self.flow_rounds.drain() {
+                let state = self.ranks.entry(flow.rank).or_default();
+                state.round = state.round.max(round.round() as u64);
             }
         }
     }
 
     /// Replaces the expected cost of a finished job with its measured cost, for the flow's next jobs.
     pub fn correct_charge(&mut self, flow: Flow, expected: Duration, measured: Duration) {
-        if let Some(tag) = self.flow_tags.get_mut(&flow) {
-            *tag = (*tag + measured).saturating_sub(expected);
+        if let Some(round) = self.flow_rounds.get_mut(&flow) {
+            *round += measured.div_duration_f64(expected) - 1.0;
         }
     }
 
     /// Forgets the flows that are not ahead of their share.
     pub fn remove_idle_flows(&mut self) {
-        let virtual_times = &self.virtual_times;
-        self.flow_tags.retain(|flow, tag| {
-            virtual_times
-                .get(&flow.rank)
-                .is_none_or(|time| *tag > *time)
+        let ranks = &self.ranks;
+        self.flow_rounds.retain(|flow, round| {
+            (ranks.get(&flow.rank)).is_none_or(|state| *round > state.round as f64)
         });
     }
 
-    fn create_ticket(&self, flow: Flow, cost: Duration) -> Ticket {
-        let flow_tag = self.flow_tags.get(&flow).copied().unwrap_or_default();
-        Ticket {
-            flow,
-            finish_tag: flow_tag.max(self.get_virtual_time(flow.rank)) + cost,
-            sequence: self.last_sequence + 1,
+    fn record_service(&mut self, ticket: &Ticket) {
+        for state in self.ranks.values_mut() {
+            state.service_share *= 1.0 - SERVICE_SHARE_WEIGHT;
         }
+        let state = self.ranks.entry(ticket.flow.rank).or_default();
+        state.service_share += SERVICE_SHARE_WEIGHT;
+        if ticket.round > state.round {
+            // An underestimate makes admitted jobs late, so the estimate rises at once.
+            let size = std::mem::take(&mut state.served_count) as f64;
+            state.round_size = size.max((3.0 * state.round_size + size) / 4.0);
+            state.round = ticket.round;
+        }
+        state.served_count += 1;
     }
 
-    fn get_virtual_time(&self, rank: Rank) -> Duration {
-        self.virtual_times.get(&rank).copied().unwrap_or_default()
+    /// Returns the ticket of the flow's next job, and the flow's round after it.
+    fn create_ticket(&self, flow: Flow) -> (Ticket, f64) {
+        let current_round = self.get_rank_state(flow.rank).round;
+        let flow_round = self.flow_rounds.get(&flow).copied().unwrap_or_default();
+        let flow_round = flow_round.max(current_round as f64) + 1.0;
+        let round = flow_round.round() as u64;
+        let ticket = Ticket {
+            flow,
+            round,
+            is_sparse: round <= current_round + BACKLOG_ROUND_COUNT,
+            sequence: self.last_sequence + 1,
+        };
+        (ticket, flow_round)
+    }
+
+    fn get_rank_state(&self, rank: Rank) -> RankState {
+        self.ranks.get(&rank).copied().unwrap_or_default()
     }
 
     fn find_index(&self, ticket: &Ticket) -> usize {

@@ -93,10 +93,8 @@ impl<'a> Share<'a> {
 
     /// Returns the slots of each function that would result from an even division of the pool.
     pub fn compute_even_share(&self) -> usize {
-        let is_active = |other: &&FunctionState| {
-            other.count_committed_slots() > 0 || other.queue.count_jobs() > 0
-        };
-        let active_count = 1 + self.iter_other_functions().filter(is_active).count();
+        let others = self.iter_other_functions();
+        let active_count = 1 + others.filter(|other| other.is_active()).count();
         (self.get_pool().size / active_count).max(1)
     }
 

@@ -4,8 +4,6 @@ use nearfield_wire::{ErrorCode, InterestFlags};
 
 use crate::cluster::*;
 
-const BUSY: Option<Reply> = Some(Reply::Failure(ErrorCode::Busy));
-
 #[test]
 fn identical_interests_on_every_node_share_one_execution_and_one_slot() {
     let mut cluster = Cluster::new();
@@ -221,17 +219,14 @@ fn job_table_is_bounded_while_the_replicas_are_silent() {
 
 #[test]
 fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
-    for expected_code in [ErrorCode::Unavailable, ErrorCode::Busy] {
+    let not_started = Ending::NotStarted("too many open files".into());
+    for (ending, expected_code) in [
+        (not_started, ErrorCode::Unavailable),
+        (Ending::DiskFull, ErrorCode::Busy),
+    ] {
         let mut cluster = Cluster::new();
         let token = cluster.send_interest(0, &create_plain_identity(1));
-        let host = &mut cluster.hosts[0];
-        let executor = host.node.get_executor_mut().unwrap();
-        let (now, id, out) = (cluster.now, host.executions[0].id, &mut host.out);
-        match expected_code {
-            ErrorCode::Busy => executor.handle_execution_disk_full(now, id, out),
-            _ => executor.handle_execution_not_started(now, id, "too many open files".into(), out),
-        }
-        cluster.advance_time(10);
+        cluster.end_execution(0, &create_plain_identity(1), ending);
         assert_eq!(
             cluster.get_reply(token),
             Some(Reply::Failure(expected_code))

@@ -6,19 +6,64 @@ use std::time::Duration;
 use nearfield_claims::describe_message;
 use nearfield_config::ComputeSettings;
 use nearfield_control::{ClusterMap, ControlMessage, Function, MapDelta, NodeDescriptor};
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::*;
 
+pub use nearfield_compute::Ending;
+
 pub use crate::host::{Host, Reply};
+
+pub const BUSY: Option<Reply> = Some(Reply::Failure(ErrorCode::Busy));
 
 pub const PLAIN: &str = "/plain";
 pub const WITH_BLOBS: &str = "/with-blobs";
 /// Installed on node 0 only.
 pub const RESTRICTED: &str = "/restricted";
 
+/// Its `max_batch_size` is 4.
+pub const BATCHED: &str = "/batched";
+
 pub const NODE_COUNT: usize = 3;
 /// Peer indexes. Lower ones are the compute nodes.
 pub const ROUTER: usize = 3;
 pub const CONTROLLER: usize = 4;
+
+/// The options of an Interest.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub method: Method,
+    pub flags: InterestFlags,
+    pub priority: Priority,
+    pub caller: u64,
+    pub lifetime_ms: u64,
+    pub attachments: Attachments<'a>,
+}
+
+impl Call<'_> {
+    /// A call of caller 1 that may queue.
+    pub fn new() -> Self {
+        Self {
+            method: Method::Call,
+            flags: InterestFlags::MAY_QUEUE,
+            priority: Priority::Normal,
+            caller: 1,
+            lifetime_ms: 120_000,
+            attachments: Attachments::default(),
+        }
+    }
+
+    pub fn with_lifetime(self, lifetime_ms: u64) -> Self {
+        Self {
+            lifetime_ms,
+            ..self
+        }
+    }
+
+    pub fn with_flags(mut self, flags: InterestFlags) -> Self {
+        self.flags |= flags;
+        self
+    }
+}
 
 pub struct Cluster {
     pub now: Time,
@@ -27,6 +72,7 @@ pub struct Cluster {
     /// Without them, no node learns of another's backlog, so queued jobs stay where they are.
     pub delivers_executor_messages: bool,
     pub election_message_count: usize,
+    pub claim_message_count: usize,
     last_token: u64,
 }
 
@@ -93,12 +139,22 @@ impl Cluster {
     }
 
     pub fn with_limits(queue_per_slot: u32, max_pending_identities: usize) -> Self {
-        let settings = ComputeSettings {
+        Self::with_settings(ComputeSettings {
             slots: 1,
             queue_per_slot,
             max_pending_identities,
             ..ComputeSettings::default()
-        };
+        })
+    }
+
+    pub fn with_slots(slots: u32) -> Self {
+        Self::with_settings(ComputeSettings {
+            slots,
+            ..ComputeSettings::default()
+        })
+    }
+
+    fn with_settings(settings: ComputeSettings) -> Self {
         let descriptors =
             Vec::from_iter((0..NODE_COUNT).map(get_name).map(|name| NodeDescriptor {
                 zone: name.clone(),
@@ -117,6 +173,7 @@ impl Cluster {
             renews_leases: true,
             delivers_executor_messages: true,
             election_message_count: 0,
+            claim_message_count: 0,
             last_token: 0,
         };
         cluster.advance_time(10);
@@ -134,31 +191,78 @@ impl Cluster {
         identity: &Identity,
         flags: InterestFlags,
     ) -> u64 {
+        self.send_call(
+            node_index,
+            identity,
+            Call {
+                flags,
+                ..Call::new()
+            },
+        )
+    }
+
+    pub fn send_call(&mut self, node_index: usize, identity: &Identity, call: Call<'_>) -> u64 {
         self.last_token += 1;
         let interest = OutgoingInterest {
             token: &self.last_token.to_be_bytes(),
-            flags,
-            options: Default::default(),
+            flags: call.flags,
+            options: InterestOptions {
+                method: call.method,
+                priority: call.priority,
+                caller: call.caller,
+                attachments: call.attachments,
+                version: &[],
+            },
             identity: identity.as_ref(),
             digest: &compute_parameters_digest(identity.as_ref().params),
-            lifetime_ms: Some(120_000),
+            lifetime_ms: Some(call.lifetime_ms),
         };
         self.hosts[node_index].push_frame(ROUTER, |buffer| interest.encode(buffer));
         self.advance_time(0);
         self.last_token
     }
 
+    pub fn send_update(&mut self, node_index: usize, token: u64, flags: InterestFlags) {
+        let update = LinkMessage::Update(InterestUpdate {
+            token,
+            lifetime_ms: 0,
+            priority: Priority::Normal,
+            flags,
+        });
+        self.hosts[node_index].push_frame(ROUTER, |buffer| update.encode(buffer));
+        self.advance_time(0);
+    }
+
+    /// Runs one request of `function` for `runtime_ms` on node 0.
+    pub fn measure_runtime(&mut self, function: &str, runtime_ms: u64) {
+        self.send_interest(0, &create_json_identity(function, "{}"));
+        self.advance_time(runtime_ms);
+        self.finish_execution(0, Ok(b""));
+    }
+
     /// Ends the node's latest execution.
     pub fn finish_execution(&mut self, node_index: usize, result: Result<&[u8], &str>) {
-        let host = &mut self.hosts[node_index];
-        let id = host.executions.last().unwrap().id;
+        let identity = self.hosts[node_index]
+            .executions
+            .last()
+            .unwrap()
+            .identity
+            .clone();
         let result = result
             .map(bytes::Bytes::copy_from_slice)
             .map_err(String::from);
-        host.node
-            .get_executor_mut()
-            .unwrap()
-            .handle_execution_finished(self.now, id, result, &mut host.out);
+        self.end_execution(node_index, &identity, result.into());
+    }
+
+    /// Ends the node's latest execution of `identity`, and lets 10 ms pass.
+    pub fn end_execution(&mut self, node_index: usize, identity: &Identity, ending: Ending) {
+        let host = &mut self.hosts[node_index];
+        let execution = host
+            .executions
+            .iter()
+            .rfind(|execution| execution.identity == *identity);
+        let executor = host.node.get_executor_mut().unwrap();
+        executor.handle_execution_ended(self.now, execution.unwrap().id, ending, &mut host.out);
         self.advance_time(10);
     }
 
@@ -258,10 +362,10 @@ impl Cluster {
             }
             (_, Packet::Message(Channel::Executor, _)) if !self.delivers_executor_messages => {}
             (_, packet) => {
-                if let Packet::Message(Channel::Replica, payload) = packet
-                    && describe_message(payload).contains("Upload(")
-                {
-                    self.election_message_count += 1;
+                if let Packet::Message(Channel::Replica, payload) = packet {
+                    let description = describe_message(payload);
+                    self.election_message_count += usize::from(description.contains("Upload("));
+                    self.claim_message_count += usize::from(description.contains("Claim("));
                 }
                 self.hosts[target].inbox.push_back((source, frame));
             }

@@ -9,12 +9,13 @@ use nearfield_config::{ComputeSettings, FunctionConfig, FunctionKind};
 use nearfield_control::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
 use nearfield_transfer::serve_range;
 use nearfield_wire::link::{
-    Announcement, LinkMessage, ProgressReport, RangeRequest, TransferMessage, decode_token,
+    Announcement, LinkMessage, ProgressReport, RangeRequest, RequestState, TransferMessage,
+    decode_token,
 };
 use nearfield_wire::*;
 
 use crate::cluster::{
-    CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_face, get_name,
+    BATCHED, CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_face, get_name,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +23,7 @@ pub enum Reply {
     Result(Vec<u8>),
     Reference(BlobReference),
     Failure(ErrorCode),
+    Status(RequestState, Option<f32>),
 }
 
 /// A node, and everything that it has sent to its router and its driver.
@@ -30,10 +32,15 @@ pub struct Host {
     pub out: MemoryOutbox,
     pub is_paused: bool,
     pub replies: BTreeMap<u64, Reply>,
+    pub failures: BTreeMap<u64, Failure>,
+    /// The node that each result's trace names.
+    pub executors: BTreeMap<u64, String>,
     pub progress: Vec<ProgressReport>,
     pub announcement: Announcement,
     pub segments: Vec<u8>,
     pub executions: Vec<Execution>,
+    pub batch_sizes: Vec<usize>,
+    pub cancelled_ids: Vec<u64>,
     /// The tasks that were started while `are_tasks_paused`.
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
@@ -59,6 +66,10 @@ pub fn list_functions() -> Vec<FunctionConfig> {
         FunctionConfig {
             nodes: Some(vec![get_name(0)]),
             ..declare(RESTRICTED)
+        },
+        FunctionConfig {
+            max_batch_size: 4,
+            ..declare(BATCHED)
         },
     ]
 }
@@ -86,10 +97,14 @@ impl Host {
             out: MemoryOutbox::default(),
             is_paused: false,
             replies: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            executors: BTreeMap::new(),
             progress: Vec::new(),
             announcement: Announcement::default(),
             segments: Vec::new(),
             executions: Vec::new(),
+            batch_sizes: Vec::new(),
+            cancelled_ids: Vec::new(),
             tasks: Vec::new(),
             are_tasks_paused: false,
             kill_timer: None,
@@ -161,17 +176,22 @@ impl Host {
                 Action::SetKillTimer(time) => self.kill_timer = time,
                 Action::RunTask(task) if self.are_tasks_paused => self.tasks.push(task),
                 Action::RunTask(task) => self.run_task(now, task),
-                Action::StartExecution(execution) => {
-                    assert!(
-                        self.kill_timer.is_some(),
-                        "an execution started without a kill timer"
-                    );
-                    self.executions.push(execution);
-                }
+                Action::StartExecution(execution) => self.start_batch(vec![execution]),
+                Action::StartBatch(executions) => self.start_batch(executions),
+                Action::CancelExecution(id) => self.cancelled_ids.push(id),
                 action => panic!("unexpected action {action:?}"),
             }
         }
         std::mem::take(&mut self.out.frames)
+    }
+
+    fn start_batch(&mut self, executions: Vec<Execution>) {
+        assert!(
+            self.kill_timer.is_some(),
+            "an execution started without a kill timer"
+        );
+        self.batch_sizes.push(executions.len());
+        self.executions.extend(executions);
     }
 
     pub fn run_task(&mut self, now: Time, task: Task) {
@@ -195,6 +215,18 @@ impl Host {
     }
 
     pub fn record_packet(&mut self, packet: Packet<'_>) {
+        if let Packet::Data(Data {
+            token,
+            trace: Some(trace),
+            ..
+        }) = packet
+        {
+            self.executors
+                .insert(decode_token(token).unwrap(), trace.node.into());
+        } else if let Packet::Nack(nack) = &packet {
+            self.failures
+                .insert(decode_token(nack.token).unwrap(), nack.parse_failure());
+        }
         let (token, reply) = match packet {
             Packet::Data(Data {
                 token,
@@ -212,16 +244,19 @@ impl Host {
             }
             packet => panic!("unexpected packet {packet:?}"),
         };
-        assert_eq!(
-            self.replies.insert(decode_token(token).unwrap(), reply),
-            None,
-            "a second reply"
-        );
+        self.record_reply(decode_token(token).unwrap(), reply);
+    }
+
+    fn record_reply(&mut self, token: u64, reply: Reply) {
+        assert_eq!(self.replies.insert(token, reply), None, "a second reply");
     }
 
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,
+            LinkMessage::Status(status) => {
+                self.record_reply(status.token, Reply::Status(status.state, status.fraction))
+            }
             LinkMessage::Progress(reports) => self.progress.extend(reports),
             LinkMessage::Transfer(TransferMessage::Segment(segment)) => {
                 self.segments.extend(segment.bytes)

@@ -1,9 +1,14 @@
 //! Drives three compute nodes in simulated time. The tests act as their routers and functions.
 
 mod admission;
+mod attachments;
 mod cluster;
+mod endings;
+mod handoffs;
 mod host;
 mod lease;
 mod progress;
+mod queries;
+mod scheduling;
 mod transfers;
 mod uploads;

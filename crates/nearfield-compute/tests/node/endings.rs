@@ -1,0 +1,185 @@
+//! Worker crashes, transient errors and batches.
+
+use nearfield_wire::{ErrorCode, Identity};
+
+use crate::cluster::*;
+
+fn create_crash() -> Ending {
+    Ending::Crashed("the worker was killed by SIGKILL".into())
+}
+
+fn create_batched_identity(number: u32) -> Identity {
+    create_json_identity(BATCHED, &format!(r#"{{"number": {number}}}"#))
+}
+
+fn create_batching_cluster() -> Cluster {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.delivers_executor_messages = false;
+    cluster
+}
+
+/// Returns the node of the latest execution of `identity`, and its attempt.
+fn find_last_attempt(cluster: &Cluster, identity: &Identity) -> (usize, u8) {
+    let attempts = cluster.hosts.iter().enumerate().flat_map(|(index, host)| {
+        let executions = host
+            .executions
+            .iter()
+            .filter(|execution| execution.identity == *identity);
+        executions.map(move |execution| (index, execution.attempt))
+    });
+    attempts.max_by_key(|(_, attempt)| *attempt).unwrap()
+}
+
+#[test]
+fn crashed_request_runs_once_more_for_the_waiters_of_every_node() {
+    let results = [
+        (
+            Ending::Result("answer".into()),
+            Reply::Result(b"answer".into()),
+        ),
+        (create_crash(), Reply::Failure(ErrorCode::AttemptsExhausted)),
+    ];
+    for (second_ending, expected) in results {
+        let mut cluster = Cluster::new();
+        let identity = create_plain_identity(1);
+        let tokens = [0, 1].map(|node_index| cluster.send_interest(node_index, &identity));
+        cluster.end_execution(0, &identity, create_crash());
+        cluster.advance_time(100);
+        let (node_index, attempt) = find_last_attempt(&cluster, &identity);
+        assert_eq!(attempt, 2);
+
+        cluster.end_execution(node_index, &identity, second_ending);
+        cluster.advance_time(100);
+        for token in tokens
+            .into_iter()
+            .chain([cluster.send_interest(2, &identity)])
+        {
+            assert_eq!(cluster.get_reply(token).as_ref(), Some(&expected));
+        }
+        assert_eq!(cluster.count_executions(), 2);
+        cluster.assert_idle();
+    }
+}
+
+#[test]
+fn rerun_moves_to_another_node_while_the_dead_worker_restarts() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let token = cluster.send_interest(0, &identity);
+    cluster.hosts[0].node.set_ready_workers(0, 0, false);
+    cluster.end_execution(0, &identity, create_crash());
+    cluster.advance_time(30);
+    let (node_index, attempt) = find_last_attempt(&cluster, &identity);
+    assert!(node_index != 0 && attempt == 2);
+    cluster.finish_execution(node_index, Ok(b"answer"));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+}
+
+#[test]
+fn transient_error_blocks_every_node_for_a_second_or_the_run_s_duration_and_uses_no_attempt() {
+    for (run_ms, expected_delay_ms) in [(0, 1000), (2000, 2000)] {
+        let mut cluster = Cluster::new();
+        let identity = create_plain_identity(1);
+        let tokens = [0, 1].map(|node_index| cluster.send_interest(node_index, &identity));
+        cluster.advance_time(run_ms);
+        cluster.end_execution(
+            0,
+            &identity,
+            Ending::Transient("the database is down".into()),
+        );
+        let failure = &cluster.hosts[0].failures[&tokens[0]];
+        assert_eq!(failure.retry_after_ms, Some(expected_delay_ms));
+        assert_eq!(failure.message, "the database is down");
+
+        cluster.advance_time(u64::from(expected_delay_ms) - 100);
+        for token in tokens
+            .into_iter()
+            .chain([cluster.send_interest(2, &identity)])
+        {
+            assert_eq!(
+                cluster.get_reply(token),
+                Some(Reply::Failure(ErrorCode::Unavailable))
+            );
+        }
+        cluster.advance_time(100);
+        cluster.send_interest(2, &identity);
+        assert_eq!(
+            (
+                cluster.count_executions(),
+                cluster.hosts[2].executions[0].attempt
+            ),
+            (2, 1)
+        );
+    }
+}
+
+#[test]
+fn idle_worker_starts_at_once_and_a_freed_one_takes_a_full_batch() {
+    let mut cluster = create_batching_cluster();
+    let tokens = Vec::from_iter(
+        (0..=4).map(|number| cluster.send_call(0, &create_batched_identity(number), Call::new())),
+    );
+    assert_eq!(cluster.hosts[0].batch_sizes, [1]);
+    cluster.finish_execution(0, Ok(b""));
+    assert_eq!(cluster.hosts[0].batch_sizes, [1, 4]);
+
+    cluster.end_execution(
+        0,
+        &create_batched_identity(1),
+        Ending::Error("unreadable".into()),
+    );
+    cluster.end_execution(0, &create_batched_identity(2), Ending::Result("two".into()));
+    assert_eq!(
+        Vec::from_iter(tokens[1..4].iter().map(|token| cluster.get_reply(*token))),
+        [
+            Some(Reply::Failure(ErrorCode::FunctionError)),
+            Some(Reply::Result(b"two".into())),
+            None
+        ]
+    );
+    assert_eq!(cluster.hosts[0].get_statistics().short_slots.used, 1);
+}
+
+#[test]
+fn input_that_crashes_a_batch_exhausts_only_itself() {
+    let mut cluster = create_batching_cluster();
+    let tokens = [0, 1, 2, 3]
+        .map(|number| cluster.send_call(0, &create_batched_identity(number), Call::new()));
+    cluster.finish_execution(0, Ok(b""));
+    for number in 1..=3 {
+        cluster.end_execution(0, &create_batched_identity(number), create_crash());
+    }
+    for _ in 1..=3 {
+        cluster.advance_time(400);
+        let identity = cluster.hosts[0].executions.last().unwrap().identity.clone();
+        match identity == create_batched_identity(2) {
+            true => cluster.end_execution(0, &identity, create_crash()),
+            false => cluster.finish_execution(0, Ok(b"")),
+        }
+    }
+    assert_eq!(cluster.hosts[0].batch_sizes, [1, 3, 1, 1, 1]);
+    let (result, exhausted) = (
+        Reply::Result(Vec::new()),
+        Reply::Failure(ErrorCode::AttemptsExhausted),
+    );
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token).unwrap()),
+        [result.clone(), result.clone(), exhausted, result]
+    );
+}
+
+#[test]
+fn worker_that_takes_no_batches_gets_none() {
+    let mut cluster = create_batching_cluster();
+    cluster.send_call(0, &create_batched_identity(0), Call::new());
+    let function_index = cluster.hosts[0].executions[0].function_index;
+    cluster.hosts[0]
+        .node
+        .set_ready_workers(function_index, 1, false);
+    cluster.send_call(0, &create_batched_identity(1), Call::new());
+    cluster.finish_execution(0, Ok(b""));
+    assert_eq!(cluster.hosts[0].batch_sizes, [1, 1]);
+}

@@ -1,0 +1,159 @@
+//! Lookups and cancellations, sent to a node other than the one that has the work.
+
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{ErrorCode, Identity, InterestFlags, Method};
+
+use crate::cluster::*;
+
+const NOT_FOUND: Reply = Reply::Failure(ErrorCode::NotFound);
+const FORBIDDEN: Reply = Reply::Failure(ErrorCode::Forbidden);
+const CANCELLED: Reply = Reply::Status(RequestState::Cancelled, None);
+
+/// Occupies every node's slot with the requests 0 to 2, and queues request 3 on node 0.
+fn create_busy_cluster() -> (Cluster, [u64; 4]) {
+    let mut cluster = Cluster::with_slots(1);
+    let tokens = [0, 1, 2, 3].map(|number| {
+        cluster.send_call(
+            number as usize % 3,
+            &create_plain_identity(number),
+            Call::new(),
+        )
+    });
+    (cluster, tokens)
+}
+
+fn look_up(cluster: &mut Cluster, identity: &Identity) -> Option<Reply> {
+    let token = cluster.send_call(
+        2,
+        identity,
+        Call {
+            method: Method::Lookup,
+            ..Call::new()
+        },
+    );
+    cluster.get_reply(token)
+}
+
+fn send_cancel(cluster: &mut Cluster, number: u32, caller: u64, flags: InterestFlags) -> u64 {
+    let call = Call {
+        method: Method::Cancel,
+        caller,
+        flags,
+        ..Call::new()
+    };
+    cluster.send_call(2, &create_plain_identity(number), call)
+}
+
+#[test]
+fn lookup_reports_every_state_and_starts_nothing() {
+    let (mut cluster, _) = create_busy_cluster();
+    cluster.report_progress(0, 0.25);
+    cluster.finish_execution(2, Ok(b"two"));
+    let replies =
+        [0, 2, 3, 4].map(|number| look_up(&mut cluster, &create_plain_identity(number)).unwrap());
+    assert_eq!(
+        replies,
+        [
+            Reply::Status(RequestState::Running, Some(0.25)),
+            Reply::Result(b"two".into()),
+            Reply::Status(RequestState::Queued, None),
+            NOT_FOUND
+        ]
+    );
+    assert_eq!(cluster.count_executions(), 3);
+    assert_eq!(cluster.hosts[2].get_statistics().job_count, 0);
+}
+
+#[test]
+fn lookup_is_answered_although_a_node_is_silent() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0].is_paused = true;
+    let call = Call {
+        method: Method::Lookup,
+        ..Call::new()
+    };
+    let token = cluster.send_call(2, &create_plain_identity(1), call);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_reply(token), Some(NOT_FOUND));
+    assert_eq!(cluster.count_executions(), 0);
+}
+
+#[test]
+fn device_cancels_only_queued_work_that_it_alone_requested() {
+    let (mut cluster, tokens) = create_busy_cluster();
+    cluster.send_call(0, &create_plain_identity(4), Call::new());
+    cluster.send_call(
+        0,
+        &create_plain_identity(4),
+        Call {
+            caller: 2,
+            ..Call::new()
+        },
+    );
+    for (number, caller, expected) in [
+        (0, 1, FORBIDDEN),
+        (3, 2, FORBIDDEN),
+        (4, 1, FORBIDDEN),
+        (5, 1, NOT_FOUND),
+        (3, 1, CANCELLED),
+    ] {
+        let token = send_cancel(&mut cluster, number, caller, InterestFlags::empty());
+        assert_eq!(cluster.get_reply(token), Some(expected), "request {number}");
+    }
+    assert_eq!(
+        cluster.get_reply(tokens[3]),
+        Some(Reply::Failure(ErrorCode::Cancelled))
+    );
+    assert!(cluster.hosts[0].cancelled_ids.is_empty());
+    cluster.finish_execution(0, Ok(b""));
+    assert_eq!(
+        cluster.hosts[0].executions[1].identity,
+        create_plain_identity(4)
+    );
+}
+
+#[test]
+fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let first = cluster.send_interest(0, &identity);
+    let cancel = send_cancel(&mut cluster, 1, 7, InterestFlags::MAY_CANCEL_RUNNING);
+    assert_eq!(
+        cluster.hosts[0].cancelled_ids,
+        [cluster.hosts[0].executions[0].id]
+    );
+    let second = cluster.send_interest(1, &identity);
+    cluster.advance_time(500);
+    assert_eq!(
+        (cluster.get_reply(cancel), cluster.count_executions()),
+        (None, 1)
+    );
+
+    cluster.end_execution(0, &identity, Ending::Cancelled);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+    for token in [first, second] {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::Cancelled))
+        );
+    }
+    cluster.assert_idle();
+    cluster.send_interest(1, &identity);
+    assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
+}
+
+#[test]
+fn cancellation_fails_once_the_store_has_been_sent() {
+    let mut cluster = Cluster::new();
+    let token = cluster.send_interest(2, &create_plain_identity(1));
+    (cluster.hosts[0].is_paused, cluster.hosts[1].is_paused) = (true, true);
+    cluster.finish_execution(2, Ok(b"answer"));
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    (cluster.hosts[0].is_paused, cluster.hosts[1].is_paused) = (false, false);
+    cluster.advance_time(10);
+    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+}
