@@ -2,13 +2,20 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use nearfield_claims::StorageError;
 use nix::libc::EIO;
 use walkdir::WalkDir;
 
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
+use crate::threads::NO_PANIC;
+
+/// A directory is not measured again for this many times as long as its last measurement took.
+const MEASUREMENT_PAUSE_FACTOR: u32 = 50;
 
 /// Creates `directory` if necessary, and locks it until the returned file is dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
@@ -63,4 +70,36 @@ pub(crate) fn sum_file_lengths(directory: &Path) -> u64 {
         .filter(|metadata| metadata.is_file())
         .map(|metadata| metadata.len())
         .sum()
+}
+
+/// The total length of the files in a directory, which may hold tens of thousands.
+pub(crate) struct DirectorySize {
+    path: PathBuf,
+    is_outdated: AtomicBool,
+    /// The last result, and the earliest time of the next measurement.
+    measurement: Mutex<(u64, Instant)>,
+}
+
+impl DirectorySize {
+    pub fn new(path: PathBuf) -> Self {
+        Self {
+            path,
+            is_outdated: AtomicBool::new(true),
+            measurement: Mutex::new((0, Instant::now())),
+        }
+    }
+
+    pub fn invalidate(&self) {
+        self.is_outdated.store(true, Ordering::Relaxed);
+    }
+
+    pub fn measure_bytes(&self) -> u64 {
+        let (byte_count, next_time) = &mut *self.measurement.lock().expect(NO_PANIC);
+        let start_time = Instant::now();
+        if start_time >= *next_time && self.is_outdated.swap(false, Ordering::Relaxed) {
+            *byte_count = sum_file_lengths(&self.path);
+            *next_time = start_time + MEASUREMENT_PAUSE_FACTOR * start_time.elapsed();
+        }
+        *byte_count
+    }
 }

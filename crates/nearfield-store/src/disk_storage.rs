@@ -1,6 +1,8 @@
 //! The event loop's side of the store.
 
+use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::{Bound, ControlFlow};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,6 +33,8 @@ const MAX_DELETION_DELAY: Duration = Duration::from_secs(30);
 /// A [`Storage`] in one directory, which only one process may use at a time.
 pub struct DiskStorage {
     log: LogWriter,
+    /// A copy of [`Table::Metadata`], whose readers do not prefetch.
+    metadata: BTreeMap<Vec<u8>, Bytes>,
     /// The time of the current segment's first deletion that may release disk space.
     first_deletion_time: Option<Instant>,
     segment_bytes: u64,
@@ -67,6 +71,7 @@ impl DiskStorage {
         let has_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none());
         let mut storage = Self {
             log,
+            metadata: BTreeMap::new(),
             first_deletion_time: has_deletions.then(Instant::now),
             segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
@@ -75,6 +80,12 @@ impl DiskStorage {
             threads: Threads::default(),
             _directory_lock: directory_lock,
         };
+        let mut metadata = BTreeMap::new();
+        storage.scan_stored_entries(Table::Metadata, &[], &[u8::MAX; 65], &mut |key, value| {
+            metadata.insert(key.to_vec(), Bytes::copy_from_slice(value));
+            ControlFlow::Continue(())
+        })?;
+        storage.metadata = metadata;
         (storage.threads).spawn("store-sync", move || syncer.run_thread(&files))?;
         maintenance.spawn_threads(&mut storage.threads)?;
         Ok(storage)
@@ -99,6 +110,15 @@ impl DiskStorage {
     }
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        match (table, value) {
+            (Table::Metadata, Some(value)) => {
+                _ = self
+                    .metadata
+                    .insert(key.to_vec(), Bytes::copy_from_slice(value))
+            }
+            (Table::Metadata, None) => _ = self.metadata.remove(key),
+            _ => {}
+        }
         let key = encode_key(table, key);
         if self.log.would_overflow(&key, value) {
             self.finish_segment_unless_flushing();
@@ -122,6 +142,23 @@ impl DiskStorage {
         (self.log.buffer.find_record(key)).or_else(|| self.log.previous_buffer.find_record(key))
     }
 
+    fn scan_stored_entries(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<()> {
+        let [start, end] = encode_range(table, start, end);
+        for entry in self.apply_writes(&start, &end, self.prefetcher.iter_range(&start, &end)) {
+            let (key, value) = entry?;
+            if visit(&key[1..], &value).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `entries`, which the tree has in `start..end`, as modified by the buffered writes.
     fn apply_writes<'a>(
         &'a self,
@@ -137,6 +174,9 @@ impl DiskStorage {
 
 impl Storage for DiskStorage {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
+        if table == Table::Metadata {
+            return Ok(self.metadata.get(key).cloned());
+        }
         let key = encode_key(table, key);
         match self.find_record(&key) {
             Some((_, value)) => Ok(value.map(Bytes::copy_from_slice)),
@@ -164,23 +204,25 @@ impl Storage for DiskStorage {
         if start >= end {
             return Ok(());
         }
-        let [start, end] = encode_range(table, start, end);
-        for entry in self.apply_writes(&start, &end, self.prefetcher.iter_range(&start, &end)) {
-            let (key, value) = entry?;
-            if visit(&key[1..], &value).is_break() {
-                break;
-            }
+        if table != Table::Metadata {
+            return self.scan_stored_entries(table, start, end, visit);
         }
+        let mut entries = self
+            .metadata
+            .range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)));
+        let _ = entries.try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
     fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
         let key = encode_key(table, key);
-        self.find_record(&key).is_some() || self.prefetcher.prefetch_value(&key)
+        table == Table::Metadata
+            || self.find_record(&key).is_some()
+            || self.prefetcher.prefetch_value(&key)
     }
 
     fn prefetch_range(&mut self, table: Table, start: &[u8], end: &[u8], limit: usize) -> bool {
-        if start >= end {
+        if start >= end || table == Table::Metadata {
             return true;
         }
         let [start, end] = encode_range(table, start, end);

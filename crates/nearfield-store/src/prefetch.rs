@@ -17,7 +17,7 @@ use crate::tree::{Batch, Entry, Tree};
 
 const READER_COUNT: usize = 4;
 /// The cache has two generations of values, each of this size, and as much again of ranges.
-const GENERATION_BYTES: usize = 8 << 20;
+const GENERATION_BYTES: usize = 16 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 160;
 const MAX_RANGE_COUNT: usize = 64;
 const MIN_BATCH_SIZE: usize = 32;
@@ -42,6 +42,12 @@ enum Response {
 struct CachedRange {
     start: Vec<u8>,
     batch: Batch,
+}
+
+impl CachedRange {
+    fn contains_key(&self, key: &[u8]) -> bool {
+        (&self.start[..]..&self.batch.end[..]).contains(&key)
+    }
 }
 
 pub(crate) struct Prefetcher {
@@ -161,6 +167,15 @@ impl Prefetcher {
     /// Starts loading about `limit` entries after the cached ones in `start..end`. Returns whether
     /// a scan should go ahead without waiting for them.
     pub fn extend_range(&mut self, start: &[u8], end: &[u8], limit: usize) -> bool {
+        // A scan through the whole tree must not keep what it has passed.
+        for range in self
+            .ranges
+            .iter_mut()
+            .filter(|range| range.contains_key(start))
+        {
+            range.batch.discard_entries_before(start);
+            range.start = start.to_vec();
+        }
         self.send_request(Request::Range {
             start: self.find_cached_range(start, end).1.to_vec(),
             end: end.to_vec(),
@@ -177,8 +192,7 @@ impl Prefetcher {
         start: &'a [u8],
         end: &'a [u8],
     ) -> (&'a [Entry], &'a [u8]) {
-        let ranges = (self.ranges.iter())
-            .filter(|range| *range.start <= *start && *start < *range.batch.end);
+        let ranges = self.ranges.iter().filter(|range| range.contains_key(start));
         let Some(CachedRange { batch, .. }) = ranges.max_by_key(|range| &range.batch.end) else {
             return (&[], start);
         };

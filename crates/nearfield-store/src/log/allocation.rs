@@ -13,7 +13,7 @@ const GROWTH_DIVISOR: u64 = 32;
 /// The allocated length of the file of the segment that is being written.
 pub(super) struct Allocation {
     segment: u64,
-    file_length: u64,
+    pub file_length: u64,
     restart_reserve_bytes: u64,
 }
 

@@ -5,6 +5,8 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
 use super::frame::{
     FrameHeader, HEADER_LENGTH, compute_tag, decode_record, erase_tag, find_tag_offsets,
 };
@@ -134,5 +136,7 @@ fn erase_frames(
 /// them proves nothing and another sync skips them, so they have to be written again.
 fn rewrite_file(files: &LogFiles, segment: u64, contents: &[u8]) -> Result<()> {
     let (file, path) = files.get_file(segment);
-    file.write_all_at(contents, 0).with_path(path)
+    file.write_all_at(contents, 0).with_path(path)?;
+    // The write leaves large folios in the page cache, in which each small sync costs more CPU.
+    posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).with_path(path)
 }

@@ -13,6 +13,7 @@ use super::{LogFiles, LogPosition};
 use crate::error::{PathContext, Result, is_out_of_space};
 use crate::threads::NO_PANIC;
 
+const PAGE_BYTES: u64 = 4096;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type SyncCallback = Box<dyn Fn(Result<SyncId>) + Send + Sync>;
@@ -108,8 +109,9 @@ impl Syncer {
 
     fn write_batches(&self, files: &LogFiles) -> Result<()> {
         let mut allocation = Allocation::new(files, self.get_synced_position())?;
-        while let Some(batch) = self.wait_for_batch() {
-            while !try_write_batch(files, &mut allocation, &batch)? {
+        while let Some(mut batch) = self.wait_for_batch() {
+            let end = batch.position.offset + batch.frames.len() as u64;
+            while !try_write_batch(files, &mut allocation, &mut batch, end)? {
                 if !self.is_blocked.swap(true, Ordering::Relaxed) {
                     tracing::warn!("disk full; the log waits for space");
                 }
@@ -120,7 +122,7 @@ impl Syncer {
             }
             self.is_blocked.store(false, Ordering::Relaxed);
             self.lock_state().synced_position = LogPosition {
-                offset: batch.position.offset + batch.frames.len() as u64,
+                offset: end,
                 ..batch.position
             };
             if let Some(id) = batch.sync {
@@ -153,14 +155,27 @@ impl Syncer {
     }
 }
 
+/// Writes the frames of `batch`, which end at the offset `end`.
+///
 /// Returns false if the disk is full. Repeating the call is safe even if it was the sync that
 /// failed, because it writes the same pages again.
-fn try_write_batch(files: &LogFiles, allocation: &mut Allocation, batch: &Batch) -> Result<bool> {
-    if batch.frames.is_empty() {
+fn try_write_batch(
+    files: &LogFiles,
+    allocation: &mut Allocation,
+    batch: &mut Batch,
+    end: u64,
+) -> Result<bool> {
+    let start = batch.position.offset;
+    if start == end {
         return Ok(true);
     }
-    if !allocation.reserve_range(files, batch.position, batch.frames.len() as u64)? {
+    if !allocation.reserve_range(files, batch.position, end - start)? {
         return Ok(false);
+    }
+    // The kernel reads a page from the disk unless the first write to it covers all of it.
+    if start.div_ceil(PAGE_BYTES) < end.div_ceil(PAGE_BYTES) {
+        let padded_end = end.next_multiple_of(PAGE_BYTES).min(allocation.file_length);
+        batch.frames.resize((padded_end - start) as usize, 0);
     }
     let (file, path) = files.get_file(batch.position.segment);
     match file.write_all_at(&batch.frames, batch.position.offset) {

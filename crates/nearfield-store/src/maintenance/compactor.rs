@@ -19,8 +19,8 @@ const MAX_COMPACTION_BYTES: u64 = 384 << 20;
 struct Compactor<'a> {
     maintenance: &'a Maintenance,
     level_0_run_count: u8,
-    /// The size of the tree when it last needed no compaction.
-    compacted_bytes: Option<u64>,
+    /// The entry count and the level-0 run count when the tree last needed no compaction.
+    compacted_shape: Option<(u64, usize)>,
     filter_build: Option<FilterBuild>,
     reclamation: Reclamation,
 }
@@ -29,7 +29,7 @@ pub(super) fn run_compactions(maintenance: &Maintenance) -> Result<()> {
     let mut compactor = Compactor {
         maintenance,
         level_0_run_count: rand::random_range(LEVEL_0_RUN_COUNTS),
-        compacted_bytes: None,
+        compacted_shape: None,
         filter_build: None,
         reclamation: Reclamation::new(),
     };
@@ -60,14 +60,15 @@ impl Compactor<'_> {
         if let Some(build) = self.filter_build.take() {
             self.filter_build = build.run_step(tree)?;
         }
-        let has_worked = if self.compacted_bytes != Some(statistics.used_bytes)
+        let shape = (statistics.entry_count, statistics.level_0_run_count);
+        let has_worked = if self.compacted_shape != Some(shape)
             && has_compaction_space(&statistics, available_bytes)
             && tree.run_compaction(self.level_0_run_count)?
         {
             true
         } else {
-            self.compacted_bytes =
-                has_compaction_space(&statistics, available_bytes).then_some(statistics.used_bytes);
+            self.compacted_shape =
+                has_compaction_space(&statistics, available_bytes).then_some(shape);
             self.reclamation
                 .run_step(self.maintenance, self.level_0_run_count)?
         };

@@ -10,7 +10,6 @@ mod salvage;
 mod writeback;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
@@ -18,12 +17,12 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 use nearfield_config::StoreSettings;
 
-use crate::directory::{read_with_diagnosis, sum_file_lengths};
+use crate::directory::{DirectorySize, read_with_diagnosis};
 use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
 use crate::log::Checkpoint;
 use crate::threads::NO_PANIC;
 use compression::Decompressor;
-use engine::{Engine, TABLE_DIRECTORY_NAME};
+use engine::{Engine, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
 pub(crate) use filter::FilterBuild;
 use filter::OutcomeFilter;
 pub(crate) use flush::TreeWriter;
@@ -52,11 +51,24 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    pub fn discard_entries_before(&mut self, start: &[u8]) {
+        let count = self.entries.partition_point(|(key, _)| **key < *start);
+        self.byte_count -= self
+            .entries
+            .drain(..count)
+            .map(|entry| get_entry_bytes(&entry))
+            .sum::<usize>();
+    }
+
     pub fn append(&mut self, mut next: Self) {
         self.entries.append(&mut next.entries);
         self.end = next.end;
         self.byte_count += next.byte_count;
     }
+}
+
+fn get_entry_bytes((key, value): &Entry) -> usize {
+    size_of::<Entry>() + key.len() + value.len()
 }
 
 #[derive(Clone, Copy)]
@@ -81,7 +93,8 @@ pub(crate) struct Tree {
     pub control: Arc<JobControl>,
     pub filter: OutcomeFilter,
     decompressor: Decompressor,
-    table_bytes: AtomicU64,
+    table_files: DirectorySize,
+    value_files: DirectorySize,
 }
 
 impl Tree {
@@ -89,17 +102,16 @@ impl Tree {
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
         let path = directory.join(DIRECTORY_NAME);
         let control = Arc::new(JobControl::default());
-        let tree = Self {
+        Ok(Self {
             engine: RwLock::new(Some(Engine::open(&path, settings, &control, None)?)),
+            table_files: DirectorySize::new(path.join(TABLE_DIRECTORY_NAME)),
+            value_files: DirectorySize::new(path.join(VALUE_DIRECTORY_NAME)),
             path,
             settings: settings.clone(),
             control,
             filter: OutcomeFilter::new(settings.index_bytes),
             decompressor: Decompressor::open(directory),
-            table_bytes: AtomicU64::new(0),
-        };
-        tree.measure_tables();
-        Ok(tree)
+        })
     }
 
     /// Restarts the engine, which then deletes the output of failed jobs. This interrupts a running
@@ -115,7 +127,7 @@ impl Tree {
             &self.control,
             rewritten_share,
         )?);
-        self.measure_tables();
+        self.invalidate_sizes();
         Ok(())
     }
 
@@ -157,8 +169,9 @@ impl Tree {
         };
         for (key, value) in entries {
             let value = self.decompressor.decode_value(&key, value)?;
-            batch.byte_count += size_of::<Entry>() + key.len() + value.len();
-            batch.entries.push((key, value));
+            let entry = (key, value);
+            batch.byte_count += get_entry_bytes(&entry);
+            batch.entries.push(entry);
         }
         Ok(batch)
     }
@@ -204,10 +217,13 @@ impl Tree {
     }
 
     pub fn get_statistics(&self) -> Result<TreeStatistics> {
+        // The engine's own figure omits the headers and keys in value files.
+        let table_bytes = self.table_files.measure_bytes();
+        let used_bytes = table_bytes + self.value_files.measure_bytes();
         self.with_engine(|Engine { tree, .. }| {
             Ok(TreeStatistics {
-                used_bytes: tree.disk_space(),
-                table_bytes: self.table_bytes.load(Ordering::Relaxed),
+                used_bytes,
+                table_bytes,
                 stale_value_bytes: tree.stale_blob_bytes(),
                 value_file_count: tree.blob_file_count(),
                 entry_count: tree.approximate_len() as u64,
@@ -217,9 +233,9 @@ impl Tree {
         })
     }
 
-    fn measure_tables(&self) {
-        let table_bytes = sum_file_lengths(&self.path.join(TABLE_DIRECTORY_NAME));
-        self.table_bytes.store(table_bytes, Ordering::Relaxed);
+    fn invalidate_sizes(&self) {
+        self.table_files.invalidate();
+        self.value_files.invalidate();
     }
 
     fn run_job<T>(
@@ -228,7 +244,7 @@ impl Tree {
         job: impl FnOnce(&Engine) -> lsm_tree::Result<T>,
     ) -> JobResult<T> {
         let output = self.with_engine(|engine| Ok(self.control.run_job(kind, || job(engine))))?;
-        self.measure_tables();
+        self.invalidate_sizes();
         output.map_err(|error| JobError::from_engine(error, &self.path))
     }
 

@@ -62,11 +62,12 @@ fn a_prefetched_lookup_reads_nothing_on_the_calling_thread() {
             ..build_settings()
         };
         let mut store = TestStore::open_with_settings(directory.path(), settings).unwrap();
+        let startup_read_count = store.storage.get_blocking_read_count();
         let counter_read_count = count_lookup_reads(&mut store, 0..0);
         let indexes = OUTCOME_COUNT - 2000..OUTCOME_COUNT + 2000;
         // The counter's length may change, which can take one more read.
         assert!(count_lookup_reads(&mut store, indexes) <= counter_read_count + 2);
-        assert_eq!(store.storage.get_blocking_read_count(), 0);
+        assert_eq!(store.storage.get_blocking_read_count(), startup_read_count);
     }
 }
 
