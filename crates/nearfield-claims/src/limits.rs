@@ -68,6 +68,15 @@ pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
 /// A node keeps a shard that has moved away for this long, since that shortens a move back.
 pub const SHARD_REMOVAL_DELAY: Duration = Duration::from_secs(600);
 
+/// A message waits this long for its data to be loaded, and then reads the disk on the event loop.
+pub const MAX_PARKING_TIME: Duration = Duration::from_secs(2);
+/// Further messages do not wait, which slows the intake down to the speed of the disk.
+pub const MAX_PARKED_INPUTS: usize = 4096;
+/// The reads that one catch-up message has in flight. Requests' reads queue behind them.
+pub const PREFETCH_WINDOW: usize = 16;
+/// A request for outcomes is answered once this many are loaded, which about fills `FETCH_BYTES`.
+pub const PREFETCHED_FETCH_KEYS: usize = 256;
+
 /// The change log is a ring of this many entries. A peer that lags by more compares all keys.
 pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
 /// Startup reads at most this many entries to find the end of the change log.

@@ -64,6 +64,17 @@ impl<S: Storage> Database<S> {
         }
     }
 
+    pub fn prefetch_changes(&mut self, position: LogPosition) -> bool {
+        let start = self.resolve_position(position);
+        let Some(start) = start.filter(|start| self.recent_writes.iter_from(*start).is_none())
+        else {
+            return true;
+        };
+        let slot = start % CHANGE_LOG_CAPACITY;
+        let [start, end] = [slot, slot + LISTING_SIZE as u64].map(u64::to_be_bytes);
+        (self.storage).prefetch_range(Table::Changes, &start, &end, usize::MAX)
+    }
+
     /// Lists the writes to `shards` that follow `position`, or returns `None` if the log cannot.
     pub fn list_changes(
         &self,

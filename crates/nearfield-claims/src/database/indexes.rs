@@ -32,6 +32,12 @@ impl<S: Storage> Database<S> {
         self.delete(Table::Expiry, &encode_expiry_key(expires_at, key))
     }
 
+    /// The range has no end, so that it stays valid as time passes.
+    pub fn prefetch_expiries(&mut self, start_seconds: u64, limit: usize) -> bool {
+        let start = start_seconds.to_be_bytes();
+        (self.storage).prefetch_range(Table::Expiry, &start, &[FAILURE_PREFIX], limit)
+    }
+
     /// Lists up to `limit` entries in `start_seconds..=end_seconds`.
     pub fn list_expiries(
         &self,

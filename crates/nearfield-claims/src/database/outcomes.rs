@@ -26,6 +26,31 @@ pub(crate) fn get_next_key(Key(mut bytes): Key) -> Key {
 }
 
 impl<S: Storage> Database<S> {
+    /// Like each `prefetch_` method, returns whether the matching read needs no disk. If it does,
+    /// the store starts to load the data.
+    pub fn prefetch_outcome(&mut self, key: Key) -> bool {
+        self.storage.prefetch(Table::Outcomes, &key.0)
+    }
+
+    /// Starts at most `max_read_count` reads.
+    pub fn prefetch_outcomes(
+        &mut self,
+        keys: impl Iterator<Item = Key>,
+        max_read_count: usize,
+    ) -> bool {
+        let missing_keys = keys.filter(|key| !self.prefetch_outcome(*key));
+        missing_keys.take(max_read_count).count() == 0
+    }
+
+    pub fn prefetch_outcome_range(&mut self, start: Key, end_shard: Shard, limit: usize) -> bool {
+        (self.storage).prefetch_range(
+            Table::Outcomes,
+            &start.0,
+            &get_first_key(end_shard).0,
+            limit,
+        )
+    }
+
     pub fn read_outcome(&self, key: Key) -> StorageResult<Option<OutcomeRecord>> {
         self.read(Table::Outcomes, &key.0)
     }

@@ -3,6 +3,8 @@
 //! Segments are written before their record and deleted after it. A marker covers both intervals,
 //! so that the next incarnation deletes what a crash has left without a record.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use nearfield_wire::Key;
 
@@ -31,6 +33,18 @@ fn encode_marker_key(key: Key, body: SegmentedBody) -> Vec<u8> {
 }
 
 impl<S: Storage> Database<S> {
+    pub fn prefetch_segments(
+        &mut self,
+        key: Key,
+        body: SegmentedBody,
+        indexes: Range<u32>,
+    ) -> bool {
+        let keys = indexes.map(|index| encode_segment_key(key, body, index));
+        keys.filter(|key| !self.storage.prefetch(Table::Segments, key))
+            .count()
+            == 0
+    }
+
     pub fn read_segment(
         &self,
         key: Key,

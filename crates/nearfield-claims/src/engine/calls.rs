@@ -98,6 +98,7 @@ impl<S: Storage> Engine<S> {
     }
 
     pub(super) fn abort_operation(&mut self, key: Key) {
+        self.parking.cancel_operation(key);
         if self.coordinator.cancel_operation(&mut self.shared, key) {
             self.downloads.cancel_delivery(key);
         }
@@ -105,20 +106,12 @@ impl<S: Storage> Engine<S> {
 
     fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {
         // A failed engine ignores every input, cancellations included, so no key counts as busy.
-        if self.storage_error.is_none() && self.coordinator.get_operation(key).is_some() {
+        let is_busy =
+            self.coordinator.get_operation(key).is_some() || self.parking.has_operation(key);
+        if self.storage_error.is_none() && is_busy {
             return false;
         }
-        self.process_input(now, |engine| {
-            let local_result = engine.acceptor.read_final_result(&engine.shared, key)?;
-            engine.coordinator.start_operation(
-                &mut engine.shared,
-                key,
-                identity,
-                goal,
-                local_result,
-            );
-            Ok(())
-        });
+        self.process_input(now, |engine| engine.start_or_park(key, identity, goal));
         true
     }
 

@@ -259,6 +259,12 @@ fn list_ids(key: Key, body: SegmentedBody) -> [DownloadId; 2] {
     })
 }
 
+/// Returns the segments with which a request for `indexes` is answered.
+pub(super) fn select_segments(body: SegmentedBody, indexes: &Range<u32>) -> Range<u32> {
+    let max_end = indexes.start.saturating_add(MAX_REQUESTED_SEGMENTS);
+    indexes.start..indexes.end.min(body.count_segments()).min(max_end)
+}
+
 /// Returns the messages that answer a request for the segments at `indexes`. They come from
 /// `content` if this node has it in memory, and from its disk otherwise.
 pub(super) fn read_segments(
@@ -269,9 +275,7 @@ pub(super) fn read_segments(
     indexes: Range<u32>,
 ) -> StorageResult<Vec<SegmentMessage>> {
     let mut messages = Vec::new();
-    for index in (indexes.start..indexes.end.min(body.count_segments()))
-        .take(MAX_REQUESTED_SEGMENTS as usize)
-    {
+    for index in select_segments(body, &indexes) {
         let segment = match content {
             Some(content) => Some(content.slice(body.get_segment_range(index))),
             None => database.read_segment(key, body, index)?,

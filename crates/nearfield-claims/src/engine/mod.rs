@@ -12,6 +12,7 @@ mod downloads;
 mod gaps;
 mod links;
 mod membership;
+mod parking;
 mod repair;
 mod report;
 mod search;
@@ -33,6 +34,7 @@ use self::coordinator::Coordinator;
 use self::downloads::Downloads;
 use self::gaps::Polls;
 use self::links::Links;
+use self::parking::Parking;
 use self::repair::Repair;
 pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use self::search::{Match, SearchPage};
@@ -58,6 +60,7 @@ pub struct Engine<S> {
     repair: Repair,
     downloads: Downloads,
     uploads: Uploads,
+    parking: Parking,
     next_maintenance: Time,
     next_deletion: Time,
     storage_error: Option<StorageError>,
@@ -92,6 +95,7 @@ impl<S: Storage> Engine<S> {
             },
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            parking: Parking::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
             storage_error: None,
@@ -131,16 +135,18 @@ impl<S: Storage> Engine<S> {
         };
         let sender = Incarnation::new(node, generation);
         if !self.shared.topology.is_dead(sender) {
-            self.process_input(now, |engine| engine.dispatch_message(sender, message));
+            self.process_input(now, |engine| engine.dispatch_or_park(sender, message));
         }
     }
 
-    /// Reports that the sync `id`, and so every earlier one, has completed.
+    /// Reports that the sync `id`, and so every earlier one, has completed. After a
+    /// [`Storage::prefetch`] has completed, the driver repeats the latest `id`.
     pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
         self.process_input(now, |engine| {
             engine
                 .acceptor
                 .handle_sync_completed(&mut engine.shared, id);
+            engine.retry_parked_inputs()?;
             engine.run_repair(|repair, context| repair.advance_steps(context))
         });
     }
@@ -155,6 +161,7 @@ impl<S: Storage> Engine<S> {
             engine.acceptor.handle_timeout(&mut engine.shared);
             // Maintenance drives operations, which would reschedule their expired deadlines.
             engine.coordinator.handle_timeout(&mut engine.shared);
+            engine.retry_parked_inputs()?;
             engine.run_maintenance()?;
             engine.downloads.expire_download_timers(&mut engine.shared);
             engine.uploads.expire_upload_timers(&mut engine.shared);
@@ -220,7 +227,7 @@ impl<S: Storage> Engine<S> {
             } else if let Some((id, download)) = self.downloads.finished.pop() {
                 self.handle_finished_download(id, download)?;
             } else if let Some(message) = self.shared.links.pop_loopback() {
-                self.dispatch_message(self.shared.topology.local, message)?;
+                self.dispatch_or_park(self.shared.topology.local, message)?;
             } else {
                 return Ok(());
             }

@@ -22,9 +22,16 @@ impl<S: Storage> Replica<S> {
         let Some(now) = self.lifetimes.get_unix_seconds() else {
             return Ok(false);
         };
+        if !(self.database).prefetch_expiries(self.expiry_start, DELETE_BATCH_SIZE) {
+            return Ok(true);
+        }
         let entries = self
             .database
             .list_expiries(self.expiry_start, now, DELETE_BATCH_SIZE)?;
+        let keys = entries.iter().map(|(_, key)| *key);
+        if !self.database.prefetch_outcomes(keys, DELETE_BATCH_SIZE) {
+            return Ok(true);
+        }
         for &(expires_at, key) in &entries {
             let record = self.database.read_outcome(key)?;
             let had_segments = match record.filter(|record| self.lifetimes.has_ended(record)) {
@@ -50,6 +57,9 @@ impl<S: Storage> Replica<S> {
         shards: &Range<Shard>,
         start: Key,
     ) -> StorageResult<Option<Key>> {
+        if !(self.database).prefetch_outcome_range(start, shards.end, DELETE_BATCH_SIZE) {
+            return Ok(Some(start));
+        }
         self.update_records(shards, |record| *record = ClaimRecord::default())?;
         let records = self
             .database

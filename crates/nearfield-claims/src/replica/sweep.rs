@@ -73,6 +73,13 @@ impl<S: Storage> Replica<S> {
         let Some(progress) = self.read_progress()? else {
             return Ok(false);
         };
+        if !(self.database).prefetch_outcome_range(
+            progress.next_key,
+            progress.end_shard,
+            SCAN_BATCH_SIZE,
+        ) {
+            return Ok(true);
+        }
         let records =
             self.database
                 .read_outcomes(progress.next_key, progress.end_shard, SCAN_BATCH_SIZE)?;

@@ -25,6 +25,7 @@ pub struct MemoryStorage {
     pending_syncs: VecDeque<(SyncId, usize)>,
     is_full: bool,
     is_backlogged: bool,
+    are_reads_pending: bool,
 }
 
 impl MemoryStorage {
@@ -77,6 +78,11 @@ impl MemoryStorage {
     /// Sets the value of [`Storage::is_write_backlogged`].
     pub fn set_backlogged(&mut self, is_backlogged: bool) {
         self.is_backlogged = is_backlogged;
+    }
+
+    /// While `are_reads_pending` is set, no stored entry counts as prefetched.
+    pub fn set_reads_pending(&mut self, are_reads_pending: bool) {
+        self.are_reads_pending = are_reads_pending;
     }
 
     fn truncate_unsynced_writes(&mut self, surviving_count: usize) {
@@ -132,6 +138,14 @@ impl Storage for MemoryStorage {
             .take_while(|(key, _)| key.as_ref() < end)
             .try_for_each(|(key, value)| visit(key, value));
         Ok(())
+    }
+
+    fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
+        !self.are_reads_pending || !self.tables[table as usize].contains_key(key)
+    }
+
+    fn prefetch_range(&mut self, _: Table, _: &[u8], _: &[u8], _: usize) -> bool {
+        !self.are_reads_pending
     }
 
     fn write_log(&mut self) -> Result<(), StorageError> {

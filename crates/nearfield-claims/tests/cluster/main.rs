@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod claims;
+mod cold_reads;
 mod committed_results;
 mod deletion;
 mod harness;

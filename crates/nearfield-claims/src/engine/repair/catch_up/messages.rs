@@ -28,6 +28,9 @@ impl Repair {
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
                 for key in keys {
+                    if !records.is_empty() && !context.replica.database.prefetch_outcome(key) {
+                        break;
+                    }
                     let record = context.replica.database.read_outcome(key)?;
                     size += record.as_ref().map_or(0, OutcomeRecord::estimate_size);
                     records.push(record);
