@@ -58,6 +58,10 @@ blobs need no encoding, and the tests' workers are a few lines of shell.
 The first draft had no request id, since a worker has one request at a time. But a worker that replied twice could then
 answer the next request, and that wrong result would be saved for ever. Replies now repeat an id.
 
+A subprocess that a Python worker started while importing inherited descriptor 0 and read its requests. Moving the socket when
+`nearfield.worker` is imported misses a library that is imported earlier. A second inherited descriptor would be lost in
+wrappers that close descriptors. The worker therefore creates a socket just before it is ready, and passes it to the node.
+
 ## Which failures are saved
 
 A function's errors are saved, so a false one lasts until an operator resets it. Two kinds were false:
@@ -78,5 +82,7 @@ would hide that, at about three cores for 30,000 executions a second, so we left
 
 ## The OCR example
 
-It read 99 of 100 generated photographs with random numbers, at 34 ms each. The format check refused the other one, and
-none was read wrongly. Real photographs are much harder.
+Tesseract read 99 of 100 generated photographs with random numbers, at 34 ms each, but takes no batches. PP-OCRv4's recognizer on
+ONNX Runtime read 100 of 100 at 33 ms of CPU each. Real photographs are much harder. TrOCR was the other candidate, and needs
+PyTorch and 1.3 GB of weights. Every line is scaled to one size: padding to the widest would make a saved result depend on its
+batch mates.

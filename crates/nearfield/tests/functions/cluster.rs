@@ -60,9 +60,11 @@ impl Deployment {
         self.cluster.call(edge, "/test/worker", "{}")
     }
 
-    /// Returns once the worker, which must write `worker.pid`, has been replaced by one that sees the
-    /// file `broken`.
+    /// Kills the worker, which must write `worker.pid`. Its replacement sees the file `broken`.
     fn break_worker(&self) -> Result<()> {
+        // The death of a worker that has served nothing would itself count as a failed start.
+        let reply = (self.cluster).call("edge-0", "/test/worker", r#"{"first":1}"#)?;
+        assert_eq!(reply.status, 200);
         fs::write(self.get_path("broken"), "")?;
         Ok(kill(self.wait_for_pid("worker.pid")?, Signal::SIGKILL)?)
     }
@@ -207,19 +209,104 @@ fn a_termination_signal_to_the_process_group_lets_workers_finish() -> Result<()>
 }
 
 #[test]
-fn a_worker_crash_is_saved_with_its_message() -> Result<()> {
+fn a_request_that_crashes_its_worker_runs_twice_and_shows_its_message() -> Result<()> {
     let script = build_worker_script("", "echo run >> runs; echo 'model not found'; exit 4");
     let deployment = Deployment::start(&script, "")?;
-    for edge in ["edge-0", "edge-1", "edge-2"] {
-        let reply = deployment.call_worker(edge)?;
-        assert_eq!(reply.get_error_code().as_deref(), Some("function-error"));
-        assert!(
-            reply
-                .get_text()
-                .contains("exited with code 4: model not found")
+    let replies = ["edge-0", "edge-1", "edge-2"].map(|edge| deployment.call_worker(edge).unwrap());
+    for reply in &replies {
+        assert_eq!(
+            reply.get_error_code().as_deref(),
+            Some("attempts-exhausted")
         );
     }
-    assert_eq!(fs::read_to_string(deployment.get_path("runs"))?, "run\n");
+    let text = replies[0].get_text();
+    assert!(
+        text.contains("exited with code 4: model not found"),
+        "{text}"
+    );
+    assert_eq!(
+        fs::read_to_string(deployment.get_path("runs"))?,
+        "run\nrun\n"
+    );
+    Ok(())
+}
+
+#[test]
+fn the_caller_of_a_killed_worker_gets_the_result_of_the_rerun() -> Result<()> {
+    let handler = "if mkdir killed; then kill -KILL $$; fi; send_result rerun";
+    let deployment = Deployment::start(&build_worker_script("", handler), "")?;
+    assert_eq!(deployment.call_worker("edge-0")?.get_text(), "rerun");
+    Ok(())
+}
+
+#[test]
+fn a_transient_error_is_not_saved() -> Result<()> {
+    let handler = r#"
+        if [ -e connected ]; then send_result done
+        else echo '{"type":"error","id":'$id',"message":"no database","transient":true}' >&0; fi"#;
+    let deployment = Deployment::start(&build_worker_script("", handler), "")?;
+    let error = &deployment.call_worker("edge-0")?.parse_json()?["error"];
+    assert_eq!(error["code"], "unavailable", "{error}");
+    assert!(
+        error["retry_after_ms"].is_u64() && error.to_string().contains("no database"),
+        "{error}"
+    );
+    fs::write(deployment.get_path("connected"), "")?;
+    assert_eq!(deployment.wait_for_result()?, "done");
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_is_replaced_after_each_request_fails_none() -> Result<()> {
+    for (handler, keys) in [
+        ("send_result $request; sleep 0.05; exit", ""),
+        ("send_result $request", "max_requests_per_worker = 1"),
+    ] {
+        let deployment = Deployment::start(&build_worker_script("", handler), keys)?;
+        for index in 0..10 {
+            let params = format!(r#"{{"index":{index}}}"#);
+            let reply = deployment.cluster.call("edge-0", "/test/worker", &params)?;
+            let expected = format!(r#"{{"id":1,"blobs":[],"params":{params}}}"#);
+            assert_eq!(reply.get_text(), expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crashing_input_exhausts_only_its_own_attempts() -> Result<()> {
+    // The first request occupies the worker until the others have queued.
+    let handler = format!(
+        r#"
+        case $request in *first*) {BLOCKING_HANDLER}; continue ;; esac
+        size=$(echo "$request" | sed -n 's/.*"batch_size":\([0-9]*\).*/\1/p')
+        for _ in $(seq 2 ${{size:-1}}); do read -r line; request=$request$line; done
+        case $request in *crash*) echo ${{size:-1}} >> crashed_sizes; exit 1 ;; esac
+        id=$((id - 1))
+        for _ in $(seq ${{size:-1}}); do id=$((id + 1)); send_result done; done"#
+    );
+    let script = build_worker_script("", &handler).replace(r#":1}"#, r#":1,"batch":true}"#);
+    let deployment = Deployment::start(&script, "max_batch_size = 8")?;
+    let cluster = &deployment.cluster;
+    let codes = std::thread::scope(|scope| {
+        let start_call = |key: &str| {
+            let params = format!(r#"{{"{key}":1}}"#);
+            scope.spawn(move || cluster.call("edge-0", "/test/worker", &params))
+        };
+        start_call("first");
+        deployment.wait_for_pid("running.pid")?;
+        let calls = ["a", "crash", "b", "c"].map(start_call);
+        wait_until("the calls queue", TIMEOUT, || {
+            Ok(cluster.get_metric("compute-0", "nearfield_pending_identities")? == 5.0)
+        })?;
+        fs::write(deployment.get_path("released"), "")?;
+        anyhow::Ok(calls.map(|call| call.join().unwrap().unwrap().get_error_code()))
+    })?;
+    assert_eq!(codes, [None, Some("attempts-exhausted".into()), None, None]);
+    assert_eq!(
+        fs::read_to_string(deployment.get_path("crashed_sizes"))?,
+        "4\n1\n"
+    );
     Ok(())
 }
 
@@ -244,11 +331,6 @@ fn a_startup_failure_after_the_claim_is_not_saved() -> Result<()> {
         if [ -e broken ]; then : > loading; until [ -e released ]; do sleep 0.01; done; exit 1; fi
         echo $$ > worker.pid"#;
     let deployment = Deployment::start(&build_worker_script(startup, "send_result repaired"), "")?;
-    // Requests wait for the replacement of a worker that has been in service.
-    let reply = deployment
-        .cluster
-        .call("edge-0", "/test/worker", r#"{"first":1}"#)?;
-    assert_eq!(reply.status, 200);
     deployment.break_worker()?;
     wait_until("the replacement loads", TIMEOUT, || {
         Ok(deployment.get_path("loading").exists())
