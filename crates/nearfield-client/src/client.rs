@@ -102,6 +102,8 @@ impl ClientConfig {
 #[derive(Clone, Debug)]
 pub struct Client {
     instructions: mpsc::UnboundedSender<Instruction>,
+    /// A compute node started this process, so its calls run ahead of their parents.
+    is_in_function: bool,
 }
 
 impl Client {
@@ -113,6 +115,7 @@ impl Client {
             .map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
         Ok(Self {
             instructions: driver::spawn_driver(config)?,
+            is_in_function: std::env::var_os("NEARFIELD_FUNCTION").is_some(),
         })
     }
 
@@ -139,23 +142,23 @@ impl Client {
     /// Asks for the outcome of `request` or the state of its work, and never starts it. Fails with
     /// the saved error, or with `not-found`.
     pub fn lookup(&self, request: Request) -> Query {
-        self.start_query(Method::Lookup, request)
+        Query(self.submit(request.with_method(Method::Lookup)))
     }
 
     /// Cancels the work of `request`, and resolves to [`RequestStatus::Cancelled`]. Fails with
     /// `not-found` if none is pending, and with `forbidden` if the work is running or has another
     /// caller, unless the token has that right.
     pub fn cancel(&self, request: Request) -> Query {
-        self.start_query(Method::Cancel, request)
-    }
-
-    fn start_query(&self, method: Method, mut request: Request) -> Query {
-        request.method = method;
-        Query(self.start_call(request))
+        Query(self.submit(request.with_method(Method::Cancel)))
     }
 
     /// Sends `request` now and returns a handle to poll.
     pub fn start_call(&self, request: Request) -> Call {
+        self.submit(request.with_method(Method::Call))
+    }
+
+    fn submit(&self, mut request: Request) -> Call {
+        request.is_child = self.is_in_function;
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         let (reply_sender, reply) = oneshot::channel();

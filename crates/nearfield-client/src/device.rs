@@ -2,26 +2,33 @@
 
 mod links;
 mod replies;
+mod uploads;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use nearfield_transfer::{Fetcher, WorkSpawner, send_to};
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::{
-    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority, Time,
+    Attachments, Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority,
+    Sha256Digest, Time,
 };
 
 use self::links::Links;
 use self::replies::Source;
+use self::uploads::UploadPolicy;
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
 
 /// The most by which a device's own `deadline-exceeded` precedes the deadline.
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
+
+/// An Interest with more attached bytes is sent at low priority.
+const MAX_URGENT_BYTES: usize = 8 << 10;
 
 /// How long a device waits for a healthy edge's progress timeout, which names the silent node.
 const NOTICE_MARGIN: Duration = Duration::from_millis(150);
@@ -104,6 +111,7 @@ pub struct Device {
     is_routed: bool,
     deadline_grace: Duration,
     fetcher: Fetcher<FaceId, u64>,
+    upload_policy: UploadPolicy,
     events: VecDeque<Event>,
     /// The replies to lookups and cancellations that are neither a result nor a failure.
     statuses: VecDeque<(u64, RequestStatus)>,
@@ -117,6 +125,10 @@ struct Call {
     /// One bit per edge that owes a reply.
     asked_edges: u64,
     was_sent: bool,
+    /// The attachments of the next Interest. After a failover the inputs are pulled instead.
+    attachments: Vec<(Sha256Digest, Bytes)>,
+    has_sent_attachments: bool,
+    has_offered_inputs: bool,
     /// The call has been without a healthy edge, so no router has timed it from its start.
     is_displaced: bool,
     /// Zero until the call is overdue.
@@ -172,10 +184,21 @@ impl Call {
         let Some(face) = links.get_active_face().filter(|_| !self.is_asked(edge)) else {
             return false;
         };
-        out.send(face, |buffer| {
+        let inputs = std::mem::take(&mut self.attachments);
+        let attachments = Attachments::new(&inputs).unwrap_or_default();
+        self.has_sent_attachments |= !attachments.is_empty();
+        self.has_offered_inputs |= attachments
+            .iter()
+            .any(|(digest, content)| Attachments::is_offer(digest, content));
+        let encode = |buffer: &mut _| {
             self.request
-                .encode_interest(id, self.deadline - now, buffer)
-        });
+                .encode_interest(id, self.deadline - now, attachments, buffer)
+        };
+        // Probes and small requests overtake uploads.
+        match attachments.count_bytes() {
+            0..=MAX_URGENT_BYTES => out.send(face, encode),
+            _ => out.send_bulk(face, encode),
+        }
         self.asked_edges |= 1 << edge;
         std::mem::replace(&mut self.was_sent, true)
     }
@@ -199,6 +222,7 @@ impl Device {
             deadline_grace: config.deadline_grace,
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
             fetcher: Fetcher::new(u64::MAX, config.work_spawner),
+            upload_policy: UploadPolicy::default(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),
         }
@@ -227,6 +251,9 @@ impl Device {
         }
         let mut call = Call {
             deadline: now + request.get_deadline(),
+            attachments: self.upload_policy.select_attachments(now, &request),
+            has_sent_attachments: false,
+            has_offered_inputs: false,
             request,
             last_progress: now,
             fraction: None,
@@ -261,7 +288,8 @@ impl Device {
         self.remove_call(id, out);
     }
 
-    pub(crate) fn poll_status(&mut self) -> Option<(u64, RequestStatus)> {
+    /// Returns the next reply to a lookup or a cancellation that is neither a result nor a failure.
+    pub fn poll_status(&mut self) -> Option<(u64, RequestStatus)> {
         self.statuses.pop_front()
     }
 
@@ -341,6 +369,12 @@ impl Device {
                     "no progress was reported for 3 s",
                 ),
             };
+            if call.has_sent_attachments
+                && call.last_progress == call.get_submit_time()
+                && call.last_progress + PROGRESS_TIMEOUT <= horizon
+            {
+                self.upload_policy.record_upload_timeout(now);
+            }
             let origin = if call.is_displaced {
                 ReplyOrigin::EdgeLost
             } else if call.grace < self.deadline_grace {

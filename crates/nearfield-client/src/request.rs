@@ -8,14 +8,16 @@ use nearfield_wire::limits::{
     DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES,
 };
 use nearfield_wire::{
-    BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags, InterestOptions,
-    Method, OutgoingInterest, Priority, Sha256Digest, compute_parameters_digest, compute_sha256,
+    Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
+    InterestOptions, Method, OutgoingInterest, Priority, Sha256Digest, compute_parameters_digest,
+    compute_sha256,
 };
 
 /// About 49 days. It keeps deadline arithmetic from saturating.
 const MAX_DEADLINE: Duration = Duration::from_millis(u32::MAX as u64);
 
-/// Bytes that a request's parameters name by SHA-256. The executor pulls them only if it needs them.
+/// Bytes that a request's parameters name by SHA-256. Up to 256 KiB travel with the request.
+/// The executor pulls larger ones, and only if it needs them.
 #[derive(Clone, Debug)]
 pub struct Blob {
     sha256: Sha256Digest,
@@ -71,6 +73,9 @@ pub struct Request {
     pub(crate) method: Method,
     priority: Priority,
     is_detached: bool,
+    /// A running function makes the call.
+    pub(crate) is_child: bool,
+    pub(crate) is_uploaded_on_demand: bool,
     /// Empty for the active version.
     version: Bytes,
 }
@@ -105,6 +110,8 @@ impl Request {
             method: Method::Call,
             priority: Priority::Normal,
             is_detached: false,
+            is_child: false,
+            is_uploaded_on_demand: false,
             version: Bytes::new(),
         };
         request.name_digest = request.with_wire_params(compute_parameters_digest);
@@ -131,6 +138,23 @@ impl Request {
             is_detached,
             ..self
         }
+    }
+
+    /// With `true`, small blobs are sent only if the edge router has neither them nor the result, and
+    /// no identical request is pending there. That saves the uploads of duplicates, and is off
+    /// because it costs every other request a round trip. Use it on a metered uplink whose requests
+    /// are mostly duplicates. See `journal/small-inputs.md`.
+    pub fn with_upload_on_demand(self, is_uploaded_on_demand: bool) -> Self {
+        Self {
+            is_uploaded_on_demand,
+            ..self
+        }
+    }
+
+    /// Makes the request a lookup or a cancellation, for [`Device::submit`](crate::Device::submit).
+    /// A [`Client`](crate::Client) sets the method itself.
+    pub fn with_method(self, method: Method) -> Self {
+        Self { method, ..self }
     }
 
     /// Names a deployed version, which need not be active. Fails with `unknown-function` unless it
@@ -181,6 +205,15 @@ impl Request {
             .map(|blob| &blob.content[..])
     }
 
+    /// Lists the blobs, and the parameters if they are not inline.
+    pub(crate) fn list_inputs(&self) -> Vec<(Sha256Digest, Bytes)> {
+        let params =
+            Some(&self.params).filter(|params| params.content.len() > MAX_INLINE_PARAMS_BYTES);
+        (self.blobs.iter().chain(params))
+            .map(|blob| (blob.sha256, blob.content.clone()))
+            .collect()
+    }
+
     /// Compares every byte of the function name, the parameters and a named version.
     pub(crate) fn has_identity(&self, identity: IdentityRef) -> bool {
         identity.function == self.function.as_bytes()
@@ -188,8 +221,15 @@ impl Request {
             && self.with_wire_params(|params| identity.params == params)
     }
 
-    pub(crate) fn encode_interest(&self, token: u64, lifetime: Duration, buffer: &mut Vec<u8>) {
+    pub(crate) fn encode_interest(
+        &self,
+        token: u64,
+        lifetime: Duration,
+        attachments: Attachments<'_>,
+        buffer: &mut Vec<u8>,
+    ) {
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        flags.set(InterestFlags::CHILD, self.is_child);
         flags.set(InterestFlags::DETACH, self.is_detached);
         self.with_wire_params(|params| {
             let interest = OutgoingInterest {
@@ -199,7 +239,8 @@ impl Request {
                     method: self.method,
                     priority: self.priority,
                     version: &self.version,
-                    ..InterestOptions::default()
+                    attachments,
+                    caller: 0,
                 },
                 identity: IdentityRef {
                     function: self.function.as_bytes(),

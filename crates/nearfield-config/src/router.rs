@@ -12,6 +12,8 @@ use crate::{InvalidKey, NodeConfig, require};
 pub struct RouterSettings {
     /// The compute node that a zone router tries first.
     pub placement: Placement,
+    /// In a zone with more compute nodes, edge routers forward only through zone routers.
+    pub max_direct_links: usize,
     /// After SIGTERM, how long a router waits for its pending requests before it fails them.
     #[serde(with = "humantime_serde")]
     pub drain_timeout: Duration,
@@ -22,6 +24,7 @@ impl Default for RouterSettings {
     fn default() -> Self {
         Self {
             placement: Placement::default(),
+            max_direct_links: nearfield_forwarder::DEFAULT_MAX_DIRECT_LINKS,
             drain_timeout: nearfield_wire::limits::DEFAULT_DEADLINE,
             limits: Limits::default(),
         }
@@ -34,6 +37,7 @@ impl RouterSettings {
         ForwarderConfig {
             seed,
             placement: self.placement,
+            max_direct_links: self.max_direct_links,
             limits: self.limits.clone(),
             ..ForwarderConfig::new(&node.name, &node.zone, node.role)
         }

@@ -4,6 +4,9 @@ use nearfield_transfer::WorkSpawner;
 use nearfield_wire::Role;
 use serde::{Deserialize, Serialize};
 
+/// See [`ForwarderConfig::max_direct_links`] and `journal/direct-forwarding.md`.
+pub const DEFAULT_MAX_DIRECT_LINKS: usize = 128;
+
 /// What a [`Forwarder`](crate::Forwarder) is created from.
 #[derive(Clone, Debug)]
 pub struct ForwarderConfig {
@@ -20,6 +23,8 @@ pub struct ForwarderConfig {
     /// The number of routers and compute nodes that should have a link to this router.
     pub neighbour_count: usize,
     pub placement: Placement,
+    /// An edge router connects to the compute nodes of its zone, unless they are more than this.
+    pub max_direct_links: usize,
     pub limits: Limits,
     /// Without it, the forwarder assembles and hashes large content itself.
     pub work_spawner: Option<WorkSpawner>,
@@ -36,6 +41,7 @@ impl ForwarderConfig {
             short_hash_mask: u32::MAX,
             neighbour_count: 0,
             placement: Placement::default(),
+            max_direct_links: DEFAULT_MAX_DIRECT_LINKS,
             limits: Limits::default(),
             work_spawner: None,
         }
@@ -76,6 +82,8 @@ pub struct Limits {
     pub max_transfer_bytes: usize,
     /// Bytes of cached results. Zero disables the content store.
     pub content_store_bytes: usize,
+    /// Bytes of recent blobs on an edge router. One blob may take a quarter of them.
+    pub blob_store_bytes: usize,
 }
 
 impl Default for Limits {
@@ -88,6 +96,7 @@ impl Default for Limits {
             max_device_queue_bytes: 32 << 20,
             max_transfer_bytes: 256 << 20,
             content_store_bytes: 16 << 20,
+            blob_store_bytes: 64 << 20,
         }
     }
 }

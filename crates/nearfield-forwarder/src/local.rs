@@ -20,6 +20,9 @@ pub struct CallOptions<'a> {
     pub priority: Priority,
     /// Keeps queued work after its callers have left.
     pub is_detached: bool,
+    /// The device states that a running function makes the call. It is believed only if it may use
+    /// high priority, as every device of a cluster without credentials may.
+    pub is_child: bool,
     /// A deployed version, or `None` for the active one.
     pub version: Option<&'a str>,
 }

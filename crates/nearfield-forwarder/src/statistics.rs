@@ -13,11 +13,13 @@ pub struct Statistics {
     /// Bytes of parameters and blobs that pending requests hold.
     pub pending_bytes: u64,
     pub content_store_bytes: u64,
+    pub blob_store_bytes: u64,
     /// Bytes of large results that are being fetched or await their readers.
     pub transfer_bytes: u64,
     /// Blob transfers that are being relayed.
     pub blob_relays: u64,
     pub device_faces: u64,
+    /// On an edge router, its zone routers.
     pub next_hops: u64,
     pub suspected_next_hops: u64,
 

@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 
-use nearfield_wire::{Method, Role, Sha256Digest, Time, get_shard};
+use nearfield_wire::link::FunctionClass;
+use nearfield_wire::{InterestFlags, Method, Role, Sha256Digest, Time, get_shard};
 
 use crate::table::entry::{Attempt, AttemptState, Entry, Scope};
 use crate::table::fib::{Fib, Route};
@@ -11,6 +12,8 @@ use crate::{ForwarderConfig, Placement};
 
 /// Busy replies from compute nodes after which an entry looks for a slot in another zone.
 const MAX_DIRECT_REFUSALS: usize = 4;
+/// Busy replies from compute nodes after which an edge router leaves the search to a zone router.
+const MAX_EDGE_REFUSALS: usize = 2;
 /// Busy replies from other zones after which an entry queues.
 const MAX_OTHER_ZONE_REFUSALS: usize = 2;
 /// Next hops that may answer `unavailable` or a wrong identity before the waiters are told.
@@ -56,7 +59,10 @@ pub fn select_next_hop(
         return None;
     }
     let hop = if config.role == Role::Edge {
-        selector.select_zone_router()?
+        if let Some(choice) = selector.select_from_edge(config.placement) {
+            return Some(choice);
+        }
+        selector.select_last_resort()?
     } else if entry.get_method() == Method::Call
         && let Some(hop) = selector.select_free_slot(config.placement)
     {
@@ -75,6 +81,32 @@ pub fn select_next_hop(
     })
 }
 
+/// Returns what an edge router tells a zone router about the replicas of the identity `digest`.
+pub fn get_replica_hints(
+    now: Time,
+    fib: &Fib,
+    entry: &Entry,
+    digest: &Sha256Digest,
+) -> InterestFlags {
+    let mut replicas = fib
+        .get_replicas(get_shard(digest))
+        .iter()
+        .map(|&index| fib.get_hop(index));
+    if replicas.clone().any(|hop| hop.is_suspected) {
+        InterestFlags::SPILLED | InterestFlags::SUSPECTED
+    } else if replicas.any(|hop| {
+        hop.is_full(now, entry.target.class)
+            || entry
+                .get_attempts()
+                .iter()
+                .any(|attempt| attempt.face == hop.face)
+    }) {
+        InterestFlags::SPILLED
+    } else {
+        InterestFlags::empty()
+    }
+}
+
 struct Selector<'a> {
     now: Time,
     fib: &'a Fib,
@@ -87,21 +119,78 @@ struct Selector<'a> {
 type Candidate<'a> = (HopIndex, &'a NextHop);
 
 impl<'a> Selector<'a> {
-    /// Rendezvous hashing sends one identity from every edge of a zone to the same zone router.
+    /// Selects a compute node for an edge router. Zone routers take long functions, whose slots they
+    /// track better, and every identity whose replica is not plainly available. Without the version
+    /// lease the edge router and its compute nodes may all have missed an activation.
     #[inline]
-    fn select_zone_router(&self) -> Option<HopIndex> {
+    fn select_from_edge(&self, placement: Placement) -> Option<Choice> {
+        let is_healthy = |&(index, hop): &Candidate<'_>| {
+            hop.get_health() == Health::Healthy && self.route.get_cost(index).is_some()
+        };
+        let replica = self
+            .select_replica(is_healthy)
+            .filter(|_| self.fib.has_version_lease(self.now))?;
+        if self.entry.target.class == FunctionClass::Long
+            || self.count_attempts(|attempt| attempt.state != AttemptState::Busy) > 0
+        {
+            return None;
+        }
+        if self.entry.get_method() != Method::Call
+            || self.now < self.entry.target.saturated_until.get()
+        {
+            return Some(Choice {
+                hop: replica,
+                is_final: true,
+            });
+        }
+        let hop = (self
+            .select_free_replica(placement)
+            .filter(|_| self.attempts.is_empty()))
+        .or_else(|| self.select_least_loaded(Locality::Direct, MAX_EDGE_REFUSALS))?;
+        Some(Choice {
+            hop,
+            is_final: false,
+        })
+    }
+
+    /// Selects a zone router, or a compute node if none is healthy. Rendezvous hashing sends one
+    /// identity from every edge of a zone to the same zone router.
+    #[inline]
+    fn select_last_resort(&self) -> Option<HopIndex> {
+        let replicas = self.fib.get_replicas(get_shard(self.digest));
         self.fib
             .iter_hops()
             .filter(|candidate| self.is_usable(candidate))
+            .filter(|(_, hop)| {
+                hop.locality == Locality::Parent || self.fib.has_version_lease(self.now)
+            })
             .min_by_key(|&(index, hop)| {
+                let is_direct = hop.locality == Locality::Direct;
                 (
                     hop.get_health(),
+                    is_direct,
+                    is_direct && !replicas.contains(&index),
                     self.route.get_cost(index),
                     hop.slowness.is_slow(self.now),
                     self.compute_rank(hop),
                 )
             })
             .map(|(index, _)| index)
+    }
+
+    #[inline]
+    fn select_free_replica(&self, placement: Placement) -> Option<HopIndex> {
+        self.select_replica(|candidate| {
+            placement == Placement::InZoneReplica
+                && self.may_have_slot(candidate)
+                && !candidate.1.slowness.is_slow(self.now)
+        })
+    }
+
+    /// Whether `index` is the replica that the entry's edge router has reported with `flag`.
+    #[inline]
+    fn is_reported_replica(&self, index: HopIndex, flag: InterestFlags) -> bool {
+        self.entry.has_hint(flag) && self.select_replica(|_| true) == Some(index)
     }
 
     /// Tries the replica, then the least-loaded nodes of the zone, then other zones. A slow node
@@ -111,27 +200,23 @@ impl<'a> Selector<'a> {
     /// straight to a queue and costs one Interest.
     #[inline]
     fn select_free_slot(&self, placement: Placement) -> Option<HopIndex> {
-        if placement == Placement::InZoneReplica
-            && let Some(replica) = self.select_replica(|candidate| {
-                self.may_have_slot(candidate) && !candidate.1.slowness.is_slow(self.now)
-            })
-        {
-            return Some(replica);
-        }
-        self.select_least_loaded(Locality::Direct, MAX_DIRECT_REFUSALS)
+        self.select_free_replica(placement)
+            .or_else(|| self.select_least_loaded(Locality::Direct, MAX_DIRECT_REFUSALS))
             .or_else(|| self.select_least_loaded(Locality::OtherZone, MAX_OTHER_ZONE_REFUSALS))
     }
 
     /// Selects the node that looks the identity up, and queues it if it is new.
     fn select_queue(&self) -> Option<HopIndex> {
         let replica = self.select_replica(|candidate| {
-            self.is_usable(candidate) && candidate.1.get_health() == Health::Healthy
+            self.is_usable(candidate)
+                && candidate.1.get_health() == Health::Healthy
+                && !self.is_reported_replica(candidate.0, InterestFlags::SUSPECTED)
         });
         replica.or_else(|| {
             self.fib
                 .iter_hops()
                 .filter(|candidate| self.is_usable(candidate))
-                .min_by_key(|(_, hop)| {
+                .min_by_key(|&(index, hop)| {
                     // A sibling reaches the same nodes as this router, so it helps only if this
                     // router's own links have failed.
                     let (is_sibling, is_remote) = (
@@ -140,6 +225,7 @@ impl<'a> Selector<'a> {
                     );
                     (
                         hop.get_health(),
+                        self.is_reported_replica(index, InterestFlags::SUSPECTED),
                         is_sibling,
                         is_remote,
                         self.compute_rank(hop),
@@ -201,6 +287,7 @@ impl<'a> Selector<'a> {
             && !hop.is_full(self.now, self.entry.target.class)
             && self.is_usable(candidate)
             && self.count_attempts(|attempt| attempt.face == hop.face) == 0
+            && !self.is_reported_replica(candidate.0, InterestFlags::SPILLED)
     }
 
     #[inline]

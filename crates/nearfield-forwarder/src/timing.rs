@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
+use nearfield_wire::link::VERSION_LEASE;
 
 /// A next hop with entries pending is probed after this long without a reply.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(80);
@@ -10,6 +11,9 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(80);
 pub const SUSPECTED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A next hop that sends no reply for this long after a probe is suspected.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(80);
+
+/// An edge router that bypasses its zone routers probes them this often, to keep its version lease.
+pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A next hop that keeps taking longer than this to read its Interests is congested.
 pub const MAX_LINK_DELAY: Duration = Duration::from_millis(100);
@@ -30,6 +34,10 @@ pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
 pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
 
+/// After a zone router has found no capacity for a function, an edge router skips the search for a
+/// free slot for this long, so that under overload a request costs one Interest.
+pub const SATURATION_PERIOD: Duration = Duration::from_millis(250);
+
 /// The `retry_after_ms` of a busy reply from a full table.
 pub const RETRY_AFTER_MS: u32 = 100;
 
@@ -40,6 +48,8 @@ const _: () = assert!(
 );
 // A request that has waited for a route still has time for its first progress report.
 const _: () = assert!(2 * ROUTE_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis());
+// One lost probe does not end the version lease.
+const _: () = assert!(2 * LEASE_RENEWAL_INTERVAL.as_millis() < VERSION_LEASE.as_millis());
 // A failure notice is at most 200 ms late.
 const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_millis() < 200);
 

@@ -4,13 +4,15 @@ use std::rc::Rc;
 
 use nearfield_forwarder::PreparedFrame;
 use nearfield_server::{MAX_EVENT_LOOP_BYTES, offload_work};
-use nearfield_wire::{Channel, FaceId, Time};
+use nearfield_wire::{FaceId, Packet, Time};
 
 use crate::router::Router;
 
+/// Attachments are only copied, so they do not count.
 #[inline]
 pub(crate) fn is_large_packet(frame: &[u8]) -> bool {
-    frame.len() > MAX_EVENT_LOOP_BYTES && frame[0] != Channel::Link as u8
+    frame.len() > MAX_EVENT_LOOP_BYTES
+        && matches!(Packet::parse(frame), Ok(Packet::Interest(interest)) if interest.params.len() > MAX_EVENT_LOOP_BYTES)
 }
 
 pub(crate) async fn forward_large_frame(

@@ -63,9 +63,9 @@ impl Scenario {
     }
 }
 
-/// Returns a blob of one segment, two segments or two windows, which no other request names.
+/// Returns a blob that is attached, or pulled in one window or two, which no other request names.
 pub fn draw_unique_blob(rng: &mut SmallRng, serial_number: usize) -> Blob {
-    let length = choose_value(rng, &[400, 400, 70_000, 70_000, 600_000]);
+    let length = choose_value(rng, &[400, 270_000, 270_000, 270_000, 600_000]);
     let pattern = (serial_number as u64).to_le_bytes();
     Blob::new(pattern.repeat(length / pattern.len())).expect("the blob is small")
 }

@@ -138,7 +138,19 @@ impl Device {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
-        if failure.code == ErrorCode::ProgressTimeout
+        if failure.code == ErrorCode::Busy {
+            self.upload_policy.record_busy();
+        }
+        if failure.code == ErrorCode::MissingBlob
+            && let Some(call) = self.calls.get_mut(&id)
+            && std::mem::take(&mut call.has_offered_inputs)
+        {
+            call.forget_edge(edge);
+            call.attachments = call.request.list_inputs();
+            if call.send_interest(now, id, &self.links, out) {
+                self.events.push_back(Event::Resent { id });
+            }
+        } else if failure.code == ErrorCode::ProgressTimeout
             && let Some(call) = self.calls.get_mut(&id)
             && call.is_displaced
             && call.last_progress > call.get_submit_time()

@@ -69,6 +69,7 @@ impl<O: Observer> Forwarder<O> {
         let options = CallOptions {
             method: interest.options.method,
             priority: interest.options.priority,
+            is_child: interest.flags.contains(InterestFlags::CHILD),
             is_detached: interest.flags.contains(InterestFlags::DETACH),
             version: Some(&*version).filter(|version| !version.is_empty()),
         };
@@ -131,6 +132,7 @@ impl<O: Observer> Forwarder<O> {
             false => NameDigest::Other(*name_digest),
         };
         let arrival = Arrival {
+            attachments: interest.options.attachments,
             short_hash: short_hash.filter(|_| is_canonical_name),
             ..create_arrival(now, name_digest)
         };
@@ -180,7 +182,10 @@ impl<O: Observer> Forwarder<O> {
         let mut waiter = Waiter::new(
             now,
             face.clone(),
-            InterestFlags::NATIVE | InterestFlags::PROGRESS | (interest.flags & DEMAND_FLAGS),
+            InterestFlags::NATIVE
+                | InterestFlags::PROGRESS
+                | (interest.flags
+                    & (DEMAND_FLAGS | InterestFlags::SPILLED | InterestFlags::SUSPECTED)),
             interest.token,
             NameDigest::Canonical(digest),
         );
@@ -196,6 +201,7 @@ impl<O: Observer> Forwarder<O> {
             now,
             Arrival {
                 scope,
+                attachments: interest.options.attachments,
                 ..Arrival::new(now, waiter)
             },
             request,
@@ -264,7 +270,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn admit_params(
         &mut self,
         now: Time,
-        arrival: Arrival,
+        arrival: Arrival<'_>,
         target: &Rc<Target>,
         params: Cow<'_, [u8]>,
         out: &mut impl Outbox,
@@ -286,7 +292,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn admit_hashed_params(
         &mut self,
         now: Time,
-        mut arrival: Arrival,
+        mut arrival: Arrival<'_>,
         target: &Rc<Target>,
         (sha256, params): HashedParams,
         out: &mut impl Outbox,
@@ -330,7 +336,10 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
     waiter
         .flags
         .set(InterestFlags::MAY_CANCEL_RUNNING, may_cancel_running);
-    waiter.flags.set(InterestFlags::CHILD, peer.is_worker);
+    waiter.flags.set(
+        InterestFlags::CHILD,
+        peer.is_worker || (options.is_child && peer.may_use_high_priority),
+    );
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;

@@ -1,6 +1,6 @@
 //! Relays a compute node's blob transfers along the reverse path.
 //!
-//! A transfer is bound to one waiter and its segments pass through without being stored. When that
+//! A transfer is bound to one waiter, and its segments pass through as they arrive. When that
 //! waiter leaves or lacks the blob, the router interrupts the transfer, and binds the fetcher's
 //! next one to another waiter.
 
@@ -54,7 +54,6 @@ impl<O: Observer> Forwarder<O> {
     ) {
         let upstream = (self.fib.get_hop(hop).face, request.transfer);
         let entry = self.find_awaiting_entry(hop, request.token);
-        let send = &mut send_to(out);
         let existing_id = self.relays.by_upstream.get(&upstream).copied();
         let upload = entry.and_then(|id| {
             self.pit
@@ -65,9 +64,21 @@ impl<O: Observer> Forwarder<O> {
                 .get(&request.digest)
         });
         if let (None, Some(upload)) = (existing_id, upload) {
-            serve_range(upstream.0, request, Some(&upload.content), send);
+            serve_range(
+                upstream.0,
+                request,
+                Some(&upload.content),
+                &mut send_to(out),
+            );
             return;
         }
+        if existing_id.is_none()
+            && entry.is_some()
+            && self.serve_stored_blob(upstream.0, request, out)
+        {
+            return;
+        }
+        let send = &mut send_to(out);
         let Some(relay_id) =
             existing_id.or_else(|| self.create_relay(entry?, upstream, request.digest))
         else {
@@ -117,7 +128,8 @@ impl<O: Observer> Forwarder<O> {
                 if segment.bytes.len().max(1) <= relay.credit_bytes as usize =>
             {
                 relay.credit_bytes -= segment.bytes.len().max(1) as u32;
-                let (face, transfer) = relay.upstream;
+                let (digest, (face, transfer)) = (relay.digest, relay.upstream);
+                self.assemble_segment((face, transfer), digest, &segment);
                 send_to(out)(
                     face,
                     TransferMessage::Segment(Segment {
@@ -143,6 +155,7 @@ impl<O: Observer> Forwarder<O> {
         reason: CloseReason,
         out: &mut impl Outbox,
     ) {
+        self.close_stored_transfer((face, transfer), reason);
         let Some(&relay_id) = self.relays.by_upstream.get(&(face, transfer)) else {
             return;
         };
@@ -185,6 +198,7 @@ impl<O: Observer> Forwarder<O> {
             extension.blob_searches.iter().any(|(digest, search)| {
                 search.is_exhausted
                     && (extension.uploads.contains_key(digest)
+                        || self.blob_store.find(digest).is_some()
                         || entry.select_blob_source(digest).is_some())
             })
         });
@@ -243,6 +257,7 @@ impl<O: Observer> Forwarder<O> {
             .remove(&relay_id)
             .expect("an indexed relay exists");
         self.relays.by_upstream.remove(&relay.upstream);
+        self.blob_transfers.discard_assembly(relay.upstream);
         if let Some(id) = self.pit.find_token(relay.entry.to_token()) {
             self.pit
                 .get_mut(id)

@@ -77,7 +77,10 @@ impl<O: Observer> Forwarder<O> {
         if let Some(waiter) = &entry.first_waiter
             && entry.target.class == FunctionClass::Short
             && entry.get_attempts().is_empty()
-            && self.fib.get_hop(hop).locality == Locality::Direct
+            && matches!(
+                self.fib.get_hop(hop).locality,
+                Locality::Direct | Locality::Parent
+            )
             && self
                 .fib
                 .record_latency(now, hop, &entry.target, now - waiter.arrived_at)
@@ -240,6 +243,7 @@ impl<O: Observer> Forwarder<O> {
                     waiter,
                     scope: entry.scope,
                     uploads: uploads.clone(),
+                    attachments: Default::default(),
                     short_hash: None,
                     last_progress: if entry.awaits_first_route {
                         entry.last_progress

@@ -2,12 +2,13 @@
 
 use hashbrown::HashSet;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
-use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Role, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Sha256Digest, Time};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::table::entry::{AttemptState, Entry, WAITER_USAGE};
+use crate::table::entry::{AttemptState, WAITER_USAGE};
+use crate::table::next_hop::Locality;
 use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
 use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
@@ -22,7 +23,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn schedule_expiry(&mut self, now: Time, id: EntryId) {
         let entry = self.pit.get(id);
         let time = self
-            .get_progress_deadline(entry)
+            .get_progress_deadline(id)
             .min(entry.get_earliest_deadline());
         self.pit.set_timer(now, id, time);
     }
@@ -34,7 +35,7 @@ impl<O: Observer> Forwarder<O> {
                 break;
             };
             let entry = self.pit.get(id);
-            if self.get_progress_deadline(entry) <= now {
+            if self.get_progress_deadline(id) <= now {
                 stalled_ids.push(id);
                 continue;
             }
@@ -59,10 +60,15 @@ impl<O: Observer> Forwarder<O> {
     }
 
     #[inline]
-    fn get_progress_deadline(&self, entry: &Entry) -> Time {
-        let timeout = match self.config.role {
+    fn get_progress_deadline(&self, id: EntryId) -> Time {
+        let entry = self.pit.get(id);
+        let timeout = match self
+            .pit
+            .get_hop(id)
+            .map(|hop| self.fib.get_hop(hop).locality)
+        {
             _ if entry.awaits_first_route => ROUTE_TIMEOUT,
-            Role::Edge => PROGRESS_TIMEOUT + EDGE_PROGRESS_MARGIN,
+            Some(Locality::Parent) => PROGRESS_TIMEOUT + EDGE_PROGRESS_MARGIN,
             _ => PROGRESS_TIMEOUT,
         };
         (entry.last_progress + timeout).max(self.grace_until)

@@ -1,12 +1,12 @@
 //! Moves entries whose next hop has closed, fallen silent or withdrawn their route.
 
-use nearfield_wire::{ErrorCode, Outbox, Role, Time};
+use nearfield_wire::{ErrorCode, Outbox, Time};
 
 use super::Forwarder;
 use super::refusal::refuse_unknown_function;
 use crate::Observer;
 use crate::replier::Reply;
-use crate::table::next_hop::{Health, HopIndex};
+use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
 
 impl<O: Observer> Forwarder<O> {
@@ -36,7 +36,6 @@ impl<O: Observer> Forwarder<O> {
                 self.finish_entry(now, id, Reply::Failure(&failure), out);
             }
         }
-        let is_edge = self.config.role == Role::Edge;
         // The scan of millions of entries is wasted if none can move.
         let has_alternative = |blocked| {
             self.fib
@@ -46,7 +45,7 @@ impl<O: Observer> Forwarder<O> {
         let blocked_hops: Vec<_> = self
             .fib
             .iter_hops()
-            .filter(|&(index, hop)| match is_edge {
+            .filter(|&(index, hop)| match hop.locality == Locality::Parent {
                 true => (hop.is_suspected || self.fib.lacks_route(index)) && has_alternative(index),
                 false => hop.is_suspected,
             })

@@ -2,17 +2,18 @@
 
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{
-    ErrorCode, Failure, InterestFlags, InterestOptions, Outbox, OutgoingInterest, Role,
-    Sha256Digest, Time,
+    ErrorCode, Failure, InterestFlags, InterestOptions, Outbox, OutgoingInterest, Sha256Digest,
+    Time,
 };
 
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::Reply;
-use crate::strategy::{Choice, select_next_hop};
+use crate::strategy::{Choice, get_replica_hints, select_next_hop};
 use crate::table::entry::{Attempt, AttemptState, Scope};
 use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
+use crate::timing::SATURATION_PERIOD;
 
 /// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which
 /// would affect all its entries.
@@ -49,7 +50,6 @@ impl<O: Observer> Forwarder<O> {
         // A draining compute node's busy reply says nothing about other nodes' queues, so it must
         // not end the search, here or downstream.
         let failure = if failure.code == ErrorCode::Busy
-            && self.config.role == Role::ZoneRouter
             && let next_hop = self.fib.get_hop(hop)
             && next_hop.locality == Locality::Direct
             && next_hop.announcement.draining
@@ -64,6 +64,13 @@ impl<O: Observer> Forwarder<O> {
         } else {
             AttemptState::Failed
         };
+        if state == AttemptState::Busy && self.fib.get_hop(hop).locality == Locality::Parent {
+            self.pit
+                .get(id)
+                .target
+                .saturated_until
+                .set(now + SATURATION_PERIOD);
+        }
         if self.pit.get_hop(id) != Some(hop) {
             let face = self.fib.get_hop(hop).face;
             for attempt in &mut self.pit.get_mut(id).ensure_extension().attempts {
@@ -120,13 +127,16 @@ impl<O: Observer> Forwarder<O> {
     ) {
         self.begin_attempt(now, id, choice);
         let (entry, hop) = (self.pit.get(id), self.fib.get_hop(choice.hop));
-        let is_crossing = hop.locality != Locality::Direct;
+        let is_crossing = matches!(hop.locality, Locality::Sibling | Locality::OtherZone);
         let demand = entry.get_demand();
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | demand.flags;
         flags.set(
             InterestFlags::MAY_QUEUE,
-            choice.is_final && self.config.role == Role::ZoneRouter,
+            choice.is_final && hop.locality != Locality::Parent,
         );
+        if hop.locality == Locality::Parent {
+            flags |= get_replica_hints(now, &self.fib, entry, digest);
+        }
         flags.set(
             InterestFlags::CROSSED_ZONE,
             is_crossing || entry.scope != Scope::Origin,
@@ -138,7 +148,8 @@ impl<O: Observer> Forwarder<O> {
                 method: entry.get_method(),
                 priority: demand.priority,
                 caller: demand.caller,
-                ..InterestOptions::default()
+                attachments: entry.get_attachments(),
+                version: &[],
             },
             identity: entry.get_identity(),
             digest,
@@ -149,6 +160,7 @@ impl<O: Observer> Forwarder<O> {
         if hop.congestion.record_interest(now) {
             LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
         }
+        self.renew_version_lease(now, out);
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
     }

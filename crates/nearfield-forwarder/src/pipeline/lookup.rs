@@ -6,10 +6,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_wire::{
-    ErrorCode, IdentityRef, InterestFlags, Method, Outbox, Sha256Digest, Source, Time, Trace,
+    Attachments, ErrorCode, IdentityRef, InterestFlags, Method, Outbox, Sha256Digest, Source, Time,
+    Trace,
 };
 
 use super::Forwarder;
+use super::attachments::Inputs;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE};
@@ -18,24 +20,26 @@ use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
 /// What a request brings besides its identity.
-pub struct Arrival {
+pub struct Arrival<'a> {
     pub waiter: Waiter,
     pub scope: Scope,
     /// Content that the router must serve for the requester.
     pub uploads: Vec<(Sha256Digest, Bytes)>,
+    pub attachments: Attachments<'a>,
     /// The progress timeout of a new entry counts from here.
     pub last_progress: Time,
     /// The result of [`Forwarder::prepare_lookup`], if admission has called it for this identity.
     pub short_hash: Option<u32>,
 }
 
-impl Arrival {
+impl Arrival<'_> {
     #[inline]
     pub fn new(now: Time, waiter: Waiter) -> Self {
         Self {
             waiter,
             scope: Scope::Origin,
             uploads: Vec::new(),
+            attachments: Attachments::default(),
             last_progress: now,
             short_hash: None,
         }
@@ -46,7 +50,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn look_up_request(
         &mut self,
         now: Time,
-        arrival: Arrival,
+        arrival: Arrival<'_>,
         request: Request<'_>,
         out: &mut impl Outbox,
     ) {
@@ -54,6 +58,7 @@ impl<O: Observer> Forwarder<O> {
             waiter,
             scope,
             mut uploads,
+            attachments,
             last_progress,
             short_hash,
         } = arrival;
@@ -96,7 +101,7 @@ impl<O: Observer> Forwarder<O> {
             + if pending.is_some() {
                 0
             } else {
-                request.params.len()
+                request.params.len() + attachments.count_bytes()
             };
         if let Some((name, limit)) = self.find_exceeded_limit(&waiter.face, pending, new_bytes) {
             let failure = self.replier.create_failure(
@@ -108,11 +113,32 @@ impl<O: Observer> Forwarder<O> {
                 .send_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
 
+        let inputs = match pending {
+            None if waiter.method == Method::Call => {
+                self.collect_attachments(attachments, &uploads)
+            }
+            _ => Some(Inputs::new()),
+        };
+        let Some(inputs) = inputs else {
+            return self.replier.request_offered_inputs(waiter, request, out);
+        };
+        if pending.is_none() && waiter.flags.contains(InterestFlags::SUSPECTED) {
+            // Most requests bypass a zone router, so it may not have noticed silent nodes.
+            self.probe_idle_hops(now, out);
+        }
+
         self.waiter_count += 1;
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
-            None => self.create_entry(last_progress, waiter, request, short_hash, scope),
+            None => self.create_entry(
+                last_progress,
+                waiter,
+                request,
+                short_hash,
+                scope,
+                (inputs, upload_bytes),
+            ),
         };
         if let Some(owner) = owner {
             self.store_uploads(id, &owner, uploads);
@@ -153,8 +179,9 @@ impl<O: Observer> Forwarder<O> {
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
+        (attachments, upload_bytes): (Inputs, usize),
     ) -> EntryId {
-        let entry = Entry {
+        let mut entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
             short_hash,
@@ -167,6 +194,11 @@ impl<O: Observer> Forwarder<O> {
             first_waiter: Some(waiter),
             extension: None,
         };
+        if !attachments.is_empty() {
+            entry.ensure_extension().attachments = attachments;
+            entry.ensure_extension().attached_bytes =
+                entry.get_attachments().count_bytes() - upload_bytes;
+        }
         self.faces.add_usage(&entry.creator, entry.get_usage());
         let id = self.pit.insert(entry);
         for waiter in self.pit.get(id).iter_waiters() {

@@ -1,8 +1,10 @@
 //! The forwarder and the dispatch of its events. Each submodule is one stage of the pipeline.
 
 mod admission;
+mod attachments;
 mod blob_relay;
 mod completion;
+mod direct_links;
 mod expiry;
 mod failover;
 mod forwarding;
@@ -14,6 +16,7 @@ mod progress;
 mod refusal;
 mod result_fetch;
 mod routing;
+mod stored_blobs;
 mod updates;
 
 use std::collections::BTreeMap;
@@ -26,8 +29,10 @@ use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time
 
 use self::blob_relay::RelayTable;
 use self::routing::Announcer;
+use self::stored_blobs::BlobTransfers;
 use crate::params::PreparedFrame;
 use crate::replier::Replier;
+use crate::table::blob_store::BlobStore;
 use crate::table::content_store::ContentStore;
 use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
@@ -48,6 +53,10 @@ pub struct Forwarder<O = ()> {
     replier: Replier<O>,
     result_fetcher: Fetcher<FaceId, EntryId>,
     relays: RelayTable,
+    blob_store: BlobStore,
+    blob_transfers: BlobTransfers,
+    /// The address of each compute node that an edge router dials, by name.
+    direct_links: BTreeMap<String, String>,
     announcer: Announcer,
     /// A next hop has announced, closed or recovered in the current batch of events.
     has_route_change: bool,
@@ -64,6 +73,7 @@ pub struct Forwarder<O = ()> {
     next_liveness_check: Time,
     /// After the router itself was paused, no neighbour counts as silent until then.
     grace_until: Time,
+    next_lease_renewal: Time,
     drain_started_at: Option<Time>,
 }
 
@@ -86,6 +96,16 @@ impl<O: Observer> Forwarder<O> {
                 config.work_spawner.clone(),
             ),
             relays: RelayTable::default(),
+            blob_store: BlobStore::new(
+                if config.role == Role::Edge {
+                    config.limits.blob_store_bytes
+                } else {
+                    0
+                },
+                FixedState::with_seed(config.seed),
+            ),
+            blob_transfers: BlobTransfers::default(),
+            direct_links: BTreeMap::new(),
             announcer: Announcer::default(),
             has_route_change: false,
             routes_changed_at: None,
@@ -96,6 +116,7 @@ impl<O: Observer> Forwarder<O> {
             waiter_count: 0,
             next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
+            next_lease_renewal: Time::ZERO,
             drain_started_at: None,
             config,
         }
@@ -116,11 +137,16 @@ impl<O: Observer> Forwarder<O> {
             waiters: self.waiter_count,
             pending_bytes: self.faces.get_total_usage().bytes as u64,
             content_store_bytes: self.content_store.get_used_bytes(),
+            blob_store_bytes: self.blob_store.get_used_bytes(),
             transfer_bytes: self.result_fetcher.get_reserved_bytes()
                 + self.replier.get_held_bytes(),
             blob_relays: self.relays.get_count() as u64,
             device_faces: self.faces.iter().filter(|face| face.is_device()).count() as u64,
-            next_hops: self.fib.iter_hops().count() as u64,
+            next_hops: (self.fib.iter_hops())
+                .filter(|(_, hop)| {
+                    self.config.role != Role::Edge || hop.locality == Locality::Parent
+                })
+                .count() as u64,
             suspected_next_hops: self
                 .fib
                 .iter_hops()
@@ -180,9 +206,8 @@ impl<O: Observer> Forwarder<O> {
     /// Only these peers may announce functions and supply results.
     fn get_locality(&self, peer: &Peer) -> Option<Locality> {
         match (self.config.role, peer.role) {
-            (Role::Edge, Role::ZoneRouter) | (Role::ZoneRouter, Role::Compute) => {
-                Some(Locality::Direct)
-            }
+            (Role::Edge, Role::ZoneRouter) => Some(Locality::Parent),
+            (_, Role::Compute) => Some(Locality::Direct),
             (Role::ZoneRouter, Role::ZoneRouter) if peer.zone == self.config.zone => {
                 Some(Locality::Sibling)
             }
@@ -221,7 +246,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
-            (_, None) => self.replier.statistics.invalid_frames += 1,
+            _ => self.replier.statistics.invalid_frames += 1,
         }
     }
 
@@ -281,6 +306,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         self.orphaned_entries.extend(face.take_requests());
         self.replier.offers.handle_close(id);
         self.close_face_relays(id, out);
+        self.blob_transfers.handle_close(id);
         if let Some(hop) = face.hop {
             self.result_fetcher.handle_close(now, id, &mut send_to(out));
             self.remove_next_hop(now, hop, out);
@@ -309,6 +335,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         self.check_orphaned_entries(now, out);
         if std::mem::take(&mut self.has_route_change) {
             self.update_announcements(out);
+            self.update_direct_links(now, out);
             self.reroute_blocked_entries(now, out);
         }
     }

@@ -32,7 +32,10 @@ impl<O: Observer> Forwarder<O> {
 
     /// Returns why the router cannot yet stand in for another node that is about to be restarted.
     pub fn find_not_ready_reason(&self, now: Time) -> Option<&'static str> {
-        let count_neighbours = || self.faces.iter().filter(|face| !face.is_device()).count();
+        let is_neighbour = |face: &&std::rc::Rc<Face>| {
+            !face.is_device() && (self.config.role, face.peer.role) != (Role::Edge, Role::Compute)
+        };
+        let count_neighbours = || self.faces.iter().filter(is_neighbour).count();
         // A neighbour that has not redialed within `ROUTE_TIMEOUT` is down.
         let is_starting = self
             .first_route_change_at
@@ -121,7 +124,10 @@ impl<O: Observer> Forwarder<O> {
             ..Announcement::default()
         };
         let current = Announcer {
-            downstream: create_announcement(false),
+            downstream: Announcement {
+                next_hops: self.list_compute_nodes(),
+                ..create_announcement(false)
+            },
             to_zone_routers: create_announcement(true),
         };
         let previous = std::mem::replace(&mut self.announcer, current);

@@ -152,6 +152,24 @@ impl<O: Observer> Replier<O> {
         self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
     }
 
+    /// Answers an Interest that offered a blob which the router lacks. The device sends the Interest
+    /// again with the blob, so this one counts neither as a request nor as a failure.
+    pub fn request_offered_inputs(
+        &mut self,
+        waiter: Waiter,
+        request: Request<'_>,
+        out: &mut impl Outbox,
+    ) {
+        self.statistics.requests -= 1;
+        if let Some(face) = waiter.face.id {
+            let failure = self.create_failure(
+                ErrorCode::MissingBlob,
+                "the edge router lacks an offered blob",
+            );
+            self.send_packet(face, &waiter, request, Err(&failure), out);
+        }
+    }
+
     pub fn create_transfer_refusal(&self) -> Failure {
         self.create_failure(
             ErrorCode::Busy,

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_wire::{
-    FaceId, Failure, IdentityRef, Method, Sha256Digest, Time, compute_parameters_digest,
+    Attachments, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest, Time,
+    compute_parameters_digest,
 };
 
 use super::demand::Demand;
@@ -69,6 +70,10 @@ pub struct Extension {
     pub last_refusal: Option<Failure>,
     /// Large parameters and blobs that the router serves for requesters that cannot.
     pub uploads: BTreeMap<Sha256Digest, Upload>,
+    /// The inputs that travel with each of the entry's Interests.
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
+    /// What the creator is charged for `attachments`: those that are not in `uploads`.
+    pub attached_bytes: usize,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     /// The trace of the large result that is being fetched.
@@ -222,8 +227,27 @@ impl Entry {
     pub fn get_usage(&self) -> Usage {
         Usage {
             requests: 1,
-            bytes: self.params.len(),
+            bytes: self.params.len()
+                + self
+                    .extension
+                    .as_ref()
+                    .map_or(0, |state| state.attached_bytes),
         }
+    }
+
+    #[inline]
+    pub fn get_attachments(&self) -> Attachments<'_> {
+        let extension = self.extension.as_ref();
+        extension
+            .and_then(|state| Attachments::new(&state.attachments))
+            .unwrap_or_default()
+    }
+
+    /// Whether the edge router that created the entry sent `flag` about the identity's replica.
+    pub fn has_hint(&self, flag: InterestFlags) -> bool {
+        self.first_waiter
+            .as_ref()
+            .is_some_and(|waiter| waiter.flags.contains(flag))
     }
 
     pub fn ensure_extension(&mut self) -> &mut Extension {

@@ -23,7 +23,7 @@ pub struct Fib {
     function_indexes: HashMap<FunctionName, usize>,
     /// The same keys as text, so that an HTTP call parses no name.
     names: HashMap<String, FunctionName>,
-    /// The next hops that replicate each shard. Empty on an edge router.
+    /// The next hops that replicate each shard.
     replicas: Vec<SmallVec<[HopIndex; 4]>>,
     /// The send time of the latest completed round trip. Announcements precede replies on a link,
     /// so the FIB was current then.
@@ -212,25 +212,22 @@ impl Fib {
         let is_late = target
             .route_index
             .is_some_and(|index| self.routes[index].latency.record_result(hop, latency));
-        let is_slow =
-            self.get_hop_mut(hop).slowness.record_result(now, is_late) && self.has_timely_half(now);
+        let is_slow = self.get_hop_mut(hop).slowness.record_result(now, is_late)
+            && self.has_timely_half(now, self.get_hop(hop).locality);
         if is_slow {
             self.get_hop_mut(hop).slowness.mark_slow(now);
         }
         is_slow
     }
 
-    /// If most direct next hops are late, the cause is shared, and avoiding them would overload the rest.
+    /// If most next hops of one `locality` are late, the cause is shared, and avoiding them would overload the rest.
     #[cold]
-    fn has_timely_half(&self, now: Time) -> bool {
-        let list_direct_hops = || {
-            self.iter_hops()
-                .filter(|(_, hop)| hop.locality == Locality::Direct)
-        };
-        let timely_count = list_direct_hops()
+    fn has_timely_half(&self, now: Time, locality: Locality) -> bool {
+        let list_hops = || self.iter_hops().filter(|(_, hop)| hop.locality == locality);
+        let timely_count = list_hops()
             .filter(|(_, hop)| hop.get_health() == Health::Healthy && hop.slowness.is_timely(now))
             .count();
-        2 * timely_count >= list_direct_hops().count()
+        2 * timely_count >= list_hops().count()
     }
 
     /// Whether the active versions are recent enough to answer from the content store.

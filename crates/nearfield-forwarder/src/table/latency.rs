@@ -23,6 +23,8 @@ const MIN_LATE_PERIOD: Duration = Duration::from_millis(250);
 /// A slow next hop is avoided for this long, and twice as long each time that it is still slow.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(1);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(16);
+/// An edge router's link to a compute node needs this long to carry enough results for a verdict.
+const MIN_RECOVERY_PERIOD: Duration = Duration::from_secs(4);
 
 /// A running estimate of the 90th percentile of a latency.
 #[derive(Clone, Copy, Debug, Default)]
@@ -125,9 +127,9 @@ impl SlownessDetector {
     }
 
     pub fn mark_slow(&mut self, now: Time) {
-        let is_still_slow = now < self.slow_until + self.avoidance;
+        let is_still_slow = now < self.slow_until + self.avoidance.max(MIN_RECOVERY_PERIOD);
         self.avoidance = match is_still_slow {
-            true => MAX_AVOIDANCE.min(2 * self.avoidance),
+            true => (2 * self.avoidance).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE),
             false => MIN_AVOIDANCE,
         };
         self.slow_until = now + self.avoidance;

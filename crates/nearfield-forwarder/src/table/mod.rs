@@ -1,5 +1,6 @@
 //! The forwarder's state. Tables send no packets.
 
+pub mod blob_store;
 mod congestion;
 pub mod content_store;
 pub mod demand;

@@ -16,8 +16,10 @@ pub struct HopIndex(pub u32);
 /// Where a next hop is, relative to this router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Locality {
-    /// An edge's zone router, or a zone router's compute node.
+    /// A compute node of the zone.
     Direct,
+    /// An edge router's zone router.
+    Parent,
     /// Another zone router of the same zone.
     Sibling,
     /// A router of another zone.

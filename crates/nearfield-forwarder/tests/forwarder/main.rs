@@ -1,8 +1,10 @@
 //! Tests of real forwarders between scripted devices and compute nodes, in virtual time.
 
+mod attachments;
 mod blobs;
 mod bounds;
 mod congestion;
+mod direct;
 mod failover;
 mod identity;
 mod large_results;

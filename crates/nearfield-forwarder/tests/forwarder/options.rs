@@ -104,6 +104,14 @@ fn device_cannot_claim_rights_that_its_credential_lacks() {
         (job.priority, job.caller),
         (Priority::High, nearfield_wire::compute_caller_id("crane"))
     );
+    assert!(!job.flags.contains(InterestFlags::MAY_CANCEL_RUNNING));
+    let job = network.start_job(
+        &zone,
+        &Call {
+            flags: InterestFlags::NATIVE | forged_flags,
+            ..Call::new(2)
+        },
+    );
     assert!(!job.flags.intersects(forged_flags));
 }
 

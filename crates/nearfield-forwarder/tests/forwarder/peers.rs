@@ -9,9 +9,9 @@ use nearfield_wire::link::{
     Announcement, FunctionClass, FunctionRoute, LinkMessage, ProgressReport, decode_token,
 };
 use nearfield_wire::{
-    Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity, IdentityRef, InterestFlags,
-    InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet, Peer, Priority, Role,
-    Signature, compute_parameters_digest, compute_sha256,
+    Attachments, Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity, IdentityRef,
+    InterestFlags, InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet, Peer, Priority,
+    Role, Sha256Digest, Signature, compute_parameters_digest, compute_sha256,
 };
 
 use crate::network::{Network, NodeId};
@@ -85,6 +85,7 @@ pub struct Call {
     pub flags: InterestFlags,
     pub lifetime_ms: u64,
     pub options: InterestOptions<'static>,
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
 }
 
 impl Call {
@@ -96,6 +97,7 @@ impl Call {
             flags: InterestFlags::NATIVE,
             lifetime_ms: 120_000,
             options: InterestOptions::default(),
+            attachments: Vec::new(),
         }
     }
 
@@ -114,7 +116,10 @@ impl Call {
         OutgoingInterest {
             token: &self.token,
             flags: self.flags,
-            options: self.options,
+            options: InterestOptions {
+                attachments: Attachments::new(&self.attachments).unwrap(),
+                ..self.options
+            },
             identity: IdentityRef {
                 function: function.as_bytes(),
                 version: &[],
@@ -141,6 +146,7 @@ pub struct Job {
     pub method: Method,
     pub priority: Priority,
     pub caller: u64,
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub lifetime_ms: u64,
 }
 
@@ -252,6 +258,9 @@ impl Network {
                     method: interest.options.method,
                     priority: interest.options.priority,
                     caller: interest.options.caller,
+                    attachments: (interest.options.attachments.iter())
+                        .map(|(digest, content)| (*digest, Bytes::copy_from_slice(content)))
+                        .collect(),
                     lifetime_ms: interest.lifetime_ms,
                 }),
                 _ => None,

@@ -54,6 +54,7 @@ impl CallQuery {
             method,
             priority: priority.unwrap_or_default(),
             is_detached: parse_option("detach", &self.detach, "true or false")?.unwrap_or(false),
+            is_child: false,
             version: self.version.as_deref(),
         })
     }

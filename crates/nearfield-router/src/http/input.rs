@@ -15,6 +15,9 @@ use super::multipart::{Blobs, convert_error, parse_multipart};
 /// The last MiB is for boundaries and part headers.
 const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
 
+/// Hashing is at least this many times faster than converting parameters.
+const HASH_SPEEDUP: usize = 4;
+
 pub(super) struct Input {
     pub params: InputParams,
     pub blobs: Blobs,
@@ -56,7 +59,13 @@ pub(super) async fn read_input(
         .as_ref()
         .map_or(MAX_PARAMS_BYTES, |_| MAX_MULTIPART_BYTES);
     let content = read_body(body, reservation, max_bytes).await?;
-    offload_if_large(content.len(), move || {
+    // Hashing small blobs here costs less than waking another thread and being woken by it.
+    let work_bytes = if boundary.is_some() {
+        content.len() / HASH_SPEEDUP
+    } else {
+        content.len()
+    };
+    offload_if_large(work_bytes, move || {
         let (params, blobs) = match boundary {
             Some(boundary) => parse_multipart(content, boundary)?,
             None => (content, Vec::new()),

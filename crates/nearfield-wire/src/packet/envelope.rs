@@ -18,7 +18,7 @@ bitflags::bitflags! {
         const MAY_QUEUE = 1 << 3;
         /// Queued work is kept after its callers have left.
         const DETACH = 1 << 4;
-        /// A running function made the call. Only an edge router sets it.
+        /// A running function made the call. An edge router checks a device's claim against its token.
         const CHILD = 1 << 5;
         /// More than one caller has requested the work, so no device may cancel it.
         const SHARED = 1 << 6;
@@ -26,6 +26,10 @@ bitflags::bitflags! {
         const ABANDONED = 1 << 7;
         /// The caller may cancel running work and other callers' work. Only an edge router sets it.
         const MAY_CANCEL_RUNNING = 1 << 8;
+        /// To a zone router: the identity's replica in the zone has no free slot.
+        const SPILLED = 1 << 9;
+        /// To a zone router: the edge router suspects the identity's replica in the zone.
+        const SUSPECTED = 1 << 10;
     }
 }
 

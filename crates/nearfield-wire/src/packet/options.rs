@@ -168,6 +168,12 @@ impl<'a> Attachments<'a> {
         .ok_or(PacketError::InvalidAttachments)
     }
 
+    /// Whether a device has left out the content of the input `digest`, for its edge router to
+    /// supply. If the router lacks it, the reply is `missing-blob`.
+    pub fn is_offer(digest: &Sha256Digest, content: &[u8]) -> bool {
+        content.is_empty() && *digest != compute_sha256(&[])
+    }
+
     pub fn is_empty(&self) -> bool {
         self.encoded.is_empty() && self.inputs.is_empty()
     }

@@ -104,8 +104,8 @@ async fn another_device_takes_over_a_faulty_upload() -> Result<()> {
         let (release, gate) = std::sync::mpsc::channel();
         let first = ProxiedDevice::connect(&cluster, 0, Some((fault, gate)))?;
         let second = ProxiedDevice::connect(&cluster, 1, None)?;
-        let count_merges = || cluster.sum_metric(&[Role::ZoneRouter], "nearfield_merged_total");
-        let merge_count = count_merges()?;
+        let count_interests = || cluster.sum_metric(&[Role::Compute], "nearfield_interests_total");
+        let interest_count = count_interests()?;
 
         let _first_call = first.client.start_call(request.clone());
         wait_until("the first upload", TIMEOUT, || {
@@ -113,7 +113,7 @@ async fn another_device_takes_over_a_faulty_upload() -> Result<()> {
         })?;
         let second_call = second.spawn_call(&request);
         wait_until("the second request", TIMEOUT, || {
-            Ok(count_merges()? > merge_count)
+            Ok(count_interests()? > interest_count + 1.0)
         })?;
         release.send(())?;
 

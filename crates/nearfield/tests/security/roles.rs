@@ -78,7 +78,7 @@ fn a_link_needs_a_certificate_of_the_stated_name_and_a_permitted_role() -> Resul
             "edge-1",
             Role::Edge,
         )?);
-        if target.role != Role::ZoneRouter {
+        if target.role == Role::Controller {
             assert_closed(&mut connect_as_node(target, &edge_tls, EDGE, Role::Edge)?);
         }
 

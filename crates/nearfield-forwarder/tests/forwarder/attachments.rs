@@ -1,0 +1,91 @@
+//! Inputs that travel with the Interest, and the edge router's blob store.
+
+use bytes::Bytes;
+use nearfield_wire::{ErrorCode, Sha256Digest, compute_sha256};
+
+use crate::blobs::{Download, create_content};
+use crate::peers::*;
+
+fn create_input(byte_count: usize) -> (Sha256Digest, Bytes) {
+    let content = create_content(byte_count);
+    (compute_sha256(&content), content)
+}
+
+fn create_call(id: usize, input: &(Sha256Digest, Bytes)) -> Call {
+    Call {
+        attachments: vec![input.clone()],
+        ..Call::new(id)
+    }
+}
+
+#[test]
+fn attachments_follow_the_interest_to_each_next_hop() {
+    let (mut network, zone) = create_zone(1, 2);
+    let input = create_input(70_000);
+    let first = network.start_job(&zone, &create_call(1, &input));
+    network.send_failure(&first, ErrorCode::Busy);
+    let second = expect_one(network.take_jobs(&zone.computes));
+    network.submit_local(
+        zone.edges[1],
+        &encode_params(2),
+        std::slice::from_ref(&input.1),
+    );
+    let local = expect_one(network.take_jobs(&zone.computes));
+    assert!(
+        [&first, &second, &local]
+            .iter()
+            .all(|job| job.attachments == [input.clone()])
+    );
+    network.send_result(&second);
+    network.send_result(&local);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn offered_blob_is_requested_once_and_then_supplied_by_the_edge() {
+    let (mut network, zone) = create_zone(1, 1);
+    let input = create_input(70_000);
+    let offer = (input.0, Bytes::new());
+    network.send_call(zone.devices[0], &create_call(1, &offer));
+    network.assert_failure(zone.devices[0], ErrorCode::MissingBlob);
+    network.assert_tables_empty();
+    network.start_job(&zone, &create_call(1, &input));
+    assert!(
+        network
+            .start_job(&zone, &create_call(2, &offer))
+            .attachments
+            == [input]
+    );
+}
+
+#[test]
+fn further_crops_of_a_large_frame_upload_nothing() {
+    let (mut network, zone) = create_zone(1, 1);
+    let frame = create_content(2_000_000);
+    let uploaded_bytes = [1, 2].map(|id| {
+        let job = network.start_job(&zone, &Call::new(id));
+        let mut byte_count = 0;
+        let result = Download::start(&mut network, job.node, (job.face, job.token), &frame)
+            .wait_for_result(&mut network, |network| {
+                byte_count += network.serve_content(zone.devices[0], Some(&frame))
+            });
+        assert!(result == Ok(frame.clone()));
+        byte_count
+    });
+    assert_eq!(uploaded_bytes, [frame.len(), 0]);
+}
+
+#[test]
+fn forged_blob_in_the_store_does_not_fail_another_device() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (digest, content) = create_input(1000);
+    let forger = network.add_devices(&zone, 1)[0];
+    network.send_call(forger, &create_call(1, &(digest, "forged".into())));
+    network.take_jobs(&zone.computes);
+    let job = network.start_job(&zone, &Call::new(2));
+    let result = Download::start(&mut network, job.node, (job.face, job.token), &content)
+        .wait_for_result(&mut network, |network| {
+            _ = network.serve_content(zone.devices[0], Some(&content))
+        });
+    assert!(result == Ok(content));
+}
