@@ -91,7 +91,8 @@ async def measure_rate(data_directory: Path, rate: float, options: argparse.Name
     print(
         f"offered {rate:.0f}/s: {len(batch_sizes) / elapsed:.0f} results/s, "
         f"p50 {p50:.1f} ms, p99 {p99:.1f} ms, errors {dict(error_counts)}, "
-        f"mean batch {sum(batch_sizes) / max(1, len(batch_sizes)):.1f}, load {os.getloadavg()[0]:.0f}",
+        f"mean batch {sum(batch_sizes) / max(1, len(batch_sizes)):.1f}, "
+        f"load {os.getloadavg()[0]:.0f}",
         flush=True,
     )
 
