@@ -30,6 +30,9 @@ bitflags::bitflags! {
         const SPILLED = 1 << 9;
         /// To a zone router: the edge router suspects the identity's replica in the zone.
         const SUSPECTED = 1 << 10;
+        /// An edge router is shedding load. The node answers from a pending job or from its own copy
+        /// of a saved result, and otherwise with busy, without asking any other node.
+        const NO_NEW_WORK = 1 << 11;
     }
 }
 
