@@ -376,6 +376,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 .steps
                 .drain(..)
                 .for_each(|step| self.agent.report_step(step));
+            self.agent.set_has_work(!executor.may_exit());
             if self.has_moved_shards && executor.may_exit() {
                 self.agent.leave();
             }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::{Method, StatusCode};
 use nearfield_config::ClusterConfig;
@@ -12,8 +13,8 @@ use nearfield_monitor::serve_node_endpoint;
 use nearfield_monitor::status::{ControllerStatus, NodeStatus, RoleStatus};
 use nearfield_server::http::{self, Request, Response};
 use nearfield_wire::{ErrorCode, Failure, Role};
-use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
@@ -24,6 +25,8 @@ pub const RECOVER_PATH: &str = "/v1/admin/recover";
 pub const VOTERS_PATH: &str = "/v1/admin/voters";
 pub const MAP_PATH: &str = "/v1/admin/map";
 pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
+
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CATCHING_UP: &str = "waiting to catch up with a majority of the other controllers; \
     if one is lost for good, restart the rest with --trust-disk";
@@ -91,14 +94,16 @@ fn get_status(process: &Process) -> NodeStatus {
     }
 }
 
+/// A leader that has lost its quorum keeps its role in Raft, but does not count here.
 fn get_leader(process: &Process) -> Option<String> {
-    process
-        .raft
-        .get()?
-        .server_metrics()
-        .borrow_watched()
-        .current_leader
-        .clone()
+    let metrics = process.raft.get()?.metrics();
+    let metrics = metrics.borrow_watched();
+    let has_quorum = metrics
+        .last_quorum_acked
+        .as_ref()
+        .is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
+    let leader = metrics.current_leader.clone();
+    leader.filter(|leader| *leader != process.context.node.name || has_quorum)
 }
 
 /// Only a leader's map is current enough to compare with the nodes', unless there is no log at all.

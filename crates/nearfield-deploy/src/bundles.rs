@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
-use nearfield_security::{Access, CredentialsDirectory, write_private_file};
+use nearfield_security::{CredentialsDirectory, write_private_file};
 use nearfield_wire::Role;
 use serde_json::json;
 
@@ -26,7 +26,8 @@ pub(crate) fn write_bundles(
     previous_nodes: &[NodeConfig],
 ) -> anyhow::Result<()> {
     let directory = std::path::absolute(output_directory)?;
-    create_credentials(&directory.join(CREDENTIALS_DIRECTORY), config)?;
+    CredentialsDirectory::new(directory.join(CREDENTIALS_DIRECTORY))
+        .create(&config.nodes, false)?;
     write_private_file(&directory.join(TARGETS_FILE_NAME), &format_targets(config))?;
 
     let mut shared_files = vec![Path::new(CLUSTER_FILE_NAME)];
@@ -67,21 +68,6 @@ pub(crate) fn write_bundles(
                 .with_context(|| format!("cannot read {}", source.display()))?;
             write_private_file(&destination, &content)?;
         }
-    }
-    Ok(())
-}
-
-fn create_credentials(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
-    let credentials = CredentialsDirectory::new(path);
-    credentials.create(&config.nodes, false)?;
-    let token_path = path.join("monitor.token");
-    if !token_path.exists() {
-        write_private_file(
-            &token_path,
-            &credentials
-                .load_token_issuer()?
-                .issue_token("monitor", Access::Monitor)?,
-        )?;
     }
     Ok(())
 }

@@ -6,8 +6,8 @@ export const WINDOW_MS = 60_000;
 const MARGIN = { left: 50, right: 4, top: 8, bottom: 20 };
 
 /**
- * @typedef {{ time: number, interval: Interval }} Sample
- * @typedef {{ label: string, color: string, getValue: (interval: Interval) => number | undefined }} Series
+ * @typedef {{ time: number, interval: Interval, traffic: RecentTraffic[] }} Sample
+ * @typedef {{ label: string, color: string, getValue: (sample: Sample) => number | undefined }} Series
  */
 
 /**
@@ -40,7 +40,7 @@ export function renderChart(name, samples, seriesList, formatValue) {
   const chart = getElement(`${name}-chart`);
   const right = chart.clientWidth - MARGIN.right;
   const bottom = chart.clientHeight - MARGIN.bottom;
-  const values = seriesList.flatMap(({ getValue }) => samples.map(({ interval }) => getValue(interval) ?? 0));
+  const values = seriesList.flatMap(({ getValue }) => samples.map((sample) => getValue(sample) ?? 0));
   const maximum = Math.max(0, ...values) || 1;
   const step = chooseStep(maximum);
   const stepCount = Math.ceil(maximum / step);
@@ -63,8 +63,8 @@ export function renderChart(name, samples, seriesList, formatValue) {
   for (const { color, getValue } of seriesList.toReversed()) {
     let path = "";
     let isConnected = false;
-    for (const { time, interval } of samples) {
-      const value = getValue(interval);
+    for (const sample of samples) {
+      const [time, value] = [sample.time, getValue(sample)];
       if (value !== undefined) path += `${isConnected ? "L" : "M"}${getX(endTime - time)},${getY(value)}h0`;
       isConnected = value !== undefined;
     }

@@ -9,9 +9,13 @@ const ROLE_GROUPS = [
   { label: "Zone routers and controllers", roles: ["zone-router", "controller"] },
 ];
 
+/** The node that was last tapped, since a touch screen shows no title. */
+let selectedName = "";
+
 /** @param {Overview} overview */
 export function renderNodes({ nodes, interval }) {
   const filter = getInputValue("filter");
+  const detail = getElement("node-detail");
   const getRate = (/** @type {NodeSummary} */ node) =>
     interval ? (interval.requests_by_node[node.name] ?? 0) / interval.seconds : 0;
   /** @type {Map<string, number>} */
@@ -20,7 +24,7 @@ export function renderNodes({ nodes, interval }) {
 
   /** @param {NodeSummary} node */
   function createCell(node) {
-    const cell = createElement("span", `cell ${node.state}`);
+    const cell = createElement("button", `cell ${node.state}`);
     const load = node.total_slots
       ? node.used_slots / node.total_slots
       : getRate(node) / (peakRates.get(node.role) ?? 1);
@@ -32,13 +36,17 @@ export function renderNodes({ nodes, interval }) {
     cell.title = `${node.name}: ${facts.join(", ")}`;
     cell.style.setProperty("--load", formatPercent(load));
     cell.classList.toggle("filtered", !node.name.includes(filter));
-    if (node.name === filter) getElement("node-detail").textContent = cell.title;
+    cell.addEventListener("click", () => {
+      selectedName = node.name;
+      detail.textContent = cell.title;
+    });
+    if (node.name === (filter || selectedName)) detail.textContent = cell.title;
     return cell;
   }
 
   /** @param {string} zone */
   function createZone(zone) {
-    const members = nodes.filter((node) => node.zone === zone);
+    const members = nodes.filter((node) => node.zone === zone && node.state !== "removed");
     const readyCount = members.filter((node) => node.state === "ready").length;
     const summary = createElement("span", "muted", ` · ${readyCount} of ${members.length} ready`);
     const section = createElement("section", "", createElement("h3", "", zone, summary));
@@ -53,12 +61,12 @@ export function renderNodes({ nodes, interval }) {
     return section;
   }
 
-  getElement("node-detail").textContent = "";
+  detail.textContent = "";
   const zones = [...new Set(nodes.map((node) => node.zone))].sort();
   getElement("zones").replaceChildren(...zones.map(createZone));
   getElement("problems").replaceChildren(
     ...nodes
-      .filter((node) => node.state !== "ready")
+      .filter((node) => node.state !== "ready" && node.state !== "removed")
       .map((node) =>
         createElement(
           "li",

@@ -2,6 +2,7 @@
 
 import { createElement, getElement } from "./dom.js";
 import { formatDuration, formatNumber, formatPercent } from "./format.js";
+import { countResults, formatVersion } from "./functions.js";
 
 /**
  * @param {"good" | "warning" | "error"} severity
@@ -15,16 +16,26 @@ export function setHealth(severity, text) {
 }
 
 /** @param {Overview} overview */
-export function renderHealth({ nodes, leader, under_replicated_shards, unavailable_shards }) {
+export function renderHealth({ nodes, outages, under_replicated_shards }) {
   const readyCount = nodes.filter((node) => node.state === "ready").length;
+  const memberCount = nodes.filter((node) => node.state !== "removed").length;
   const problems = [
-    readyCount < nodes.length && `${readyCount} of ${nodes.length} nodes ready`,
-    !leader && "no controller leader",
-    unavailable_shards && `${formatNumber(unavailable_shards)} shards unavailable`,
+    ...outages.map((outage) => `Outage: ${outage}`),
+    readyCount < memberCount && `${readyCount} of ${memberCount} nodes ready`,
     under_replicated_shards && `${formatNumber(under_replicated_shards)} shards under-replicated`,
   ].filter(Boolean);
-  if (problems.length === 0) setHealth("good", `All ${nodes.length} nodes ready`);
-  else setHealth(unavailable_shards ? "error" : "warning", problems.join(" · "));
+  if (problems.length === 0) setHealth("good", `All ${memberCount} nodes ready`);
+  else setHealth(outages.length ? "error" : "warning", problems.join(" · "));
+}
+
+/**
+ * Returns the results per second from each source, over each version's own window.
+ * @param {RecentTraffic[]} versions
+ */
+export function computeSourceRates(versions) {
+  const sumRates = (/** @type {keyof ResultSources} */ source) =>
+    versions.reduce((sum, { results, window_seconds }) => sum + results[source] / window_seconds, 0);
+  return { run: sumRates("run"), merged: sumRates("merged"), cached: sumRates("cached"), stored: sumRates("stored") };
 }
 
 /**
@@ -44,11 +55,15 @@ function createTile(label, value, detail) {
 
 /**
  * @param {Overview} overview
- * @param {string} functionName
+ * @param {string} versionName
  */
-export function renderTiles({ interval, totals, nodes, device_connections, pending_entries }, functionName) {
-  const latency = interval?.latency[functionName];
-  const savedCount = totals.merged + totals.cache_hits + totals.storage_hits;
+export function renderTiles(overview, versionName) {
+  const { interval, totals, nodes, device_connections, pending_entries, recent_traffic } = overview;
+  const latency = recent_traffic.find((traffic) => formatVersion(traffic) === versionName)?.latency;
+  const rates = computeSourceRates(recent_traffic);
+  const [firstFull] = nodes
+    .flatMap(({ name, disk_days_left }) => (disk_days_left === null ? [] : [{ name, days: disk_days_left }]))
+    .sort((left, right) => left.days - right.days);
   const usedSlots = nodes.reduce((sum, node) => sum + node.used_slots, 0);
   const totalSlots = nodes.reduce((sum, node) => sum + node.total_slots, 0);
   getElement("tiles").replaceChildren(
@@ -57,16 +72,21 @@ export function renderTiles({ interval, totals, nodes, device_connections, pendi
       interval && formatNumber(interval.totals.requests / interval.seconds),
       `${formatNumber(device_connections)} device connections`,
     ),
-    createTile("p99 latency", latency && formatDuration(latency.p99_ms), functionName),
+    createTile("p99 latency", latency && formatDuration(latency.p99_ms), versionName),
     createTile(
       "Work saved",
-      formatPercent(savedCount / (savedCount + totals.executions || 1)),
-      `${formatNumber(savedCount)} executions avoided`,
+      countResults(rates) ? formatPercent(1 - rates.run / countResults(rates)) : null,
+      "of recent results ran nothing",
     ),
     createTile(
       "Slots in use",
       formatPercent(usedSlots / (totalSlots || 1)),
       `${formatNumber(usedSlots)} of ${formatNumber(totalSlots)}`,
+    ),
+    createTile(
+      "Disk left",
+      firstFull && `${formatNumber(firstFull.days)} days`,
+      firstFull ? `on ${firstFull.name}` : "no store has grown recently",
     ),
     createTile("Pending entries", formatNumber(pending_entries), "in all routers"),
     createTile(

@@ -8,9 +8,8 @@ import { formatDuration, formatPercent, formatTime } from "./format.js";
  * @param {(Node | string)[][]} rows
  * @param {string} emptyText
  */
-function renderRows(id, rows, emptyText) {
-  const createCell = (/** @type {Node | string} */ content) =>
-    Object.assign(createElement("td", "", content), { title: typeof content === "string" ? content : "" });
+export function renderRows(id, rows, emptyText) {
+  const createCell = (/** @type {Node | string} */ content) => createElement("td", "", content);
   const placeholder = Object.assign(createElement("td", "muted", emptyText), { colSpan: 5 });
   const cellRows = rows.length ? rows.map((row) => row.map(createCell)) : [[placeholder]];
   getElement(id).replaceChildren(...cellRows.map((cells) => createElement("tr", "", ...cells)));
@@ -24,17 +23,17 @@ function createBarCells(fraction, color) {
   return [Object.assign(createElement("progress", color), { value: fraction }), formatPercent(fraction)];
 }
 
-/** @param {Totals} totals */
-export function renderSources(totals) {
+/** @param {ResultSources} rates */
+export function renderSources(rates) {
   const sources = [
-    { label: "Executed", count: totals.executions, color: "primary" },
-    { label: "Merged", count: totals.merged, color: "good" },
-    { label: "Router cache", count: totals.cache_hits, color: "good" },
-    { label: "Storage", count: totals.storage_hits, color: "good" },
+    { label: "Executed", count: rates.run, color: "primary" },
+    { label: "Merged", count: rates.merged, color: "good" },
+    { label: "Router cache", count: rates.cached, color: "good" },
+    { label: "Storage", count: rates.stored, color: "good" },
   ];
   const total = sources.reduce((sum, { count }) => sum + count, 0);
   const rows = total ? sources.map(({ label, count, color }) => [label, ...createBarCells(count / total, color)]) : [];
-  renderRows("sources", rows, "No request has been answered yet.");
+  renderRows("sources", rows, "No recent result.");
 }
 
 /** @param {Execution[]} executions */
@@ -55,6 +54,7 @@ export function renderFailures(failures) {
   const rows = failures.map((failure) => [
     formatTime(failure.unix_ms),
     failure.device,
+    failure.function,
     createElement("span", `badge ${failure.code === "busy" ? "warning" : "error"}`, failure.code),
     failure.node,
     failure.message,

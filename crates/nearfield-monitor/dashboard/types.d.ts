@@ -1,14 +1,15 @@
-// The body of GET /v1/overview. It mirrors src/overview.rs and src/interval.rs.
+// The body of GET /v1/overview. It mirrors overview.rs, interval.rs, history.rs and traffic.rs.
 
 interface NodeSummary {
   name: string;
   role: string;
   zone: string;
-  state: "ready" | "not-ready" | "unreachable";
+  state: "ready" | "not-ready" | "unreachable" | "removed";
   reason: string | null;
   pending_entries: number;
   used_slots: number;
   total_slots: number;
+  disk_days_left: number | null;
 }
 
 interface Execution {
@@ -23,7 +24,7 @@ interface Execution {
 interface FailureRecord {
   unix_ms: number;
   device: string;
-  function: string | null;
+  function: string;
   code: string;
   message: string;
   node: string;
@@ -44,7 +45,52 @@ interface Interval {
   seconds: number;
   totals: Totals;
   requests_by_node: Record<string, number>;
-  latency: Record<string, { count: number; p50_ms: number; p99_ms: number }>;
+}
+
+interface LatencySummary {
+  p50_ms: number;
+  p99_ms: number;
+}
+
+interface ResultSources {
+  run: number;
+  merged: number;
+  cached: number;
+  stored: number;
+}
+
+interface RecentTraffic {
+  function: string;
+  version: string;
+  window_seconds: number;
+  results: ResultSources;
+  busy: number;
+  failures: number;
+  latency: LatencySummary | null;
+  stage_latency: Record<string, LatencySummary>;
+}
+
+interface VersionSummary {
+  function: string;
+  version: string;
+  gets_requests: boolean;
+  ready_workers: number;
+  expected_workers: number;
+  dead_workers: number;
+  running: number;
+  queued: number;
+}
+
+interface SlowRequest {
+  unix_ms: number;
+  latency_us: number;
+  device: string;
+  function: string;
+  params_sha256: string;
+  edge: string;
+  node: string;
+  source: string;
+  stage_us: Record<string, number>;
 }
 
 interface Overview {
@@ -59,4 +105,8 @@ interface Overview {
   executions: Execution[];
   recent_failures: FailureRecord[];
   interval: Interval | null;
+  outages: string[];
+  versions: VersionSummary[];
+  recent_traffic: RecentTraffic[];
+  slow_requests: SlowRequest[];
 }

@@ -1,5 +1,6 @@
 //! Serves the dashboard's files and its data. Nodes are polled only on a browser's request.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,13 +8,14 @@ use std::time::{Duration, Instant};
 use hyper::body::Bytes;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
-use nearfield_config::NodeConfig;
+use nearfield_config::{ClusterConfig, NodeConfig};
 use nearfield_server::http::{Request, Response, create_failure_response, create_response};
 use nearfield_server::{AdminClient, NodeContext, create_runtime};
 use nearfield_wire::{ErrorCode, Failure};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
+use crate::history::{History, RecentTraffic};
 use crate::interval::Interval;
 use crate::overview::Overview;
 use crate::polling::poll_nodes_with_time;
@@ -36,7 +38,8 @@ pub struct Dashboard {
 struct ClusterPoll {
     sample_time: Instant,
     end_time: Instant,
-    statuses: Vec<Option<NodeStatus>>,
+    statuses: BTreeMap<String, NodeStatus>,
+    history: History,
     json: Bytes,
 }
 
@@ -45,6 +48,7 @@ struct OverviewBody {
     #[serde(flatten)]
     overview: Overview,
     interval: Option<Interval>,
+    recent_traffic: Vec<RecentTraffic>,
 }
 
 impl Dashboard {
@@ -88,11 +92,14 @@ impl Dashboard {
             return Ok(poll.json.clone());
         }
         let client = AdminClient::for_node(context).with_timeout(NODE_TIMEOUT);
-        let nodes = context.config.nodes.clone();
+        let (config_path, initial_nodes) =
+            (context.config_path.clone(), context.config.nodes.clone());
         // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
         let task = tokio::task::spawn_blocking(move || {
-            let poll =
-                create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.as_ref()));
+            // Nodes join without a restart of the controllers.
+            let nodes =
+                ClusterConfig::load(&config_path).map_or(initial_nodes, |config| config.nodes);
+            let poll = create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.take()));
             Ok(last_poll.insert(poll).json.clone())
         });
         task.await?
@@ -102,23 +109,29 @@ impl Dashboard {
 async fn poll_cluster(
     client: &AdminClient,
     nodes: &[NodeConfig],
-    previous: Option<&ClusterPoll>,
+    previous: Option<ClusterPoll>,
 ) -> ClusterPoll {
     let (responses, sample_time) = poll_nodes_with_time(client, nodes, STATUS_PATH).await;
-    let interval = previous
-        .filter(|poll| sample_time - poll.sample_time < MAX_INTERVAL)
-        .map(|poll| Interval::new(sample_time - poll.sample_time, &poll.statuses, &responses));
+    let (mut interval, mut history) = (None, History::default());
+    if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_INTERVAL) {
+        let duration = sample_time - poll.sample_time;
+        let interval = interval.insert(Interval::new(duration, &poll.statuses, &responses));
+        history = poll.history;
+        history.add_interval(duration, std::mem::take(&mut interval.traffic));
+    }
     let body = OverviewBody {
         overview: Overview::new(&responses),
         interval,
+        recent_traffic: history.summarize_versions(),
     };
     ClusterPoll {
         sample_time,
         end_time: Instant::now(),
         statuses: responses
             .into_iter()
-            .map(|(_, response)| response.ok())
+            .filter_map(|(node, response)| Some((node.name.clone(), response.ok()?)))
             .collect(),
+        history,
         json: serde_json::to_vec(&body)
             .expect("an overview has only text keys")
             .into(),
@@ -135,6 +148,7 @@ fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         "/dashboard/chart.js" => include_str!("../dashboard/chart.js"),
         "/dashboard/dom.js" => include_str!("../dashboard/dom.js"),
         "/dashboard/format.js" => include_str!("../dashboard/format.js"),
+        "/dashboard/functions.js" => include_str!("../dashboard/functions.js"),
         "/dashboard/main.js" => include_str!("../dashboard/main.js"),
         "/dashboard/nodes.js" => include_str!("../dashboard/nodes.js"),
         "/dashboard/summary.js" => include_str!("../dashboard/summary.js"),

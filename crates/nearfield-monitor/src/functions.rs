@@ -37,6 +37,14 @@ pub struct VersionStatus {
     /// A function without persistent workers counts as one worker.
     pub ready_workers: u32,
     pub expected_workers: u32,
+    /// Workers whose last start failed.
+    pub dead_workers: u32,
+    pub worker_restarts: u64,
+    pub dropped_log_lines: u64,
+    /// The version is the active one, or the canary.
+    pub gets_requests: bool,
+    pub running: u64,
+    pub queued: u64,
     /// Why the version cannot be installed, or why no worker starts.
     pub error: Option<String>,
     /// Executions that ended in an error or a crash, since the node started.

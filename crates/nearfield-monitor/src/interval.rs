@@ -5,41 +5,33 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::LatencyHistogram;
+use crate::history::Traffic;
 use crate::overview::{StatusResponse, Totals};
 use crate::status::{NodeStatus, RoleStatus};
+use crate::traffic::VersionTraffic;
 
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Interval {
     seconds: f64,
     totals: Totals,
     requests_by_node: BTreeMap<String, u64>,
-    /// By function name, for the functions that returned a result.
-    latency: BTreeMap<String, LatencySummary>,
-}
-
-#[derive(Debug, Serialize)]
-struct LatencySummary {
-    count: u64,
-    p50_ms: f64,
-    p99_ms: f64,
+    #[serde(skip)]
+    pub traffic: Traffic,
 }
 
 impl Interval {
     /// Subtracts node by node, so that a node that restarts or misses a poll causes no spike.
     pub fn new(
         duration: Duration,
-        earlier: &[Option<NodeStatus>],
+        earlier: &BTreeMap<String, NodeStatus>,
         later: &[StatusResponse<'_>],
     ) -> Self {
         let mut interval = Self {
             seconds: duration.as_secs_f64(),
             ..Self::default()
         };
-        let mut histograms = BTreeMap::<&str, LatencyHistogram>::new();
-        let empty_histogram = LatencyHistogram::default();
-        for (earlier, (node, later)) in earlier.iter().zip(later) {
-            let (Some(earlier), Ok(later)) = (earlier, later) else {
+        for (node, later) in later {
+            let (Some(earlier), Ok(later)) = (earlier.get(&node.name), later) else {
                 continue;
             };
             interval.totals.add_difference(
@@ -53,26 +45,22 @@ impl Interval {
             if let (RoleStatus::Router(earlier), RoleStatus::Router(later)) =
                 (&earlier.detail, &later.detail)
             {
-                for (function, histogram) in &later.latency {
-                    let earlier_histogram =
-                        earlier.latency.get(function).unwrap_or(&empty_histogram);
-                    histograms
-                        .entry(function)
-                        .or_default()
-                        .add_difference(histogram, earlier_histogram);
-                }
+                later
+                    .traffic
+                    .iter()
+                    .for_each(|traffic| interval.add_traffic(traffic, &earlier.traffic));
             }
         }
-        histograms.retain(|_, histogram| histogram.get_count() > 0);
-        for (function, histogram) in histograms {
-            let summary = LatencySummary {
-                count: histogram.get_count(),
-                p50_ms: histogram.estimate_quantile_ms(0.5),
-                p99_ms: histogram.estimate_quantile_ms(0.99),
-            };
-            interval.latency.insert(function.into(), summary);
-        }
         interval
+    }
+
+    fn add_traffic(&mut self, later: &VersionTraffic, earlier: &[VersionTraffic]) {
+        let earlier = earlier
+            .iter()
+            .find(|earlier| earlier.function == later.function && earlier.version == later.version);
+        let key = (later.function.clone(), later.version.clone());
+        let sum = self.traffic.entry(key).or_default();
+        sum.add_difference(later, earlier.unwrap_or(&VersionTraffic::default()));
     }
 }
 
@@ -104,24 +92,29 @@ mod tests {
 
     #[test]
     fn restarts_missed_polls_and_zone_routers_add_no_requests() {
-        let create_node = |role| {
-            NodeConfig::new(
-                "node".into(),
+        let cases = [
+            ("steady", Role::Edge, Some(100), 130),
+            ("restarted", Role::Edge, Some(9000), 0),
+            ("missed", Role::Edge, None, 9000),
+            ("zone-router", Role::ZoneRouter, Some(0), 30),
+        ]
+        .map(|(name, role, earlier, later)| {
+            let node = NodeConfig::new(
+                name.into(),
                 role,
                 "zone".into(),
                 String::new(),
                 String::new(),
-            )
-        };
-        let (edge, zone_router) = (create_node(Role::Edge), create_node(Role::ZoneRouter));
-        let cases = [
-            (&edge, Some(100), 130),
-            (&edge, Some(9000), 0),
-            (&edge, None, 9000),
-            (&zone_router, Some(0), 30),
-        ];
-        let earlier = cases.map(|(_, count, _)| count.map(create_status));
-        let later = cases.map(|(node, _, count)| (node, Ok(create_status(count))));
+            );
+            (node, earlier, later)
+        });
+        let earlier =
+            BTreeMap::from_iter((cases.iter()).filter_map(|(node, count, _)| {
+                Some((node.name.clone(), create_status((*count)?)))
+            }));
+        let later = cases
+            .each_ref()
+            .map(|(node, _, count)| (node, Ok(create_status(*count))));
 
         assert_eq!(
             Interval::new(Duration::from_secs(2), &earlier, &later)

@@ -8,6 +8,8 @@ mod dashboard;
 mod endpoints;
 pub mod failures;
 pub mod functions;
+mod health;
+mod history;
 pub mod inspection;
 mod interval;
 mod latency;
@@ -16,6 +18,7 @@ mod overview;
 mod polling;
 pub mod search;
 pub mod status;
+pub mod traffic;
 
 pub use commands::{Command, format_table, parse_time};
 pub use dashboard::Dashboard;

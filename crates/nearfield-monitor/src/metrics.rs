@@ -1,5 +1,6 @@
 //! Renders a node's status as Prometheus metrics. Request paths only increment plain integers.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -11,8 +12,9 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::latency::BUCKET_BOUNDS_US;
+use crate::functions::VersionStatus;
 use crate::status::{ComputeStatus, ControllerStatus, NodeStatus, RoleStatus, RouterStatus};
+use crate::traffic::VersionTraffic;
 
 pub(crate) const METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -121,12 +123,22 @@ impl MetricWriter<'_> {
             self.write_gauge(&format!("{class}_slots_used"), "Execution slots in use.", slots.used)?;
             self.write_gauge(&format!("{class}_queue_length"), "Requests waiting for a slot.", slots.queued)?;
         }
+        self.write_gauge("disk_full", "1 while the node refuses new work for lack of space.", (compute.disk_available_bytes == 0).into())?;
+        let versions = &compute.functions.versions;
+        self.write_version_metric("workers_ready", "Workers that can take requests.", MetricType::Gauge, versions, |status| status.ready_workers.into())?;
+        self.write_version_metric("workers_expected", "Workers that the node should have.", MetricType::Gauge, versions, |status| status.expected_workers.into())?;
+        self.write_version_metric("workers_dead", "Workers whose last start failed.", MetricType::Gauge, versions, |status| status.dead_workers.into())?;
+        self.write_version_metric("worker_restarts", "Workers that were replaced.", MetricType::Counter, versions, |status| status.worker_restarts)?;
+        self.write_version_metric("dropped_log_lines", "Lines of output beyond the log's rate limit.", MetricType::Counter, versions, |status| status.dropped_log_lines)?;
+        self.write_version_metric("function_running", "Running executions.", MetricType::Gauge, versions, |status| status.running)?;
+        self.write_version_metric("function_queue_length", "Requests waiting for a slot.", MetricType::Gauge, versions, |status| status.queued)?;
         Ok(())
     }
 
     fn write_controller_metrics(&mut self, name: &str, controller: &ControllerStatus) -> fmt::Result {
         let is_leader = controller.leader.as_deref() == Some(name);
         self.write_gauge("controller_is_leader", "1 on the Raft leader.", is_leader.into())?;
+        self.write_gauge("map_problem", "1 while the leader does not act on its map.", controller.map_problem.is_some().into())?;
         self.write_gauge("map_version", "Version of the cluster map.", controller.map_version)?;
         self.write_gauge("under_replicated_shards", "Shards that lack a replica.", controller.under_replicated_shards)?;
         self.write_gauge("unavailable_shards", "Shards that lack a quorum.", controller.unavailable_shards)
@@ -147,7 +159,59 @@ impl MetricWriter<'_> {
             .encode_counter::<NoLabelSet, _, u64>(&value, None)
     }
 
-    /// Label values need no escaping, because function names are percent-encoded.
+    /// Sums the installations of each version, of which there are two after a change of settings.
+    fn write_version_metric(
+        &mut self,
+        name: &str,
+        help: &str,
+        metric_type: MetricType,
+        versions: &[VersionStatus],
+        get_value: fn(&VersionStatus) -> u64,
+    ) -> fmt::Result {
+        let mut values = BTreeMap::<_, u64>::new();
+        for status in versions {
+            let labels = [
+                ("function", &*status.function),
+                ("version", &*status.version),
+            ];
+            *values.entry(labels).or_default() += get_value(status);
+        }
+        let mut family = self.0.encode_descriptor(name, help, None, metric_type)?;
+        values.iter().try_for_each(|(labels, value)| {
+            let mut encoder = family.encode_family(labels)?;
+            match metric_type {
+                MetricType::Counter => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
+                _ => encoder.encode_gauge(&value.cast_signed()),
+            }
+        })
+    }
+
+    /// Writes a counter with the labels `function`, `version` and `label`.
+    fn write_traffic_counter<'a>(
+        &mut self,
+        [name, help, label]: [&str; 3],
+        edge: &'a RouterStatus,
+        list_counts: impl Fn(&'a VersionTraffic) -> Vec<(&'a str, u64)>,
+    ) -> fmt::Result {
+        let mut family = self
+            .0
+            .encode_descriptor(name, help, None, MetricType::Counter)?;
+        for traffic in &edge.traffic {
+            for (value, count) in list_counts(traffic) {
+                let labels = [
+                    ("function", &*traffic.function),
+                    ("version", &*traffic.version),
+                    (label, value),
+                ];
+                family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Label values need no escaping: function names are percent-encoded, and versions validated.
     fn write_labeled_device_metrics(&mut self, edge: &RouterStatus) -> fmt::Result {
         let mut family = self.0.encode_descriptor(
             "failures",
@@ -160,16 +224,45 @@ impl MetricWriter<'_> {
                 .encode_family(&[("code", &**code)])?
                 .encode_counter::<NoLabelSet, _, u64>(count, None)?;
         }
+        self.write_traffic_counter(
+            [
+                "function_results",
+                "Results sent to devices, by their source.",
+                "source",
+            ],
+            edge,
+            |traffic| traffic.results.list_counts().into(),
+        )?;
+        self.write_traffic_counter(
+            [
+                "function_failures",
+                "Failure notices and busy refusals sent to devices.",
+                "code",
+            ],
+            edge,
+            |traffic| {
+                (traffic.failures_by_code.iter())
+                    .map(|(code, count)| (&**code, *count))
+                    .collect()
+            },
+        )?;
+        let mut functions = BTreeMap::<&str, VersionTraffic>::new();
+        for traffic in &edge.traffic {
+            functions
+                .entry(&traffic.function)
+                .or_default()
+                .add_traffic(traffic);
+        }
         let mut family = self.0.encode_descriptor(
             "request_duration_seconds",
             "Time from a device's request to its result.",
             None,
             MetricType::Histogram,
         )?;
-        for (function, histogram) in &edge.latency {
+        for (function, traffic) in &functions {
             encode_latency(
                 family.encode_family(&[("function", &**function)])?,
-                histogram,
+                &traffic.latency,
             )?;
         }
         let mut family = self.0.encode_descriptor(
@@ -178,8 +271,8 @@ impl MetricWriter<'_> {
             None,
             MetricType::Histogram,
         )?;
-        for (function, stages) in &edge.stage_latency {
-            for (stage, histogram) in stages {
+        for (function, traffic) in &functions {
+            for (stage, histogram) in &traffic.stage_latency {
                 let labels = [("function", &**function), ("stage", stage)];
                 encode_latency(family.encode_family(&labels)?, histogram)?;
             }
@@ -192,15 +285,10 @@ fn encode_latency(
     mut encoder: prometheus_client::encoding::MetricEncoder<'_>,
     histogram: &crate::LatencyHistogram,
 ) -> std::fmt::Result {
-    let bounds = BUCKET_BOUNDS_US
-        .iter()
-        .map(|&bound| bound as f64 / 1e6)
-        .chain([f64::MAX]);
-    let buckets = Vec::from_iter(bounds.zip(histogram.buckets));
     encoder.encode_histogram::<NoLabelSet>(
         histogram.sum_us as f64 / 1e6,
         histogram.get_count(),
-        &buckets,
+        &histogram.list_metric_buckets(),
         None,
     )
 }

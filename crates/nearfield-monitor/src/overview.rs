@@ -9,15 +9,20 @@ use nearfield_wire::Role;
 use serde::Serialize;
 
 use crate::failures::{FailureRecord, read_unix_ms};
-use crate::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::health::{find_degradation, list_outages};
+use crate::status::{ComputeStatus, ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::traffic::SlowRequest;
 
 const RECENT_FAILURE_COUNT: usize = 50;
+const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
+const SECONDS_PER_DAY: f64 = 86_400.0;
 
 pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
 
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Overview {
     pub unix_ms: i64,
+    pub outages: Vec<String>,
     /// PIT entries, over all routers.
     pub pending_entries: u64,
     pub device_connections: u64,
@@ -26,6 +31,7 @@ pub(crate) struct Overview {
     pub unavailable_shards: Option<u64>,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
+    /// The controller that reports that it leads a quorum.
     pub leader: Option<String>,
     /// Why the controllers do not act on their map. The shard counts are then `None`.
     pub map_problem: Option<String>,
@@ -33,6 +39,9 @@ pub(crate) struct Overview {
     pub function_versions: BTreeMap<String, String>,
     pub totals: Totals,
     pub nodes: Vec<NodeSummary>,
+    pub versions: Vec<VersionSummary>,
+    /// Slowest first.
+    pub slow_requests: Vec<SlowRequest>,
     /// Longest first.
     pub executions: Vec<Execution>,
     /// Newest first.
@@ -50,6 +59,21 @@ pub(crate) struct NodeSummary {
     pub pending_entries: u64,
     pub used_slots: u64,
     pub total_slots: u64,
+    /// `None` unless the node has a store that is growing.
+    pub disk_days_left: Option<f64>,
+}
+
+/// A function version, summed over the compute nodes that answered.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct VersionSummary {
+    pub function: String,
+    pub version: String,
+    pub gets_requests: bool,
+    pub ready_workers: u32,
+    pub expected_workers: u32,
+    pub dead_workers: u32,
+    pub running: u64,
+    pub queued: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -58,6 +82,8 @@ pub(crate) enum NodeState {
     Ready,
     NotReady,
     Unreachable,
+    /// The cluster file still has the node, but it no longer counts.
+    Removed,
 }
 
 #[derive(Debug, Serialize)]
@@ -85,8 +111,11 @@ impl Totals {
         let mut totals = Self::default();
         match &status.detail {
             RoleStatus::Router(router) => {
-                totals.merged = router.counters.merged;
-                totals.cache_hits = router.counters.cache_hits;
+                for traffic in &router.traffic {
+                    totals.merged += traffic.results.merged;
+                    totals.cache_hits += traffic.results.cached;
+                    totals.storage_hits += traffic.results.stored;
+                }
                 if role == Role::Edge {
                     totals.requests = router.counters.requests;
                     totals.results = router.counters.results;
@@ -95,8 +124,6 @@ impl Totals {
                 }
             }
             RoleStatus::Compute(compute) => {
-                totals.merged = compute.counters.merged;
-                totals.storage_hits = compute.counters.storage_hits;
                 totals.executions = compute.counters.executions_started;
             }
             RoleStatus::Controller(_) => {}
@@ -138,6 +165,10 @@ impl Overview {
         overview.map_problem = controllers
             .clone()
             .find_map(|(_, controller)| controller.map_problem.clone());
+        let leaders = controllers.clone().filter(|(is_leader, _)| *is_leader);
+        overview.leader = leaders
+            .max_by_key(|(_, controller)| controller.map_version)
+            .and_then(|(_, controller)| controller.leader.clone());
         if let Some((_, controller)) =
             controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
         {
@@ -151,6 +182,40 @@ impl Overview {
             .sort_by_key(|record| Reverse(record.unix_ms));
         overview.recent_failures.truncate(RECENT_FAILURE_COUNT);
         overview
+            .slow_requests
+            .sort_by_key(|request| Reverse(request.latency_us));
+        let mut listed_counts = BTreeMap::<String, usize>::new();
+        overview.slow_requests.retain(|request| {
+            let count = listed_counts.entry(request.function.clone()).or_default();
+            *count += 1;
+            *count <= SLOW_REQUESTS_PER_FUNCTION
+        });
+        overview.outages = list_outages(&overview);
+        overview
+    }
+
+    fn add_versions(&mut self, compute: &ComputeStatus) {
+        for status in &compute.functions.versions {
+            let key = (&status.function, &status.version);
+            let index = (self.versions)
+                .binary_search_by(|summary| (&summary.function, &summary.version).cmp(&key))
+                .unwrap_or_else(|index| {
+                    let summary = VersionSummary {
+                        function: status.function.clone(),
+                        version: status.version.clone(),
+                        ..VersionSummary::default()
+                    };
+                    self.versions.insert(index, summary);
+                    index
+                });
+            let summary = &mut self.versions[index];
+            summary.gets_requests |= status.gets_requests;
+            summary.ready_workers += status.ready_workers;
+            summary.expected_workers += status.expected_workers;
+            summary.dead_workers += status.dead_workers;
+            summary.running += status.running;
+            summary.queued += status.queued;
+        }
     }
 
     fn add_node(&mut self, node: &NodeConfig, response: &Result<NodeStatus, AdminError>) {
@@ -174,6 +239,7 @@ impl Overview {
             pending_entries: 0,
             used_slots: 0,
             total_slots: 0,
+            disk_days_left: None,
         };
         if let Ok(status) = response {
             self.totals
@@ -188,10 +254,20 @@ impl Overview {
                         .map(|route| (route.function.to_string(), route.version.clone()));
                     self.function_versions.extend(versions);
                     self.device_connections += router.device_connections;
+                    self.slow_requests.extend_from_slice(&router.slow_requests);
                     self.recent_failures
                         .extend_from_slice(&router.recent_failures);
                 }
                 RoleStatus::Compute(compute) => {
+                    if summary.reason.is_none()
+                        && let Some(reason) = find_degradation(compute)
+                    {
+                        (summary.state, summary.reason) = (NodeState::NotReady, Some(reason));
+                    }
+                    self.add_versions(compute);
+                    summary.disk_days_left = compute
+                        .disk_seconds_left
+                        .map(|seconds| seconds as f64 / SECONDS_PER_DAY);
                     summary.pending_entries = compute.pending_identities;
                     summary.used_slots = compute.short_slots.used + compute.long_slots.used;
                     summary.total_slots = compute.short_slots.total + compute.long_slots.total;
@@ -208,7 +284,6 @@ impl Overview {
     }
 
     fn apply_cluster_map(&mut self, controller: &ControllerStatus) {
-        self.leader = controller.leader.clone();
         if self.map_problem.is_some() {
             return;
         }
@@ -221,6 +296,10 @@ impl Overview {
             let Some(map_state) = controller.inactive_nodes.get(&node.name) else {
                 continue;
             };
+            if map_state == "removed" {
+                (node.state, node.reason) = (NodeState::Removed, None);
+                continue;
+            }
             let own_reason = node
                 .reason
                 .take()

@@ -9,9 +9,9 @@ pub use nearfield_compute::{Counters as ComputeCounters, SlotUsage};
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
-use crate::LatencyHistogram;
 use crate::failures::FailureRecord;
 use crate::functions::FunctionsStatus;
+use crate::traffic::{SlowRequest, VersionTraffic};
 
 pub const STATUS_PATH: &str = "/v1/status";
 
@@ -45,10 +45,8 @@ pub struct RouterStatus {
     pub counters: RouterCounters,
     /// Failure notices to devices, by error code. Busy refusals are only in `counters`.
     pub failures_by_code: BTreeMap<String, u64>,
-    /// Time from a device's request to its result, by function name.
-    pub latency: BTreeMap<String, LatencyHistogram>,
-    /// Time in each stage of an execution, by function name and then stage.
-    pub stage_latency: BTreeMap<String, BTreeMap<String, LatencyHistogram>>,
+    pub traffic: Vec<VersionTraffic>,
+    pub slow_requests: Vec<SlowRequest>,
     pub recent_failures: Vec<FailureRecord>,
 }
 
@@ -81,6 +79,8 @@ pub struct ComputeStatus {
     pub store_bytes: u64,
     /// Bytes that the store can still write before the node refuses claims.
     pub disk_available_bytes: u64,
+    /// When the disk will be full at the store's recent rate of growth, or `None` if it has not grown.
+    pub disk_seconds_left: Option<u64>,
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,

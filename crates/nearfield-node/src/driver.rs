@@ -13,6 +13,7 @@ use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
 
+use crate::disk_growth::DiskGrowth;
 use crate::functions::{FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
 use crate::store::quarantine_store;
@@ -25,18 +26,14 @@ pub(crate) struct Driver {
     pub packages: PackageRelay,
     pub on_task_output: Rc<dyn Fn(TaskOutput)>,
     pub kill_timer: KillTimer,
+    pub disk_growth: DiskGrowth,
     pub node_directory: PathBuf,
     pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
 }
 
 impl Driver {
     pub fn get_functions_status(&self) -> FunctionsStatus {
-        let routes = self
-            .node
-            .get_executor()
-            .map(|executor| executor.get_routes().to_vec());
-        self.functions
-            .get_status(&self.runner, routes.unwrap_or_default())
+        self.functions.get_status(&self.runner, &self.node)
     }
 
     fn start_batch(

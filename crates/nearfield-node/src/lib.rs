@@ -6,6 +6,7 @@
 
 mod administration;
 mod controller_links;
+mod disk_growth;
 mod driver;
 mod function_host;
 mod functions;

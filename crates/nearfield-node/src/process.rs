@@ -26,6 +26,8 @@ use crate::store::{SyncStatus, open_store};
 /// How often the node reads the wall clock, which it needs only for retention.
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
+const STORE_SIZE_INTERVAL: Duration = Duration::from_secs(5);
+
 /// Serves until the state machine ends the process. It returns only if startup fails.
 pub(crate) async fn run_process(
     context: Rc<NodeContext>,
@@ -65,6 +67,7 @@ pub(crate) async fn run_process(
         packages: PackageRelay::new(),
         on_task_output,
         kill_timer: KillTimer::new()?,
+        disk_growth: Default::default(),
         node_directory: context.directory.clone(),
         pending_resets: HashMap::new(),
     };
@@ -83,6 +86,7 @@ pub(crate) async fn run_process(
     })?;
     spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
     spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
+    spawn_task(sample_store_size(reactor.clone()));
     spawn_task(forward_wall_clock(reactor.clone()));
     reactor.with(|_, _, links| {
         let routers = context
@@ -192,6 +196,20 @@ async fn forward_syncs(context: Rc<NodeContext>, reactor: Reactor<Driver>, syncs
         let id = result.unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
         update_executor(&reactor, |executor, now, _| {
             executor.handle_sync_completed(now, id)
+        });
+    }
+}
+
+async fn sample_store_size(reactor: Reactor<Driver>) {
+    loop {
+        // The first sample follows the store's initial allocations, which are no growth.
+        tokio::time::sleep(STORE_SIZE_INTERVAL).await;
+        reactor.with(|driver, now, _| {
+            if let Some(storage) = driver.node.get_storage() {
+                driver
+                    .disk_growth
+                    .record_size(now, storage.get_usage().used_bytes);
+            }
         });
     }
 }

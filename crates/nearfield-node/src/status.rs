@@ -54,6 +54,8 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             counters: statistics.counters,
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
+            disk_seconds_left: disk_usage
+                .and_then(|usage| driver.disk_growth.predict_seconds_left(usage)),
             executions: executions.collect(),
             functions,
         }),

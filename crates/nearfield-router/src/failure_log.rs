@@ -4,6 +4,7 @@
 
 mod segments;
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
-use nearfield_monitor::failures::FailureRecord;
+use nearfield_monitor::failures::{FailureQuery, FailureRecord};
 use tokio::sync::mpsc;
 
 use segments::SegmentWriter;
@@ -60,6 +61,16 @@ impl FailureLog {
             write_error_count: Arc::default(),
             window: RateWindow::new(0),
         }
+    }
+
+    /// Returns up to `count` records from earlier processes, newest first.
+    pub fn read_latest_records(&self, count: usize) -> VecDeque<Arc<FailureRecord>> {
+        let query = FailureQuery {
+            limit: count.try_into().ok(),
+            ..FailureQuery::default()
+        };
+        let records = search_log(&self.directory, &query).unwrap_or_default();
+        records.into_iter().rev().map(Arc::new).collect()
     }
 
     /// Returns whether a failure of `device` should get a record, or else counts it as lost.

@@ -1,41 +1,23 @@
 //! Records the replies to devices: latency for results, and a log record for everything else.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nearfield_forwarder::{Observer, ReplyRecord};
-use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::{FailureRecord, read_unix_ms};
 use nearfield_monitor::status::RouterStatus;
 use nearfield_server::read_clock;
-use nearfield_wire::{ErrorCode, Failure, IdentityRef, Source, Stage, Time};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Time};
 
 use crate::failure_log::FailureLog;
+use crate::traffic::TrafficRecorder;
 
 const RECENT_FAILURE_COUNT: usize = 10;
 const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
-#[derive(Default)]
-struct FunctionLatency {
-    total: LatencyHistogram,
-    /// By [`Stage`], for the requests that started an execution.
-    stages: [LatencyHistogram; Stage::ALL.len()],
-}
-
-impl FunctionLatency {
-    fn record_result(&mut self, record: &ReplyRecord<'_>) {
-        self.total.record_latency(record.latency);
-        if let Some(trace) = record.trace.filter(|trace| trace.source == Source::Run) {
-            for (stage, histogram) in Stage::ALL.into_iter().zip(&mut self.stages) {
-                histogram.record_latency(trace.stage_times.get_duration(stage));
-            }
-        }
-    }
-}
-
 pub(crate) struct ReplyRecorder {
     edge_name: String,
-    latency: BTreeMap<String, FunctionLatency>,
+    traffic: TrafficRecorder,
     /// Indexed by `ErrorCode`.
     failure_counts: [u64; ErrorCode::ALL.len()],
     /// The requests and connections that were refused before they reached the forwarder and its counters.
@@ -51,11 +33,11 @@ impl ReplyRecorder {
     pub fn new(edge_name: String, log: FailureLog) -> Self {
         Self {
             edge_name,
-            latency: BTreeMap::new(),
+            traffic: TrafficRecorder::default(),
             failure_counts: [0; _],
             early_busy_count: 0,
             early_failure_count: 0,
-            recent_failures: VecDeque::new(),
+            recent_failures: log.read_latest_records(RECENT_FAILURE_COUNT),
             log,
             last_clock_reading: (Time::ZERO, 0),
         }
@@ -81,16 +63,7 @@ impl ReplyRecorder {
             .filter(|&code| code != ErrorCode::Busy)
             .map(|code| (code.to_string(), self.failure_counts[code as usize]))
             .collect();
-        for (function, latency) in &self.latency {
-            status
-                .latency
-                .insert(function.clone(), latency.total.clone());
-            let names = Stage::ALL.map(|stage| stage.as_str().to_owned());
-            status.stage_latency.insert(
-                function.clone(),
-                names.into_iter().zip(latency.stages.clone()).collect(),
-            );
-        }
+        self.traffic.add_to_status(read_clock(), status);
         status.recent_failures = self
             .recent_failures
             .iter()
@@ -145,14 +118,7 @@ impl Observer for ReplyRecorder {
                 record.identity,
                 failure,
             );
-        } else if let Some(latency) = self.latency.get_mut(record.function) {
-            latency.record_result(record);
-        } else {
-            // Only deployed functions have results, which bounds the number of histograms.
-            self.latency
-                .entry(record.function.into())
-                .or_default()
-                .record_result(record);
         }
+        self.traffic.record_reply(record, &self.edge_name);
     }
 }

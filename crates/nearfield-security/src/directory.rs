@@ -25,6 +25,7 @@ const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_PUBLIC_KEY: &str = "token.pub";
 const TOKEN_KEY: &str = "token.key";
 const ADMIN_TOKEN: &str = "admin.token";
+const MONITOR_TOKEN: &str = "monitor.token";
 const CALL_TOKEN: &str = "call.token";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
 const MONITOR_CERTIFICATE: &str = "monitor.pem";
@@ -64,6 +65,7 @@ impl CredentialsDirectory {
         let any_function = Access::Device(vec!["/".parse().expect("the root is a name")]);
         for (file_name, name, access) in [
             (ADMIN_TOKEN, "admin", Access::Admin),
+            (MONITOR_TOKEN, "monitor", Access::Monitor),
             (CALL_TOKEN, "nearfield-call", any_function),
         ] {
             if !self.0.join(file_name).exists() {

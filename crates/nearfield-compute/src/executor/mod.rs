@@ -142,6 +142,15 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Counts the jobs that wait for a worker of one function, in linear time.
+    pub fn count_queued_jobs(&self, function_index: usize) -> usize {
+        let is_queued = |phase: &Phase| matches!(phase, Phase::Queued(work) if work.function_index == function_index);
+        self.jobs
+            .iter_jobs()
+            .filter(|(_, job)| is_queued(&job.phase))
+            .count()
+    }
+
     /// Returns whether an exit now would lose neither an execution nor a result in transfer.
     pub(crate) fn may_exit(&self) -> bool {
         !self.engine.holds_claims() && self.replier.get_held_bytes() == 0

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 
 use super::{CommonArguments, format_table};
-use crate::overview::{NodeState, NodeSummary, Overview, Totals};
+use crate::overview::{NodeState, NodeSummary, Overview, Totals, VersionSummary};
 use crate::poll_nodes;
 use crate::status::STATUS_PATH;
 
@@ -57,7 +57,8 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
 }
 
 fn is_healthy(overview: &Overview) -> bool {
-    count_ready_nodes(overview.nodes.iter()) == overview.nodes.len()
+    count_ready_nodes(overview.nodes.iter()) == count_members(overview.nodes.iter())
+        && overview.outages.is_empty()
         && overview.under_replicated_shards == Some(0)
 }
 
@@ -78,7 +79,16 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
             rows,
         ));
     }
+    if !overview.versions.is_empty() {
+        sections.push(format_versions(&overview.versions));
+    }
     sections.push(format_totals(overview));
+    sections.extend(
+        overview
+            .outages
+            .iter()
+            .map(|outage| format!("OUTAGE: {outage}\n")),
+    );
     sections.join("\n")
 }
 
@@ -86,6 +96,7 @@ fn format_node(node: &NodeSummary) -> [String; 6] {
     let reason = node.reason.as_deref().unwrap_or_default();
     let state = match node.state {
         NodeState::Ready => "ready".into(),
+        NodeState::Removed => "removed".into(),
         NodeState::NotReady => format!("not ready: {reason}"),
         NodeState::Unreachable => format!("unreachable: {reason}"),
     };
@@ -112,7 +123,7 @@ fn format_groups(nodes: &[NodeSummary]) -> String {
         let ready = format!(
             "{}/{}",
             count_ready_nodes(nodes.iter().copied()),
-            nodes.len()
+            count_members(nodes.iter().copied())
         );
         [
             zone.clone(),
@@ -127,6 +138,47 @@ fn format_groups(nodes: &[NodeSummary]) -> String {
 
 fn count_ready_nodes<'a>(nodes: impl Iterator<Item = &'a NodeSummary>) -> usize {
     nodes.filter(|node| node.state == NodeState::Ready).count()
+}
+
+fn count_members<'a>(nodes: impl Iterator<Item = &'a NodeSummary>) -> usize {
+    nodes
+        .filter(|node| node.state != NodeState::Removed)
+        .count()
+}
+
+/// Names the compute node whose disk will be full first.
+fn format_disk_forecast(nodes: &[NodeSummary]) -> String {
+    let forecasts = nodes
+        .iter()
+        .filter_map(|node| Some((node.disk_days_left?, &node.name)));
+    match forecasts.min_by(|left, right| left.0.total_cmp(&right.0)) {
+        Some((days, name)) => format!("{days:.1} days on {name}, the first to fill"),
+        None => "no store has grown recently".into(),
+    }
+}
+
+fn format_versions(versions: &[VersionSummary]) -> String {
+    let rows = versions.iter().map(|summary| {
+        let suffix = if summary.gets_requests {
+            ""
+        } else {
+            " (inactive)"
+        };
+        [
+            summary.function.clone(),
+            format!("{}{suffix}", summary.version),
+            format!("{}/{}", summary.ready_workers, summary.expected_workers),
+            summary.dead_workers.to_string(),
+            summary.running.to_string(),
+            summary.queued.to_string(),
+        ]
+    });
+    format_table(
+        [
+            "FUNCTION", "VERSION", "WORKERS", "DEAD", "RUNNING", "QUEUED",
+        ],
+        rows,
+    )
 }
 
 fn format_slots(nodes: &[&NodeSummary]) -> String {
@@ -164,10 +216,11 @@ fn format_totals(overview: &Overview) -> String {
         }
         None => format!(
             "unknown, because {}",
-            overview
-                .map_problem
-                .as_deref()
-                .unwrap_or("no controller answered")
+            if overview.map_problem.is_some() {
+                "the cluster map is in doubt"
+            } else {
+                "no controller answered"
+            }
         ),
     };
     let functions = overview
@@ -180,12 +233,14 @@ fn format_totals(overview: &Overview) -> String {
          Pending entries: {}\n\
          Under-replicated shards: {shards}\n\
          Functions: {}\n\
+         Disk left: {}\n\
          Requests: {requests} ({results} results, {busy} busy, {failures} failures)\n\
          Executions: {executions} ({merged} requests merged, {cache_hits} answered from cache, {storage_hits} from storage)\n",
         count_ready_nodes(overview.nodes.iter()),
-        overview.nodes.len(),
+        count_members(overview.nodes.iter()),
         overview.leader.as_deref().unwrap_or("none"),
         overview.pending_entries,
         Vec::from_iter(functions).join(", "),
+        format_disk_forecast(&overview.nodes),
     )
 }

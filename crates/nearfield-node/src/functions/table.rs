@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
+use nearfield_compute::ComputeNode;
 use nearfield_config::FunctionKind;
 use nearfield_control::ClusterMap;
 use nearfield_function::{Ending, Runner};
 use nearfield_monitor::functions::{FunctionsStatus, VersionPhase, VersionStatus};
 use nearfield_package::{Assignment, Origin};
-use nearfield_wire::link::FunctionRoute;
+use nearfield_store::DiskStorage;
 use nearfield_wire::{Sha256Digest, Time};
 use tokio::sync::Notify;
 
@@ -61,19 +62,32 @@ impl FunctionTable {
         }
     }
 
-    pub fn get_status(&self, runner: &Runner, routes: Vec<FunctionRoute>) -> FunctionsStatus {
+    pub fn get_status(&self, runner: &Runner, node: &ComputeNode<DiskStorage>) -> FunctionsStatus {
+        let (executor, map) = (node.get_executor(), node.get_agent().get_map());
         let versions = self.entries.values().map(|entry| {
             let mut status = entry.status.clone();
-            if let Some(workers) = entry.function_index.map(|index| runner.get_status(index)) {
+            status.gets_requests = status.phase != VersionPhase::Draining
+                && map.is_some_and(|map| map.gets_requests(&status.function, &status.version));
+            if let Some(index) = entry.function_index {
+                let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
                 status.ready_workers = workers.count_usable().min(status.expected_workers);
+                status.dead_workers = workers.dead;
                 status.error = workers.error;
+                status.worker_restarts = counters.worker_restarts;
+                status.dropped_log_lines = counters.dropped_log_lines;
+                let executions = self.executions.values();
+                status.running = executions
+                    .filter(|(function, _)| *function == index)
+                    .count() as u64;
+                status.queued =
+                    executor.map_or(0, |executor| executor.count_queued_jobs(index)) as u64;
             }
             status
         });
         FunctionsStatus {
             map_version: self.planned_map_version,
             versions: versions.collect(),
-            routes,
+            routes: executor.map_or(Vec::new(), |executor| executor.get_routes().to_vec()),
             differences: self.differences.clone(),
             stored_packages: self.stored_packages.iter().map(hex::encode).collect(),
         }

@@ -39,14 +39,15 @@ fn a_second_start_of_a_running_node_is_refused() -> Result<()> {
 }
 
 #[test]
-fn the_supervisor_survives_sighup_to_its_process_group() -> Result<()> {
+fn a_node_and_its_supervisor_survive_sighup_to_their_process_group() -> Result<()> {
     let cluster = start_cluster(&["--compute-nodes", "3"])?;
     killpg(
         Pid::from_raw(cluster.get_node("compute-0")?.pid.cast_signed()),
         Signal::SIGHUP,
     )?;
-    wait_for_map(&cluster, "the node has restarted", |map| {
-        map.get_nodes()[0].generation == 2
-    })?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.wait_until_ready("compute-0")?;
+    assert!(cluster.get_node("compute-0")?.running);
+    assert_eq!(read_map(&cluster)?.get_nodes()[0].generation, 1);
     Ok(())
 }

@@ -1,0 +1,148 @@
+//! Counts the replies of each function version, and keeps its slowest recent results.
+
+use std::time::Duration;
+
+use nearfield_forwarder::ReplyRecord;
+use nearfield_monitor::LatencyHistogram;
+use nearfield_monitor::failures::read_unix_ms;
+use nearfield_monitor::status::RouterStatus;
+use nearfield_monitor::traffic::{SlowRequest, VersionTraffic};
+use nearfield_wire::{ErrorCode, IdentityRef, Source, Stage, Time, Trace};
+
+/// Versions accumulate as they are deployed, so the oldest are forgotten.
+const MAX_VERSION_COUNT: usize = 256;
+/// Each version lists this many slow requests from the current period, and from the previous one.
+const SLOW_REQUEST_COUNT: usize = 2;
+const SLOW_REQUEST_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct VersionRecord {
+    /// Without `stage_latency`, whose keys are too slow to look up for each reply.
+    traffic: VersionTraffic,
+    stages: [LatencyHistogram; Stage::ALL.len()],
+    period_index: u64,
+    /// The current period's and the previous one's, each slowest first.
+    slow_requests: [Vec<SlowRequest>; 2],
+}
+
+#[derive(Default)]
+pub(crate) struct TrafficRecorder(Vec<VersionRecord>);
+
+fn compute_period_index(now: Time) -> u64 {
+    now.as_nanos() / SLOW_REQUEST_PERIOD.as_nanos() as u64
+}
+
+impl TrafficRecorder {
+    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, edge_name: &str) {
+        // Only deployed versions get a record, so that devices cannot create any.
+        let is_unknown = record.class.is_none()
+            || record
+                .failure
+                .is_some_and(|failure| failure.code == ErrorCode::UnknownFunction);
+        let Some(identity) = record
+            .identity
+            .filter(|_| record.trace.is_some() || !is_unknown)
+        else {
+            return;
+        };
+        let version = self.find_or_add_version(record.function, identity.version);
+        if let Some(failure) = record.failure {
+            let counts = &mut version.traffic.failures_by_code;
+            match counts.get_mut(failure.code.as_str()) {
+                Some(count) => *count += 1,
+                None => _ = counts.insert(failure.code.to_string(), 1),
+            }
+        } else if let Some(trace) = record.trace {
+            version.record_result(record.latency, trace);
+            version.record_if_slow(record, identity, trace, edge_name);
+        }
+    }
+
+    fn find_or_add_version(&mut self, function: &str, version: &[u8]) -> &mut VersionRecord {
+        let index = self.0.iter().rposition(|VersionRecord { traffic, .. }| {
+            traffic.function == function && traffic.version.as_bytes() == version
+        });
+        let index = index.unwrap_or_else(|| {
+            self.0
+                .drain(..self.0.len().saturating_sub(MAX_VERSION_COUNT - 1));
+            let mut record = VersionRecord::default();
+            record.traffic.function = function.into();
+            record.traffic.version = String::from_utf8_lossy(version).into();
+            self.0.push(record);
+            self.0.len() - 1
+        });
+        &mut self.0[index]
+    }
+
+    pub fn add_to_status(&self, now: Time, status: &mut RouterStatus) {
+        for record in &self.0 {
+            let names = Stage::ALL.map(|stage| stage.as_str().to_owned());
+            status.traffic.push(VersionTraffic {
+                stage_latency: names.into_iter().zip(record.stages.clone()).collect(),
+                ..record.traffic.clone()
+            });
+            let elapsed_periods = compute_period_index(now).saturating_sub(record.period_index);
+            let recent = record
+                .slow_requests
+                .iter()
+                .take(2_u64.saturating_sub(elapsed_periods) as usize);
+            status.slow_requests.extend(recent.flatten().cloned());
+        }
+    }
+}
+
+impl VersionRecord {
+    fn record_result(&mut self, latency: Duration, trace: Trace<'_>) {
+        self.traffic.latency.record_latency(latency);
+        let results = &mut self.traffic.results;
+        *match trace.source {
+            Source::Run => &mut results.run,
+            Source::Merged => &mut results.merged,
+            Source::Cached => &mut results.cached,
+            Source::Stored => &mut results.stored,
+        } += 1;
+        if trace.source == Source::Run {
+            for (stage, histogram) in Stage::ALL.into_iter().zip(&mut self.stages) {
+                histogram.record_latency(trace.stage_times.get_duration(stage));
+            }
+        }
+    }
+
+    fn record_if_slow(
+        &mut self,
+        record: &ReplyRecord<'_>,
+        identity: IdentityRef<'_>,
+        trace: Trace<'_>,
+        edge_name: &str,
+    ) {
+        let [current, previous] = &mut self.slow_requests;
+        let period_index = compute_period_index(record.sent_at);
+        for _ in 0..period_index.saturating_sub(self.period_index).min(2) {
+            *previous = std::mem::take(current);
+        }
+        self.period_index = period_index;
+        let latency_us = record.latency.as_micros() as u64;
+        let rank = current.partition_point(|request| request.latency_us >= latency_us);
+        if rank < SLOW_REQUEST_COUNT {
+            let get_stage_us = |stage: Stage| {
+                (
+                    stage.as_str().to_owned(),
+                    trace.stage_times.get_duration(stage).as_micros() as u64,
+                )
+            };
+            current.truncate(SLOW_REQUEST_COUNT - 1);
+            let request = SlowRequest {
+                unix_ms: read_unix_ms(),
+                latency_us,
+                device: record.peer.name.clone(),
+                function: record.function.into(),
+                params_sha256: hex::encode(identity.compute_params_sha256()),
+                edge: edge_name.into(),
+                node: trace.node.into(),
+                source: trace.source.as_str().into(),
+                stage_us: Stage::ALL.into_iter().map(get_stage_us).collect(),
+            };
+            current.insert(rank, request);
+        }
+    }
+}
