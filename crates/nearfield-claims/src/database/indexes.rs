@@ -68,6 +68,11 @@ impl<S: Storage> Database<S> {
         self.delete(Table::Expiry, &encode_failure_key(key))
     }
 
+    pub fn prefetch_failures(&mut self, start: Key, limit: usize) -> bool {
+        let (start, end) = (encode_failure_key(start), [FAILURE_PREFIX + 1]);
+        (self.storage).prefetch_range(Table::Expiry, &start, &end, limit)
+    }
+
     /// Lists up to `limit` entries from `start`.
     pub fn list_failures(
         &self,

@@ -4,7 +4,7 @@ use nearfield_wire::{Identity, Key, Selector};
 
 use super::Engine;
 use crate::database::{get_first_key, get_next_key};
-use crate::limits::SCAN_BATCH_SIZE;
+use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
 use crate::outcome::OutcomeRecord;
 use crate::{Storage, StorageError};
 
@@ -23,10 +23,20 @@ pub struct SearchPage {
     pub next_key: Option<Key>,
 }
 
+impl SearchPage {
+    /// Returns the page for a batch that the store is still loading.
+    fn retry_from(start: Key) -> Self {
+        Self {
+            matches: Vec::new(),
+            next_key: Some(start),
+        }
+    }
+}
+
 impl<S: Storage> Engine<S> {
     /// Examines one batch of this replica's outcomes from `start`, which is `None` at first.
     pub fn search_outcomes(
-        &self,
+        &mut self,
         selector: &Selector,
         start: Option<Key>,
     ) -> Result<SearchPage, StorageError> {
@@ -36,15 +46,23 @@ impl<S: Storage> Engine<S> {
     /// Like [`search_outcomes`](Self::search_outcomes) for errors and crashed attempts, which are
     /// indexed. It also finds the identities that this node has refused as exhausted.
     pub fn search_failures(
-        &self,
+        &mut self,
         selector: &Selector,
         start: Option<Key>,
     ) -> Result<SearchPage, StorageError> {
         if !self.acceptor.replica.has_failure_index()? {
             return self.scan_outcomes(selector, start, |record| record.header.is_failure());
         }
+        let database = &mut self.acceptor.replica.database;
+        let start = start.unwrap_or(get_first_key(0));
+        if !database.prefetch_failures(start, SCAN_BATCH_SIZE) {
+            return Ok(SearchPage::retry_from(start));
+        }
+        let entries = database.list_failures(start, SCAN_BATCH_SIZE)?;
+        if !database.prefetch_outcomes(entries.iter().map(|(key, _)| *key), PREFETCH_WINDOW) {
+            return Ok(SearchPage::retry_from(start));
+        }
         let database = &self.acceptor.replica.database;
-        let entries = database.list_failures(start.unwrap_or(get_first_key(0)), SCAN_BATCH_SIZE)?;
         let mut page = SearchPage {
             matches: Vec::new(),
             next_key: entries
@@ -72,18 +90,18 @@ impl<S: Storage> Engine<S> {
     }
 
     fn scan_outcomes(
-        &self,
+        &mut self,
         selector: &Selector,
         start: Option<Key>,
         is_included: impl Fn(&OutcomeRecord) -> bool,
     ) -> Result<SearchPage, StorageError> {
         let shards = selector.get_shards();
         let start = start.unwrap_or(get_first_key(shards.start));
-        let records =
-            self.acceptor
-                .replica
-                .database
-                .read_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
+        let database = &mut self.acceptor.replica.database;
+        if !database.prefetch_outcome_range(start, shards.end, SCAN_BATCH_SIZE) {
+            return Ok(SearchPage::retry_from(start));
+        }
+        let records = database.read_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
         let next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));

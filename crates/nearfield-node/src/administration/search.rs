@@ -55,15 +55,15 @@ pub(super) async fn handle_search(
 }
 
 pub(super) fn handle_map_version(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
-    let version = read_engine(reactor, Engine::get_map_version)?;
+    let version = read_engine(reactor, |engine| engine.get_map_version())?;
     Ok(create_json_response(StatusCode::OK, &version))
 }
 
 fn read_engine<T>(
     reactor: &Reactor<Driver>,
-    read: impl FnOnce(&Engine<DiskStorage>) -> T,
+    read: impl FnOnce(&mut Engine<DiskStorage>) -> T,
 ) -> Result<T, Failure> {
     reactor
-        .inspect(|driver| Some(read(driver.node.get_executor()?.get_engine())))
+        .with(|driver, _, _| Some(read(driver.node.get_executor_mut()?.get_engine_mut())))
         .ok_or_else(create_unregistered_error)
 }

@@ -1,9 +1,10 @@
 //! Fills one store, restarts it, and looks up uniformly random results.
 
 use std::fs::File;
+use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use nearfield_claims::{Storage, SyncId, Table};
@@ -17,8 +18,7 @@ use crate::measurement::{ResourceSample, format_latencies};
 use crate::workload::{Request, open_store};
 
 const RESULTS_PER_SYNC: u64 = 1000;
-/// A store that exceeds `index_bytes` is never fully indexed.
-const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
+const SCANNED_RESULT_COUNT: usize = 500_000;
 /// An outcome with its key and header, as a value file holds it.
 const RECORD_BYTES: usize = 330;
 
@@ -47,7 +47,7 @@ impl Arguments {
         let start_time = Instant::now();
         let (storage, _) = open_store(directory)?;
         println!("open after {:.2?}", start_time.elapsed());
-        let is_indexing = || !storage.is_fully_indexed() && start_time.elapsed() < INDEX_TIMEOUT;
+        let is_indexing = || !storage.is_fully_indexed();
         let random_indexes = std::iter::repeat_with(|| rand::random_range(1..=self.results));
         self.measure_lookups(&storage, random_indexes.take_while(|_| is_indexing()))?;
         println!("indexed after {:.2?}", start_time.elapsed());
@@ -61,6 +61,8 @@ impl Arguments {
             evict_page_cache(directory)?;
             self.measure_bare_reads(directory)?;
         }
+        evict_page_cache(directory)?;
+        measure_scan(&storage)?;
         print_peak_memory()
     }
 
@@ -129,6 +131,22 @@ impl Arguments {
         println!("bare read: {}", format_latencies(latencies));
         Ok(())
     }
+}
+
+/// Repair, `nearfield delete` and a change of retention read the outcomes in this order.
+fn measure_scan(storage: &DiskStorage) -> Result<()> {
+    let start_sample = ResourceSample::read_counters()?;
+    let mut count = 0;
+    storage.scan(Table::Outcomes, &[], &[u8::MAX], &mut |_, _| {
+        count += 1;
+        if count < SCANNED_RESULT_COUNT {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    })?;
+    println!("scan: {}", start_sample.format_cost(count)?);
+    Ok(())
 }
 
 fn print_peak_memory() -> Result<()> {

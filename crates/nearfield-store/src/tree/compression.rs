@@ -30,8 +30,8 @@ const MARKER: [u8; 2] = [0x80, 0];
 const EMPTY_DICTIONARY_ID: DictionaryId = 0;
 const COMPRESSION_LEVEL: i32 = 1;
 const DICTIONARY_BYTES: usize = 2048;
-const MIN_SAMPLE_COUNT: usize = 256;
-const MAX_SAMPLE_COUNT: usize = 1024;
+/// More samples gain nothing, and training takes 0.1 ms for each.
+const SAMPLE_COUNT: usize = 256;
 /// A dictionary gains little on longer values.
 const MAX_SAMPLE_BYTES: usize = 2048;
 /// Functions change, so a new dictionary is tried after this many outcomes.
@@ -78,9 +78,9 @@ impl Compressor {
         // Outcomes are sorted by a hash, so the first ones are a random sample.
         let samples: Vec<_> = (outcomes.iter().copied())
             .filter(|outcome| outcome.len() <= MAX_SAMPLE_BYTES)
-            .take(MAX_SAMPLE_COUNT)
+            .take(SAMPLE_COUNT)
             .collect();
-        if samples.len() < MIN_SAMPLE_COUNT {
+        if samples.len() < SAMPLE_COUNT {
             return Ok(());
         }
         if let Ok(dictionary) = zstd::dict::from_samples(&samples, DICTIONARY_BYTES)
