@@ -100,7 +100,7 @@ pub(crate) enum GapMessage {
     Ended,
     /// From an observer to the replica: the report no longer allows a bypass.
     Expired,
-    /// The reply, once the replica has synced what it missed. The observer deletes the report.
+    /// From the replica, once it has synced what it missed. The observer deletes the report.
     Closed,
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
 use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::message::HeldClaim;
 use crate::rule::Rule;
 
 /// What an execution produced.
@@ -137,13 +138,13 @@ impl OutcomeHeader {
         self.kind != OutcomeKind::Result && self.attempt > 0
     }
 
-    /// Returns the attempts that a later claim must exceed.
-    pub fn count_crashed_attempts(self) -> u8 {
-        if self.kind == OutcomeKind::Tombstone && Rule::CountWorkerCrashes.is_enforced() {
-            self.attempt
-        } else {
-            0
-        }
+    /// Returns the claim whose worker has crashed, if this is its tombstone.
+    pub fn get_crashed_claim(self) -> Option<HeldClaim> {
+        let is_crash = self.kind == OutcomeKind::Tombstone && self.attempt > 0;
+        (is_crash && Rule::CountWorkerCrashes.is_enforced()).then_some(HeldClaim {
+            ballot: self.ballot,
+            attempt: self.attempt,
+        })
     }
 }
 

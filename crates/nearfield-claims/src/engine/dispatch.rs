@@ -187,7 +187,7 @@ impl<S: Storage> Engine<S> {
             GapMessage::Recorded => self
                 .coordinator
                 .handle_gap_recorded(shared, sender, gap, number),
-            GapMessage::Expired if self.repair.is_gap_closed(gap, number) => {
+            GapMessage::Expired if self.repair.polls.is_closed(gap, number) => {
                 self.acceptor.send_when_durable(
                     shared,
                     sender,

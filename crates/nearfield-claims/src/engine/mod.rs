@@ -176,6 +176,11 @@ impl<S: Storage> Engine<S> {
     pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.process_input(now, |engine| {
             engine.coordinator.send_overdue_requests(&mut engine.shared);
+            for (observer, message) in engine.repair.polls.drain_announcements() {
+                engine
+                    .acceptor
+                    .send_when_durable(&mut engine.shared, observer, message);
+            }
             engine.acceptor.flush_writes(&mut engine.shared)?;
             engine.shared.counters.messages_sent +=
                 engine.shared.links.flush(&engine.shared.topology, out);

@@ -258,6 +258,23 @@ fn return_of_disks_with_an_unknown_attempt() {
 }
 
 #[test]
+fn return_of_disks_with_an_unknown_worker_crash() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1), (CLAIM, 2)])
+        .start_round(FIRST, &[1, 2])
+        .take_steps(&[Step::CrashWorker(FIRST)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1, 2]));
+    let mut scenario = scenario
+        .take_steps(&[Step::Crash(FIRST)])
+        .complete_decisions(&LOSE_TWO_REPLICAS)
+        .start_round(SECOND, &[0, 3, 4])
+        .crash_during_store(SECOND, &[]);
+    scenario
+        .decisions
+        .extend([Decision::ReturnDisks, Decision::Open]);
+    scenario.check(&[Rule::CountAttemptsPerConfiguration]);
+}
+
+#[test]
 #[ignore = "millions of states"]
 fn two_contenders_with_a_timeout() {
     let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 1)]);

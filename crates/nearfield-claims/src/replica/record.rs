@@ -83,14 +83,15 @@ impl ClaimRecord {
             .find(|ballot| ballot.owner != requester)
     }
 
-    /// Returns the number of attempts that dead holders have used.
+    /// Returns the number of attempts that dead holders and the worker of `crashed_claim` have used.
     ///
     /// A configuration that continues from a survivor may grant a first attempt that the lost
     /// replicas have granted too. Both are in the record once their disks have returned.
-    pub fn get_dead_attempt(&self, map: &ClusterMap) -> u8 {
+    pub fn get_dead_attempt(&self, map: &ClusterMap, crashed_claim: Option<HeldClaim>) -> u8 {
         let mut dead_grants = self
             .iter_grants()
-            .filter(|grant| map.is_dead(grant.ballot.owner));
+            .filter(|grant| map.is_dead(grant.ballot.owner))
+            .chain(crashed_claim);
         let Some(first) = dead_grants.next() else {
             return 0;
         };

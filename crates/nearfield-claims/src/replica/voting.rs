@@ -105,13 +105,7 @@ impl Entry {
         let dead_attempt = if request.is_store() && !is_below_promise {
             0
         } else {
-            let crashed_attempts = self
-                .outcome
-                .as_ref()
-                .map_or(0, |outcome| outcome.header.count_crashed_attempts());
-            self.record
-                .get_dead_attempt(conditions.map)
-                .max(crashed_attempts)
+            self.get_dead_attempt(conditions.map)
         };
         let refusal = Vote::Refused {
             promise,
@@ -217,11 +211,25 @@ impl Entry {
         self.report_outcome(conditions.map)
     }
 
+    fn get_dead_attempt(&self, map: &ClusterMap) -> u8 {
+        let crashed_claim = self
+            .outcome
+            .as_ref()
+            .and_then(|outcome| outcome.header.get_crashed_claim());
+        self.record.get_dead_attempt(map, crashed_claim)
+    }
+
     fn report_outcome(&self, map: &ClusterMap) -> Option<Vote> {
         let record = self.outcome.clone()?;
+        // The count of a tombstone alone is void if another replica has a later one.
+        let has_dead_grant = self.record.get_dead_attempt(map, None) > 0;
         Some(Vote::Outcome {
             has_higher_promise: self.record.get_promise() > record.header.ballot,
-            dead_attempt: self.record.get_dead_attempt(map),
+            dead_attempt: if has_dead_grant {
+                self.get_dead_attempt(map)
+            } else {
+                0
+            },
             record,
         })
     }

@@ -109,7 +109,7 @@ fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
         cluster.set_isolated(survivor, true);
         cluster.expect_outcome(Call::Claim, destroyed, scenario.requests[1]);
         cluster.set_isolated(survivor, false);
-        cluster.run_for_millis(4000);
+        cluster.run_for_millis(200);
         cluster.start_execution(survivor, 0, 90);
         cluster.expect_outcomes(Call::Claim, survivor, 1..200);
         destroy_node_in_power_loss(cluster, destroyed);

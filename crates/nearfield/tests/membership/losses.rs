@@ -129,20 +129,46 @@ fn a_forced_removal_returns_before_the_shards_are_repaired() -> Result<()> {
     wait_until_replicated(&cluster)
 }
 
+/// Three nodes cannot show that neither remaining disk is stale.
 #[test]
-fn shards_recover_from_two_disks_when_the_third_stays_away() -> Result<()> {
+fn two_disks_of_three_nodes_wait_for_the_command_that_status_names() -> Result<()> {
     let cluster = start_cluster(&[&SHORT_REPAIR_DELAY[..], &["--compute-nodes", "3"]].concat())?;
     let names = ["compute-0", "compute-1", "compute-2"];
     let history = run_under_load(&cluster, || apply_faults(&cluster, Kill, &names))?;
     apply_faults(&cluster, Restart, &names[..2])?;
+    wait_for_map(&cluster, "the check of the two disks fails", |map| {
+        map.count_shards(|copyset| {
+            copyset
+                .incomplete_members
+                .iter()
+                .any(|source| map.is_live(*source))
+        }) > 0
+    })?;
+    let params = nearfield_local::harness::build_ocr_params(u64::MAX, 1).to_string();
+    assert!(call_ocr(&cluster, &params).is_err());
+    let status = String::from_utf8(cluster.build_command(&["status"]).output()?.stdout)?;
     assert!(
-        call_ocr(
-            &cluster,
-            &nearfield_local::harness::build_ocr_params(u64::MAX, 1).to_string()
-        )
-        .is_err()
+        status.contains("`nearfield node remove --force compute-2`"),
+        "{status}"
     );
+
+    cluster.run_command(&["node", "remove", "--force", names[2]])?;
     names[..2]
+        .iter()
+        .try_for_each(|name| cluster.wait_until_ready(name))?;
+    history.check_promises(&cluster)
+}
+
+#[test]
+fn shards_of_four_nodes_recover_from_two_disks_when_the_third_stays_away() -> Result<()> {
+    let cluster = start_cluster(&[&SHORT_REPAIR_DELAY[..], &["--compute-nodes", "4"]].concat())?;
+    let names = ["compute-0", "compute-1", "compute-2", "compute-3"];
+    let history = run_under_load(&cluster, || Ok(()))?;
+    // A gap that the load has opened is closed by the second maintenance interval after its expiry.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    apply_faults(&cluster, Kill, &names)?;
+    apply_faults(&cluster, Restart, &names[..3])?;
+    names[..3]
         .iter()
         .try_for_each(|name| cluster.wait_until_ready(name))?;
     history.check_promises(&cluster)

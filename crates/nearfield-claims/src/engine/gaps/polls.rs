@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nearfield_control::{ClusterMap, Copyset, Incarnation};
+use nearfield_control::{ClusterMap, Copyset, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::observers::Observers;
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::limits::GAP_REPORT_VALIDITY;
-use crate::message::{Gap, ShardSet};
+use crate::message::{Gap, GapMessage, Message, ShardSet};
 use crate::{Storage, Table};
 
 const TAG: u8 = MetadataTag::PolledShards as u8;
@@ -36,6 +36,8 @@ pub(in crate::engine) struct Polls {
     ended_gaps: BTreeMap<Gap, (u64, Time)>,
     /// The latest report of each gap that a poll has made irrelevant.
     closed_gaps: BTreeMap<Gap, u64>,
+    /// Those that the observers have yet to be told of.
+    unannounced_gaps: Vec<(Gap, u64)>,
     /// When the latest complete poll of another member started. It has found everything that was
     /// saved without this node until then.
     poll_times: RangeMap<Shard, Time>,
@@ -62,6 +64,7 @@ impl Polls {
             start_time: now,
             ended_gaps: BTreeMap::new(),
             closed_gaps: BTreeMap::new(),
+            unannounced_gaps: Vec::new(),
             poll_times: RangeMap::new(),
             observers: Observers::select_for_replica(map, local.node),
             former_observers: Vec::new(),
@@ -136,6 +139,7 @@ impl Polls {
                 .all(|copyset| self.get_poll_time(&copyset.shards) >= Some(end_time))
             {
                 self.closed_gaps.insert(gap, number);
+                self.unannounced_gaps.push((gap, number));
             } else {
                 self.ended_gaps.insert(gap, (number, end_time));
             }
@@ -153,6 +157,16 @@ impl Polls {
             self.ended_gaps.insert(gap, (number, now));
         }
         is_new
+    }
+
+    /// Removes the news of closed gaps, for each observer. It must be sent only after a sync.
+    pub fn drain_announcements(&mut self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.unannounced_gaps.drain(..).flat_map(|(gap, number)| {
+            self.observers
+                .nodes
+                .iter()
+                .map(move |observer| (*observer, Message::Gap(gap, number, GapMessage::Closed)))
+        })
     }
 
     pub fn is_closed(&self, gap: Gap, number: u64) -> bool {

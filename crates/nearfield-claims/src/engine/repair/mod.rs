@@ -31,7 +31,7 @@ pub(super) struct Context<'a, S> {
 pub(super) struct Repair {
     catch_up: CatchUp,
     steps: Steps,
-    polls: Polls,
+    pub polls: Polls,
     removal: Removal,
 }
 
@@ -76,10 +76,6 @@ impl Repair {
     /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer.
     pub fn request_polls(&mut self) {
         self.catch_up.request_polls(|_| true);
-    }
-
-    pub fn is_gap_closed(&self, gap: Gap, number: u64) -> bool {
-        self.polls.is_closed(gap, number)
     }
 
     /// Polls the other members, now that report `number` no longer allows a bypass of this one.
