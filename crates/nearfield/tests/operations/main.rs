@@ -2,6 +2,7 @@
 
 mod deployment;
 mod exit_codes;
+mod health;
 mod monitoring;
 mod saved_outcomes;
 
