@@ -9,6 +9,7 @@ use nearfield_control::{ActivationStatus, ActivationTracker, Operation, VersionR
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 
+use crate::faults::FaultKind;
 use crate::function::{VERSIONED_FUNCTION, VERSIONS, build_versioned_request, parse_version};
 use crate::host::{HostId, Input, Process};
 use crate::simulation::Simulation;
@@ -46,6 +47,11 @@ impl Simulation {
         match self.activations.tracker {
             Some(tracker) => self.advance_activation(tracker),
             None if self.timeline.rng.random_ratio(1, 60) => {
+                if self.scenario.fault_count > 0 && self.timeline.rng.random_ratio(1, 10) {
+                    let edges = self.list_hosts(Role::Edge);
+                    let edge = self.timeline.rng.random_range(edges);
+                    self.inject_host_fault(FaultKind::Pause, edge, Duration::from_secs(12));
+                }
                 self.activations.count += 1;
                 self.activations.tracker = Some(ActivationTracker::new(now));
             }

@@ -154,6 +154,17 @@ impl Simulation {
                 simulation.push_input(host, Input::AdvanceExecution(id))
             });
         }
+        let keys = self.hosts[host].disk.take_requested_keys();
+        if !keys.is_empty() {
+            let delay = self
+                .timeline
+                .draw_duration(0.0..=self.scenario.max_sync_seconds);
+            self.recorder.coverage.increment("disk", "cold read");
+            self.schedule_for_process(host, delay, move |simulation| {
+                let id = simulation.hosts[host].disk.complete_reads(keys);
+                simulation.push_input(host, Input::SyncCompleted(id));
+            });
+        }
         if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
             let delay = extra_delay
                 + self.timeline.draw_duration(

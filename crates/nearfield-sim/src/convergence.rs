@@ -82,6 +82,7 @@ impl Simulation {
     /// Requests every identity once more, and checks the tables and the whole history.
     pub fn verify_final_state(&mut self) {
         self.faults.exit_count_at_recovery = Some(self.recorder.history.exits.len());
+        self.clear_deleted_results();
         for subject_index in 0..self.workload.subjects.len() {
             let remaining_retries =
                 if self.may_be_in_doubt(self.workload.subjects[subject_index].key) {

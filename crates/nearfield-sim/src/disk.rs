@@ -25,6 +25,11 @@ struct DiskState {
     is_syncing: bool,
     extra_sync_delay: Duration,
     are_syncs_failing: bool,
+    last_completed_sync: SyncId,
+    /// `None` if every key is in memory. Otherwise those that are.
+    cached_keys: Option<BTreeSet<(Table, Vec<u8>)>>,
+    /// The keys that the process waits for.
+    requested_keys: Vec<(Table, Vec<u8>)>,
     /// Earlier synced states.
     backups: Vec<MemoryStorage>,
     /// The number of writes that succeed before one fails.
@@ -46,6 +51,7 @@ impl Disk {
     pub fn complete_sync(&self, id: SyncId) {
         let state = &mut *self.0.borrow_mut();
         state.is_syncing = false;
+        state.last_completed_sync = id;
         state.content.complete_sync(id);
         let synced = state
             .unsynced_outcomes
@@ -59,6 +65,8 @@ impl Disk {
         let mut state = self.0.borrow_mut();
         state.is_syncing = false;
         state.writes_until_error = None;
+        state.last_completed_sync = SyncId::default();
+        state.requested_keys.clear();
         state.content.crash_process();
         let DiskState {
             content,
@@ -101,6 +109,22 @@ impl Disk {
             .random_range(0..backups.len())
             .max(rng.random_range(0..backups.len()));
         backups[index].clone()
+    }
+
+    /// Makes the next read of every key wait for the disk.
+    pub fn evict_cache(&self) {
+        self.0.borrow_mut().cached_keys = Some(BTreeSet::new());
+    }
+
+    pub fn take_requested_keys(&self) -> Vec<(Table, Vec<u8>)> {
+        std::mem::take(&mut self.0.borrow_mut().requested_keys)
+    }
+
+    /// Returns the sync with which the driver wakes the process.
+    pub fn complete_reads(&self, keys: Vec<(Table, Vec<u8>)>) -> SyncId {
+        let mut state = self.0.borrow_mut();
+        state.cached_keys.get_or_insert_default().extend(keys);
+        state.last_completed_sync
     }
 
     pub fn set_syncs_failing(&self, are_failing: bool) {
@@ -187,6 +211,17 @@ impl Storage for Disk {
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError> {
         self.0.borrow().content.scan(table, start, end, visit)
+    }
+
+    fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
+        let state = &mut *self.0.borrow_mut();
+        let Some(cached_keys) = &state.cached_keys else {
+            return true;
+        };
+        let entry = (table, key.to_vec());
+        let is_cached = cached_keys.contains(&entry);
+        state.requested_keys.extend((!is_cached).then_some(entry));
+        is_cached
     }
 
     fn write_log(&mut self) -> Result<(), StorageError> {

@@ -26,7 +26,7 @@ pub struct Attempts {
     pub worker_crash_count: usize,
     /// A worker has refused the request, or has reported a transient error.
     pub was_refused: bool,
-    /// Each reset allows two more attempts.
+    /// Each reset or deletion allows two more attempts.
     pub reset_count: usize,
     pub has_cancellation: bool,
     /// No execution may start before this time, unless a node has failed.

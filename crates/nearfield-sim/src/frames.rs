@@ -30,6 +30,12 @@ impl Simulation {
     ) {
         let time = self.timeline.now;
         self.recorder.fingerprint = compute_hash((self.recorder.fingerprint, time, frames));
+        self.recorder.traffic_bytes += frames.len() as u64;
+        assert!(
+            self.recorder.traffic_bytes <= self.scenario.max_traffic_bytes,
+            "livelock: the run has delivered {} bytes",
+            self.recorder.traffic_bytes
+        );
         let mut remaining = frames;
         while !remaining.is_empty()
             && let Some(sender) = self.network.find_sender(receiver, face)

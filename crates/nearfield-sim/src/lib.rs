@@ -13,6 +13,7 @@ mod compute;
 mod consensus;
 mod controller;
 mod convergence;
+mod deletions;
 mod disk;
 mod executions;
 mod faults;

@@ -127,7 +127,7 @@ impl Simulation {
     }
 
     fn create_router(&mut self, peer: &Peer) -> Process {
-        let config = ForwarderConfig {
+        let mut config = ForwarderConfig {
             seed: self.timeline.rng.random(),
             short_hash_mask: self.scenario.short_hash_mask,
             neighbour_count: self
@@ -139,6 +139,9 @@ impl Simulation {
             limits: self.scenario.router_limits.clone(),
             ..ForwarderConfig::new(&peer.name, &peer.zone, peer.role)
         };
+        if !self.scenario.has_direct_links {
+            config.max_direct_links = 0;
+        }
         Process::Router(Forwarder::new(config, ()).into())
     }
 
@@ -186,6 +189,9 @@ impl Simulation {
         };
         let now = host.clock.to_local_time(self.timeline.now);
         let mut process = ComputeProcess::new(now, config, host.disk.clone());
+        if self.scenario.has_cold_reads {
+            host.disk.evict_cache();
+        }
         if self.scenario.has_batches {
             process
                 .node

@@ -4,12 +4,20 @@ use nearfield_wire::Role;
 
 use crate::faults::Trigger;
 use crate::simulation::Simulation;
-use crate::workload::Subject;
+use crate::workload::{Call, Subject};
 
 impl Simulation {
     /// Checks the state of the cluster when a device has received an outcome.
-    pub fn check_delivered_outcome(&mut self, subject_index: usize) {
-        if std::mem::replace(&mut self.workload.subjects[subject_index].is_saved, true) {
+    pub fn check_delivered_outcome(&mut self, call: Call, execution_id: u64) {
+        let subject_index = call.subject_index;
+        let subject = &mut self.workload.subjects[subject_index];
+        if !subject.delivered_execution_ids.contains(&execution_id) {
+            subject.delivered_execution_ids.push(execution_id);
+        }
+        if !subject.deletions.is_empty() {
+            return self.check_deleted_subject(subject_index, execution_id, call.is_final);
+        }
+        if std::mem::replace(&mut subject.is_saved, true) {
             return;
         }
         let subject = &self.workload.subjects[subject_index];

@@ -12,6 +12,16 @@ impl Simulation {
         let history = &mut self.recorder.history;
         history.functions = FUNCTION_NAMES.map(String::from).into();
         history.exits.append(&mut self.recorder.worker_exits);
+        // The checker knows of no deletion. `check_deleted_subject` has seen these identities' outcomes.
+        let subjects = self.workload.subjects.iter();
+        let deleted = BTreeSet::from_iter(
+            subjects
+                .filter(|subject| !subject.deletions.is_empty())
+                .map(|subject| subject.identity),
+        );
+        history
+            .requests
+            .retain(|request| !deleted.contains(&request.identity));
         // The checker knows of two attempts only. `check_execution_start` has seen every run.
         let mut counted_ids = BTreeSet::new();
         for subject in &self.workload.subjects {

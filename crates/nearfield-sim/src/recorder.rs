@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_checker::{History, IdentityId, Outcome, ProcessExit, RequestRecord};
-use nearfield_client::{CallResult, Event, ReplyOrigin, Request};
+use nearfield_client::{CallResult, Event, ReplyOrigin, Request, RequestStatus};
 use nearfield_wire::{ErrorCode, Failure, Method, Time};
 
 use crate::Coverage;
@@ -24,6 +24,7 @@ pub struct Recorder {
     pub coverage: Coverage,
     /// A hash of every delivered frame and its time.
     pub fingerprint: u64,
+    pub traffic_bytes: u64,
     /// The longest time for which a fault has delayed a progress report. A report's age leaves that
     /// time out, so a device can believe that progress is more recent than it is.
     pub max_progress_delay: Duration,
@@ -58,6 +59,11 @@ impl Recorder {
 
 impl Simulation {
     pub fn process_device_events(&mut self, host: HostId) {
+        while let Some(Process::Device(device)) = &mut self.hosts[host].process
+            && let Some((id, status)) = device.poll_status()
+        {
+            self.handle_status(id as usize, &status);
+        }
         while let Some(Process::Device(device)) = &mut self.hosts[host].process
             && let Some(event) = device.poll_event()
         {
@@ -102,6 +108,24 @@ impl Simulation {
         }
     }
 
+    /// Records the answer to a lookup of pending work, or to a cancellation, as `not-found`.
+    fn handle_status(&mut self, id: usize, status: &RequestStatus) {
+        let call = self.workload.calls[id];
+        trace!(self, "call {id} ends: {status:?}");
+        let is_cancelled = matches!(status, RequestStatus::Cancelled);
+        assert_eq!(
+            is_cancelled,
+            call.method == Method::Cancel,
+            "call {id} got {status:?}"
+        );
+        self.recorder
+            .coverage
+            .increment("status", if is_cancelled { "cancelled" } else { "pending" });
+        let outcome = Outcome::Failure(ErrorCode::NotFound);
+        self.recorder.history.requests[id].record_reply(self.timeline.get_microseconds(), outcome);
+        self.workload.unfinished_count -= 1;
+    }
+
     fn handle_reply(&mut self, id: usize, reply: Result<CallResult, Failure>) {
         let call = self.workload.calls[id];
         let subject = &self.workload.subjects[call.subject_index];
@@ -131,7 +155,8 @@ impl Simulation {
         );
         match (&outcome, &reply) {
             (Outcome::Failure(_), Err(failure)) => self.check_failure_cause(id, failure),
-            _ => self.check_delivered_outcome(call.subject_index),
+            (Outcome::Result(result), _) => self.check_delivered_outcome(call, result.execution_id),
+            (Outcome::Failure(_), Ok(_)) => unreachable!("a result is not recorded as a failure"),
         }
 
         self.workload.unfinished_count -= 1;

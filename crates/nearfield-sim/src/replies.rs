@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nearfield_wire::link::decode_token;
-use nearfield_wire::{Packet, Role, Time};
+use nearfield_wire::link::{LinkMessage, decode_token};
+use nearfield_wire::{Channel, Packet, Role, Time};
 
 use crate::frames::Link;
 use crate::host::HostId;
@@ -44,11 +44,15 @@ impl Replies {
     }
 }
 
-/// Returns the call ID of a Data or a Nack.
+/// Returns the call ID of a Data, a Nack or a status.
 pub fn parse_reply_id(frame: &[u8]) -> Option<u64> {
     match Packet::parse(frame) {
         Ok(Packet::Data(data)) => decode_token(data.token),
         Ok(Packet::Nack(nack)) => decode_token(nack.token),
+        Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
+            Ok(LinkMessage::Status(reply)) => Some(reply.token),
+            _ => None,
+        },
         _ => None,
     }
 }

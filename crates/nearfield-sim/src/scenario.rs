@@ -37,6 +37,8 @@ pub struct Scenario {
     pub compute: ComputeSettings,
     pub control: ControlSettings,
     pub router_limits: Limits,
+    /// Edge routers may forward straight to compute nodes.
+    pub has_direct_links: bool,
     pub placement: Placement,
     pub short_hash_mask: u32,
     /// How long requests and faults arrive.
@@ -52,6 +54,10 @@ pub struct Scenario {
     pub worker_fault_probability: f64,
     /// Each node has one worker of the function that accepts batches.
     pub has_batches: bool,
+    /// Each process waits for the disk the first time that it reads a key.
+    pub has_cold_reads: bool,
+    /// A run that delivers more than this has a livelock.
+    pub max_traffic_bytes: u64,
     /// The probability that a call is a lookup or a cancellation.
     pub query_probability: f64,
     pub interleavings: Option<Interleavings>,
@@ -89,6 +95,9 @@ impl Scenario {
             has_contended_uploads: false,
             worker_fault_probability: 0.0,
             has_batches: false,
+            has_direct_links: true,
+            has_cold_reads: false,
+            max_traffic_bytes: u64::MAX,
             query_probability: 0.0,
             interleavings: None,
             drops_replies: false,
@@ -115,6 +124,11 @@ impl Scenario {
         scenario.draw_settings(rng);
         scenario.worker_fault_probability = choose_value(rng, &[0.0, 0.0, 0.1, 0.5]);
         scenario.has_batches = rng.random();
+        scenario.has_cold_reads = rng.random_ratio(1, 3);
+        scenario.max_traffic_bytes = 2 << 30;
+        if rng.random_ratio(1, 4) {
+            scenario.has_direct_links = false;
+        }
         scenario.query_probability = choose_value(rng, &[0.0, 0.0, 0.1, 0.3]);
         scenario.duration = Duration::from_secs(choose_value(rng, &[2, 5, 15, 40]));
         scenario.identity_count = choose_value(rng, &[2, 6, 20]);

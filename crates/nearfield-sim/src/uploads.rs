@@ -15,7 +15,7 @@ use crate::workload::LONG_DEADLINE;
 
 #[derive(Default)]
 pub struct Uploads {
-    /// The identity of each Interest, by zone router, compute node and PIT token.
+    /// The identity of each Interest, by router, compute node and PIT token.
     interests: BTreeMap<(HostId, HostId, u64), Key>,
     pullers: BTreeMap<Key, BTreeSet<HostId>>,
     /// The pulls that have not fired [`Trigger::UploadStart`] yet.
@@ -31,14 +31,14 @@ impl Uploads {
         roles: [Role; 2],
         frame: &[u8],
     ) {
-        if roles == [Role::ZoneRouter, Role::Compute]
+        if matches!(roles, [Role::ZoneRouter | Role::Edge, Role::Compute])
             && let Ok(Packet::Interest(interest)) = Packet::parse(frame)
             && let Some((identity, token)) =
                 interest.get_identity().zip(decode_token(interest.token))
         {
             self.interests
                 .insert((sender, receiver, token), identity.compute_key());
-        } else if roles == [Role::Compute, Role::ZoneRouter]
+        } else if matches!(roles, [Role::Compute, Role::ZoneRouter | Role::Edge])
             && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
             && let Ok(LinkMessage::Transfer(TransferMessage::Request(request))) =
                 LinkMessage::decode(payload)

@@ -8,6 +8,7 @@ use nearfield_client::Request;
 use nearfield_wire::{Failure, Identity, IdentityRef, Key, Method, Priority, Role};
 use rand::Rng;
 
+use crate::deletions::DeletionRequest;
 use crate::executions::Attempts;
 use crate::function::{FUNCTION_VERSION, draw_request};
 use crate::host::{HostId, Input};
@@ -23,8 +24,11 @@ pub struct Subject {
     pub identity: IdentityId,
     pub wire_identity: Identity,
     pub key: Key,
-    /// A device has received a saved outcome.
+    /// A device has received a saved outcome, and no operator has deleted it.
     pub is_saved: bool,
+    /// The distinct executions whose outcomes devices have received.
+    pub delivered_execution_ids: Vec<u64>,
+    pub deletions: Vec<DeletionRequest>,
     pub attempts: Attempts,
     /// The latest reply to the final call: `Ok` if a retry could not change it.
     pub final_reply: Option<Result<(), Failure>>,
@@ -137,6 +141,8 @@ impl Simulation {
             wire_identity,
             key,
             is_saved: false,
+            delivered_execution_ids: Vec::new(),
+            deletions: Vec::new(),
             attempts: Attempts::default(),
             final_reply: None,
         });
@@ -202,6 +208,7 @@ impl Simulation {
             .request
             .clone()
             .with_deadline(call.deadline)
+            .with_method(call.method)
             .with_priority(call.priority)
             .with_detach(call.is_detached)
             .into();

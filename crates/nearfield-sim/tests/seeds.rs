@@ -20,11 +20,18 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     for (category, name) in [
         ("compute exit", "drained"),
         ("compute exit", "evicted"),
+        ("compute exit", "failed sync"),
         ("compute exit", "kill timer"),
         ("compute exit", "removed"),
         ("compute exit", "write error"),
         ("disk", "replaced"),
+        ("ending", "cancelled"),
+        ("ending", "transient error"),
+        ("ending", "worker crash"),
+        ("execution", "batch"),
         ("execution", "rerun"),
+        ("operator", "bootstrap --recover"),
+        ("operator", "delete"),
         ("reconfiguration", "from a quorum"),
         ("reconfiguration", "from a survivor"),
         ("reconfiguration", "from disks"),
@@ -80,6 +87,16 @@ fn no_request_runs_a_third_time_after_its_grantors_are_lost() {
             .get_count("reconfiguration", "from a survivor")
     });
     assert!(reports.sum::<u64>() >= 150);
+}
+
+#[test]
+fn lost_and_delayed_replica_messages_break_no_promise() {
+    let reports = (0..150).into_par_iter().map(|seed| {
+        let report = run_suite_seed(Suite::Interleavings, seed, false);
+        assert_eq!(report.failure, None, "seed {seed}");
+        report.coverage.get_count("round", "with missing disks")
+    });
+    assert!(reports.sum::<u64>() >= 20);
 }
 
 #[test]

@@ -86,6 +86,7 @@ impl Simulation {
                     simulation.network.loss_probability = 0.0
                 });
             }
+            FaultKind::Delete => self.delete_random_outcomes(),
             FaultKind::LeaderChange => self.elect_leader(),
             FaultKind::Join if self.faults.spare_hosts.is_empty() => {}
             FaultKind::Join => {

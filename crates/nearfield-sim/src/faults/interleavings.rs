@@ -52,6 +52,7 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::OldControllerDisks,
     FaultKind::Reset,
     FaultKind::Reset,
+    FaultKind::Delete,
     FaultKind::Join,
     FaultKind::Remove,
 ];

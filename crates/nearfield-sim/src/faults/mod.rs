@@ -75,6 +75,8 @@ pub enum FaultKind {
     ForcedRemoval,
     /// An operator resets identities in any state, which must change no result.
     Reset,
+    /// An operator deletes the outcomes of a few identities.
+    Delete,
     LeaderChange,
     Join,
     Remove,

@@ -1,0 +1,100 @@
+//! Deletes outcomes during faults. Each deletion allows one more outcome, and none may return.
+
+use nearfield_control::Operation;
+use nearfield_wire::Selector;
+use rand::Rng;
+
+use crate::host::Process;
+use crate::simulation::Simulation;
+use crate::trace::trace;
+
+/// An operator's request to delete one identity's outcome. A change of leader may lose it.
+pub struct DeletionRequest {
+    selector: Selector,
+    map_version: u64,
+    /// The executions whose outcomes devices had seen before the request.
+    deleted_execution_ids: Vec<u64>,
+}
+
+impl Simulation {
+    pub fn delete_random_outcomes(&mut self) {
+        let map_version = self.consensus.get_map().get_version();
+        let subject_count = self.workload.subjects.len();
+        for index in 0..subject_count {
+            if !self
+                .timeline
+                .rng
+                .random_ratio(3.min(subject_count as u32), subject_count as u32)
+            {
+                continue;
+            }
+            let subject = &mut self.workload.subjects[index];
+            let key = subject.key;
+            let selector = Selector {
+                params_sha256: Some(subject.identity.params_sha256),
+                shard: Some(key.get_shard()),
+                ..Selector::new(subject.request.get_function().clone())
+            };
+            subject.is_saved = false;
+            subject.attempts.reset_count += 1;
+            subject.deletions.push(DeletionRequest {
+                selector: selector.clone(),
+                map_version,
+                deleted_execution_ids: subject.delivered_execution_ids.clone(),
+            });
+            trace!(self, "fault deletes {key:?}");
+            self.submit_operation(Operation::Delete {
+                selector,
+                map_version,
+            });
+        }
+    }
+
+    /// Does what `nearfield delete` does once every replica has applied the deletion.
+    pub fn clear_deleted_results(&mut self) {
+        for subject in self
+            .workload
+            .subjects
+            .iter()
+            .filter(|subject| !subject.deletions.is_empty())
+        {
+            for host in &mut self.hosts {
+                if let Some(Process::Router(router)) = &mut host.process {
+                    router.clear_cached_results(subject.request.get_function());
+                }
+            }
+        }
+    }
+
+    /// Checks an outcome that a device has received for an identity with deletions. A final call
+    /// follows the recovery, so every replica and router has applied them.
+    pub fn check_deleted_subject(
+        &mut self,
+        subject_index: usize,
+        execution_id: u64,
+        is_final: bool,
+    ) {
+        let subject = &self.workload.subjects[subject_index];
+        assert!(
+            subject.delivered_execution_ids.len() <= 1 + subject.deletions.len(),
+            "P3: {:?} had the outcomes of executions {:?}, and {} deletions",
+            subject.key,
+            subject.delivered_execution_ids,
+            subject.deletions.len()
+        );
+        let map = self.consensus.get_map();
+        for deletion in subject.deletions.iter().filter(|_| is_final) {
+            if map
+                .find_deletion(&deletion.selector, deletion.map_version)
+                .is_some()
+            {
+                self.recorder.coverage.increment("operator", "delete");
+                assert!(
+                    !deletion.deleted_execution_ids.contains(&execution_id),
+                    "the deleted outcome of {:?}, from execution {execution_id}, has returned",
+                    subject.key
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! The cost of single requests, in simulated time. `nearfield-sim path` prints it.
+
+use nearfield_sim::request_path::{PathCost, measure_request_paths};
+
+#[test]
+fn an_image_request_takes_four_round_trips_and_a_stored_result_two() {
+    let report = measure_request_paths(false);
+    for (costs, round_trip_count, max_mean_message_count) in [
+        (report.image_requests, 4, 12),
+        (report.stored_results, 2, 5),
+    ] {
+        // The first request finds its edge router idle, and goes through a zone router.
+        let costs = &costs[1..];
+        for cost in costs {
+            assert_eq!(cost.round_trip_count, round_trip_count, "{cost:?}");
+        }
+        let message_count: u32 = costs.iter().map(PathCost::count_messages).sum();
+        assert!(
+            message_count <= max_mean_message_count * costs.len() as u32,
+            "{costs:?}"
+        );
+    }
+}
