@@ -41,8 +41,11 @@ enum Command {
         /// Seeds to try for each rule and suite
         #[arg(long, default_value_t = 10_000)]
         seed_count: u64,
-        #[arg(long = "suite", default_values = ["interleavings", "faults"])]
+        #[arg(long = "suite", default_values = ["interleavings", "attempts"])]
         suites: Vec<Suite>,
+        /// Count only failures whose message contains this text
+        #[arg(long = "expect", default_value = "")]
+        expected_text: String,
     },
     /// Count the round trips and messages of an image request and of a stored result
     Path {
@@ -77,7 +80,8 @@ fn main() -> ExitCode {
             mutations,
             seed_count,
             suites,
-        } => detect_mutations(mutations, &suites, seed_count),
+            expected_text,
+        } => detect_mutations(mutations, &suites, seed_count, &expected_text),
         Command::Path { trace } => {
             let report = measure_request_paths(trace);
             print_path_costs("image request", report.image_requests);
@@ -98,20 +102,24 @@ fn main() -> ExitCode {
     }
 }
 
-fn detect_mutations(mut mutations: Vec<Mutation>, suites: &[Suite], seed_count: u64) -> bool {
+fn detect_mutations(
+    mut mutations: Vec<Mutation>,
+    suites: &[Suite],
+    seed_count: u64,
+    expected_text: &str,
+) -> bool {
     std::panic::set_hook(Box::new(|_| {}));
     if mutations.is_empty() {
         mutations = Mutation::list_all();
     }
     let mut detected_count = 0;
     for mutation in &mutations {
-        let Some(detection) = mutation.find_detection(suites, seed_count) else {
+        let Some(detection) = mutation.find_detection(suites, seed_count, expected_text) else {
             println!("{mutation:<30} not detected in {seed_count} seeds");
             continue;
         };
         detected_count += 1;
-        let failure = detection.report.failure.unwrap_or_default();
-        let summary = failure.lines().next().unwrap_or_default();
+        let summary = detection.failure.lines().next().unwrap_or_default();
         println!(
             "{mutation:<30} {:?} seed {}: {summary:.100}",
             detection.suite, detection.seed

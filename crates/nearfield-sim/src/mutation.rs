@@ -5,7 +5,7 @@ use std::fmt;
 use rayon::prelude::*;
 use strum::VariantArray;
 
-use crate::report::{Report, Suite, run_mutated_seed};
+use crate::report::{Suite, run_mutated_seed};
 
 /// A defect that a run must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub enum Mutation {
 pub struct Detection {
     pub suite: Suite,
     pub seed: u64,
-    pub report: Report,
+    pub failure: String,
 }
 
 impl Mutation {
@@ -35,23 +35,29 @@ impl Mutation {
             .collect()
     }
 
-    /// Runs the seeds below `seed_count` of each of `suites`, until one detects the mutation.
-    pub fn find_detection(self, suites: &[Suite], seed_count: u64) -> Option<Detection> {
+    /// Runs the seeds below `seed_count` of each of `suites`, until one detects the mutation with a
+    /// failure that contains `expected_text`.
+    pub fn find_detection(
+        self,
+        suites: &[Suite],
+        seed_count: u64,
+        expected_text: &str,
+    ) -> Option<Detection> {
         let runs = (0..seed_count).flat_map(|seed| suites.iter().map(move |&suite| (suite, seed)));
-        let runs = Vec::from_iter(runs);
-        runs.chunks(16 * rayon::current_num_threads())
-            .find_map(|chunk| {
-                chunk.par_iter().find_map_first(|&(suite, seed)| {
-                    let report = run_mutated_seed(suite, seed, Some(self), false);
-                    (report.failure.is_some()
-                        && run_mutated_seed(suite, seed, None, false).failure.is_none())
-                    .then_some(Detection {
-                        suite,
-                        seed,
-                        report,
-                    })
-                })
+        let runs = Vec::from_iter(runs)
+            .into_par_iter()
+            .with_max_len(1)
+            .by_exponential_blocks();
+        runs.find_map_first(|(suite, seed)| {
+            let failure = run_mutated_seed(suite, seed, Some(self), false).failure?;
+            (failure.contains(expected_text)
+                && run_mutated_seed(suite, seed, None, false).failure.is_none())
+            .then_some(Detection {
+                suite,
+                seed,
+                failure,
             })
+        })
     }
 }
 

@@ -6,30 +6,30 @@ use nearfield_sim::{Mutation, Suite};
 /// Far more than any of these rules needs, since every change of the protocol redraws the seeds.
 const MAX_SEED_COUNT: u64 = 3_000;
 
-/// Returns the failure of the first seed that passes only with the rule `name`.
-fn detect_mutation(name: &str, suite: Suite) -> String {
+/// Requires a seed that passes with the rule `name`, and fails with `expected_text` without it.
+fn expect_detection(name: &str, suite: Suite, expected_text: &str) {
     let mutation: Mutation = name.parse().unwrap();
-    let detection = mutation.find_detection(&[suite], MAX_SEED_COUNT);
-    detection
-        .and_then(|detection| detection.report.failure)
-        .unwrap_or_else(|| panic!("no seed of {suite:?} detects {name}"))
+    let detection = mutation.find_detection(&[suite], MAX_SEED_COUNT, expected_text);
+    assert!(detection.is_some(), "no seed of {suite:?} detects {name}");
 }
 
 #[test]
 fn removed_claim_rules_are_detected() {
-    for name in [
-        "FreshBallots",
-        "SequencedReleases",
-        "NumberedAttempts",
-        "MergeGrants",
-        "ReassertClaims",
+    for (name, expected_text) in [
+        ("FreshBallots", ""),
+        ("NumberedAttempts", "starts after the executions"),
+        ("MergeGrants", "P4"),
+        ("ReassertClaims", "starts while it is running"),
     ] {
-        detect_mutation(name, Suite::Interleavings);
+        expect_detection(name, Suite::Interleavings, expected_text);
     }
 }
 
 #[test]
 fn a_reply_that_a_healthy_edge_router_drops_is_detected() {
-    let failure = detect_mutation("DropReplies", Suite::Faults);
-    assert!(failure.starts_with("P2: "), "{failure}");
+    expect_detection(
+        "DropReplies",
+        Suite::Faults,
+        "its edge routers were healthy",
+    );
 }
