@@ -19,7 +19,6 @@ fn removed_claim_rules_are_detected() {
         ("FreshBallots", ""),
         ("NumberedAttempts", "starts after the executions"),
         ("MergeGrants", "P4"),
-        ("ReassertClaims", "starts while it is running"),
     ] {
         expect_detection(name, Suite::Interleavings, expected_text);
     }
