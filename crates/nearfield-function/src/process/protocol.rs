@@ -5,13 +5,15 @@ use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use nearfield_server::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use serde::Deserialize;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Interest};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, Interest, ReadBuf};
 use tokio::net::unix::pipe;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
@@ -106,7 +108,7 @@ pub(super) fn create_connection(
     // A `UnixStream` would also wait to be writable, and wake the node whenever the worker reads.
     let receiver = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
     let reader = MessageReader {
-        reader: BufReader::new(YieldingStream::new(receiver)),
+        reader: BufReader::new(YieldingStream::new(SocketReceiver(receiver))),
         line: Vec::new(),
     };
     let writer = RequestWriter {
@@ -187,8 +189,26 @@ impl RequestWriter {
     }
 }
 
+/// Treats a short read as having emptied the socket, which saves a failing read after each reply.
+struct SocketReceiver(pipe::Receiver);
+
+impl AsyncRead for SocketReceiver {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
+        if buffer.remaining() > 0 {
+            // Events are polled on this thread, so none has arrived since the read.
+            let _ = (self.0).try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
 pub(super) struct MessageReader {
-    reader: BufReader<YieldingStream<pipe::Receiver>>,
+    reader: BufReader<YieldingStream<SocketReceiver>>,
     line: Vec<u8>,
 }
 
