@@ -23,7 +23,7 @@ pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;
 pub(crate) use startup::StartupLimiter;
 
-async fn convert_params_to_json(params: Bytes) -> String {
+async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
     let json = offload_if_large(params.len(), move || nearfield_canonical::to_json(&params));
-    json.await.expect("the node has validated the parameters")
+    (json.await).map_err(|error| format!("the parameters are not canonical: {error}"))
 }

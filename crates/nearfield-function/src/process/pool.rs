@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
 use super::health::PoolHealth;
-use super::worker::{BatchEnd, Worker, describe_ending};
+use super::worker::{BatchEnd, Worker, describe_ending, prepare_batch};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
 use crate::{Ending, WorkerStatus};
@@ -162,11 +162,16 @@ impl WorkerPool {
                 runs = self.take_batch(accepts_batches) => runs,
             };
             self.states.borrow_mut()[index] = WorkerState::Busy;
+            let members = prepare_batch(runs).await;
+            if members.is_empty() {
+                self.states.borrow_mut()[index] = WorkerState::Idle;
+                continue;
+            }
             let on_reply = |run: Run, ending| {
                 record_ending(&ending);
                 run.end(ending)
             };
-            match worker.run_batch(runs, on_reply).await {
+            match worker.run_batch(members, on_reply).await {
                 BatchEnd::Answered(run, ending) => {
                     record_ending(&ending);
                     let is_unhealthy =

@@ -114,7 +114,7 @@ impl Program {
         run: &Run,
         blob_directory: Option<PathBuf>,
     ) -> Result<(ProcessTree, String), StartError> {
-        let input = convert_params_to_json(run.params.clone()).await + "\n";
+        let input = convert_params_to_json(run.params.clone()).await? + "\n";
         let mut command = build_command(&self.function);
         command
             .stdin(Stdio::piped())

@@ -35,6 +35,7 @@ const KILL_REQUEST: Signal = Signal::SIGTERM;
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// The node sends both, so that a stopped reaper obeys too.
 pub(super) const KILL_SIGNALS: [Signal; 2] = [KILL_REQUEST, NODE_DEATH_SIGNAL];
+const FUNCTION_OOM_SCORE_ADJUSTMENT: &str = "1000";
 const START_FAILURE_EXIT_CODE: u8 = 127;
 const START_FAILURE_PREFIX: &str = "the node cannot start ";
 
@@ -108,6 +109,8 @@ fn exit_after_start_failure(command: &[OsString], error: anyhow::Error) -> ! {
 /// Replaces this process with the function's.
 fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> anyhow::Result<Infallible> {
     SigSet::empty().thread_set_mask()?;
+    // When memory runs out, the kernel then kills a function, and not the node with all its work.
+    let _ = fs::write("/proc/self/oom_score_adj", FUNCTION_OOM_SCORE_ADJUSTMENT);
     if let Some(sandbox) = sandbox {
         // The node's lock on its directory is an open descriptor, and so a way around the sandbox.
         for entry in Vec::from_iter(Process::myself()?.fd()?.flatten()) {

@@ -15,7 +15,6 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
 use super::batch::PendingBatch;
-use super::convert_params_to_json;
 use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::protocol::{
@@ -121,15 +120,20 @@ impl Worker {
         self.reader.read_message().await
     }
 
-    /// Runs a batch, and passes each reply but the last to `on_reply` as it arrives.
-    pub async fn run_batch(&mut self, runs: Vec<Run>, on_reply: impl Fn(Run, Ending)) -> BatchEnd {
-        let (first_id, batch_size) = (self.request_count + 1, runs.len());
-        let mut requests = Vec::with_capacity(batch_size);
-        for (id, run) in (first_id..).zip(&runs) {
-            let params_json = convert_params_to_json(run.params.clone()).await;
-            let blobs = run.blobs.clone();
-            requests.push(EncodedRequest::new(id, batch_size, params_json, blobs));
-        }
+    /// Runs requests with their parameters as JSON, and passes each reply but the last to `on_reply`
+    /// as it arrives.
+    pub async fn run_batch(
+        &mut self,
+        members: Vec<(Run, String)>,
+        on_reply: impl Fn(Run, Ending),
+    ) -> BatchEnd {
+        let (first_id, batch_size) = (self.request_count + 1, members.len());
+        let encode_request = |(id, (run, params_json)): (u64, (Run, String))| {
+            let request = EncodedRequest::new(id, batch_size, params_json, run.blobs.clone());
+            (run, request)
+        };
+        let (runs, requests): (Vec<_>, Vec<_>) =
+            (first_id..).zip(members).map(encode_request).unzip();
         self.request_count += batch_size as u64;
         self.diagnostics.set_requests(&runs);
         let config = &self.function.config;
@@ -219,6 +223,18 @@ impl Worker {
         self.kill_and_wait().await;
         format!("the worker was killed: {reason}")
     }
+}
+
+/// Pairs each run with its parameters as JSON, and ends those that have invalid ones.
+pub(super) async fn prepare_batch(runs: Vec<Run>) -> Vec<(Run, String)> {
+    let mut members = Vec::with_capacity(runs.len());
+    for run in runs {
+        match super::convert_params_to_json(run.params.clone()).await {
+            Ok(params_json) => members.push((run, params_json)),
+            Err(message) => run.end(Ending::NotStarted(message.into())),
+        }
+    }
+    members
 }
 
 pub(super) fn describe_ending(ending: Ending) -> String {

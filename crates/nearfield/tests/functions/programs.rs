@@ -139,3 +139,11 @@ fn dropped_log_lines_are_counted() {
     let dropped_count = runner.runner.get_counters(0).dropped_log_lines;
     assert!((3000..=4800).contains(&dropped_count), "{dropped_count}");
 }
+
+#[test]
+fn a_function_is_the_first_choice_of_the_oom_killer() {
+    assert_eq!(
+        run_script("cat /proc/self/oom_score_adj", "{}").unwrap(),
+        "1000\n"
+    );
+}
