@@ -44,6 +44,12 @@ of them from the store path, in the existing format. It also discards the grants
 disk, so in that case it counts as the last attempt. A reader that stores a tombstone again had the same flaw and forgot crashed
 attempts; it now carries their count over.
 
+That was too optimistic, and the simulator found two third runs. A tombstone on returned disks did not count separately from a first
+attempt of the surviving shard. And one copy of a tombstone already lets the second attempt start, so the first holder could store its
+tombstone again over that attempt's grant. Following the second one up showed two holders at once, which the other rules had excluded:
+the first could pass a doubt that was about the second's result, and after a merge each one's grant could refuse the other's prepare.
+Each has a rule and a model scenario now. In hindsight a claim state would have been no more work.
+
 A transient error as an outcome with a short expiry was rejected: expiry has a granularity of seconds, depends on wall clocks, and
 would put a database outage on disk. The replicas repeat it from memory instead.
 

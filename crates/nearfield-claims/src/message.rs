@@ -138,10 +138,13 @@ pub(crate) enum Request {
         attempt: u8,
         is_tracked: bool,
     },
-    /// With `is_holder` the sender has run the function, and will store that outcome.
     Prepare {
         ballot: Ballot,
-        is_holder: bool,
+        /// The sender's granted claim. No lower one can still be running, so none blocks it.
+        held_claim: Option<Ballot>,
+        /// The sender has an outcome, and no other can be saved on missing disks. That does not hold
+        /// for a tombstone, one copy of which lets the next attempt start.
+        passes_doubt: bool,
     },
     /// `source` has the segments, if the record has any.
     Store {

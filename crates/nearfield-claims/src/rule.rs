@@ -63,6 +63,12 @@ pub enum Rule {
     ReadOnlyCommitted,
     /// Only the refusal of a claim can exhaust an identity.
     OnlyClaimsCountAttempts,
+    /// A tombstone that is stored again takes over the attempts of the grants that it discards.
+    TombstoneKeepsAttempts,
+    /// The prepare of a holder whose worker has crashed does not pass the doubt.
+    TombstoneKeepsDoubt,
+    /// A holder's prepare is not refused for the grant of an earlier holder whose worker has crashed.
+    HolderPassesLowerGrants,
 }
 
 #[cfg(any(test, feature = "simulation"))]

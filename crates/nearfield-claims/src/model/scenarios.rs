@@ -30,6 +30,8 @@ pub struct Scenario {
     pub finishes_executions: bool,
     /// If false, every commit is lost, which saves most states.
     pub delivers_commits: bool,
+    /// If false, the decisions after the prefix are taken only in the liveness check.
+    pub explores_decisions: bool,
 }
 
 impl Scenario {
@@ -41,6 +43,7 @@ impl Scenario {
             budget: Budget::default(),
             finishes_executions: true,
             delivers_commits: false,
+            explores_decisions: true,
         }
     }
 

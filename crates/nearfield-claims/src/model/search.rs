@@ -37,7 +37,12 @@ pub fn explore_scenario(scenario: Scenario) -> Result<usize, Counterexample> {
             });
         }
         for (step_index, step) in (0..).zip(system.list_steps(&state)) {
-            if matches!(step, Step::FinishExecution(_)) && !system.scenario.finishes_executions {
+            let is_explored = match step {
+                Step::FinishExecution(_) => system.scenario.finishes_executions,
+                Step::Decide => system.scenario.explores_decisions,
+                _ => true,
+            };
+            if !is_explored {
                 continue;
             }
             let mut next = state.clone();

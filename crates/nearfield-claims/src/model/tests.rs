@@ -102,6 +102,45 @@ fn third_attempt_after_worker_crashes() {
     scenario.check(&[Rule::CountWorkerCrashes]);
 }
 
+/// The first coordinator's tombstone has reached one replica, which has let the second one run.
+fn start_with_unsaved_tombstone(third: (Goal, u8)) -> Scenario {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (SECOND_LONG_CLAIM, 2), third])
+        .start_round(FIRST, &[1, 2])
+        .take_steps(&[Step::CrashWorker(FIRST)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1]));
+    scenario.start_round(SECOND, &[0, 1])
+}
+
+#[test]
+fn second_attempt_that_overtakes_a_tombstone_and_crashes() {
+    let mut scenario =
+        start_with_unsaved_tombstone((SECOND_CLAIM, 2)).crash_during_store(SECOND, &[]);
+    scenario.budget.timeouts = 1;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::TombstoneKeepsAttempts]);
+}
+
+#[test]
+fn second_attempt_that_overtakes_a_tombstone_before_the_loss_of_two_replicas() {
+    start_with_unsaved_tombstone((Goal::Lookup, 0))
+        .complete_decisions(&LOSE_TWO_REPLICAS)
+        .check(&[Rule::HolderPassesLowerGrants]);
+}
+
+#[test]
+fn loss_of_both_copies_of_a_result_that_has_overtaken_a_tombstone() {
+    let mut scenario = start_with_unsaved_tombstone((SECOND_LONG_CLAIM, 2))
+        .take_steps(&[Step::FinishExecution(SECOND)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1, 2]));
+    let mut scenario = scenario.complete_decisions(&LOSE_TWO_REPLICAS);
+    scenario
+        .decisions
+        .extend([Decision::ReturnDisks, Decision::Open]);
+    scenario.explores_decisions = false;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::TombstoneKeepsDoubt]);
+}
+
 #[test]
 fn second_attempt_and_reader() {
     let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (Goal::Lookup, 2));

@@ -202,18 +202,20 @@ impl Operation {
                     source: local,
                 })
             }
-            // Storing a tombstone again discards the grants below it, so it takes over their count.
-            _ => highest.map(|mut outcome| {
-                if outcome.record.is_tombstone() && outcome.record.header.attempt < dead_attempt {
-                    Arc::make_mut(&mut outcome.record).header.attempt = dead_attempt;
-                }
-                outcome
-            }),
+            _ => highest,
         };
         let Some(LocatedOutcome { mut record, source }) = proposal else {
             return self.retry_round(context);
         };
-        Arc::make_mut(&mut record).header.ballot = ballot;
+        let header = &mut Arc::make_mut(&mut record).header;
+        header.ballot = ballot;
+        // Storing a tombstone again discards the grants below it, so it takes over their count.
+        if header.kind == OutcomeKind::Tombstone
+            && !matches!(self.goal, Goal::Reset { .. })
+            && Rule::TombstoneKeepsAttempts.is_enforced()
+        {
+            header.attempt = header.attempt.max(dead_attempt);
+        }
         self.broadcast_request(context, Request::Store { record, source });
     }
 

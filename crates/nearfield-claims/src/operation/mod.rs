@@ -304,7 +304,8 @@ impl Operation {
     fn create_prepare(&self, ballot: Ballot) -> Request {
         Request::Prepare {
             ballot,
-            is_holder: self.held_claim.is_some(),
+            held_claim: self.held_claim.map(|claim| claim.ballot),
+            passes_doubt: matches!(&self.goal, Goal::Save(own) if !own.is_tombstone() || !Rule::TombstoneKeepsDoubt.is_enforced()),
         }
     }
 

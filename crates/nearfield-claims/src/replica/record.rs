@@ -1,6 +1,6 @@
 //! What a replica knows about the unfinished claims of one identity.
 
-use nearfield_control::{ClusterMap, ConfigurationNumber, Incarnation};
+use nearfield_control::{ClusterMap, ConfigurationNumber};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -76,11 +76,6 @@ impl ClaimRecord {
         self.iter_grants()
             .map(|grant| grant.ballot)
             .filter(|ballot| !map.is_dead(ballot.owner))
-    }
-
-    pub fn find_other_holder(&self, map: &ClusterMap, requester: Incarnation) -> Option<Ballot> {
-        self.iter_live_grants(map)
-            .find(|ballot| ballot.owner != requester)
     }
 
     /// Returns the number of attempts that dead holders and the worker of `crashed_claim` have used.

@@ -156,11 +156,12 @@ impl Entry {
                         .as_ref()
                         .is_some_and(|stored| stored.body == record.body);
                 // An outcome that has ended would be deleted again after each download.
-                if conditions.expiries.lifetimes.has_ended(record)
-                    && !has_content
-                    && !is_below_promise
-                {
-                    return Some(Vote::Accepted);
+                if conditions.expiries.lifetimes.has_ended(record) && !has_content {
+                    return Some(if is_below_promise {
+                        refusal
+                    } else {
+                        Vote::Accepted
+                    });
                 }
                 if !has_content && ballot > self.get_outcome_ballot() {
                     return None;
@@ -187,18 +188,28 @@ impl Entry {
             return Some(Vote::Committed(Arc::clone(record)));
         }
         let is_prepare = matches!(request, Request::Prepare { .. });
+        let held_claim = match request {
+            Request::Prepare { held_claim, .. } if Rule::HolderPassesLowerGrants.is_enforced() => {
+                *held_claim
+            }
+            _ => None,
+        };
+        let is_other_holder = |holder: &Ballot| {
+            holder.owner != request.get_ballot().owner && Some(*holder) > held_claim
+        };
         if let Some(holder) = self
             .record
-            .find_other_holder(conditions.map, request.get_ballot().owner)
+            .iter_live_grants(conditions.map)
+            .find(is_other_holder)
             && (!is_prepare || Rule::GrantRefusesPrepare.is_enforced())
         {
             return Some(Vote::Held(holder));
         }
-        // Only the holder's outcome can be on the missing disks, so it may store that again.
+
         let passes_doubt = matches!(
             request,
             Request::Prepare {
-                is_holder: true,
+                passes_doubt: true,
                 ..
             }
         ) && Rule::HolderPassesDoubt.is_enforced();
