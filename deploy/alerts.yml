@@ -5,10 +5,10 @@ groups:
       - record: nearfield:requests:rate5m
         expr: sum(rate(nearfield_requests_total[5m]))
       - record: nearfield:merged:ratio5m
-        expr: sum(rate(nearfield_merged_total[5m])) / nearfield:requests:rate5m
+        expr: sum(rate(nearfield_function_results_total{source="merged"}[5m])) / nearfield:requests:rate5m
       - record: nearfield:hits:ratio5m
         expr: >
-          (sum(rate(nearfield_cache_hits_total[5m])) + sum(rate(nearfield_storage_hits_total[5m])))
+          sum(rate(nearfield_function_results_total{source=~"cached|stored"}[5m]))
           / nearfield:requests:rate5m
       - record: nearfield:request_duration_seconds:p99
         expr: histogram_quantile(0.99, sum by (function, le) (rate(nearfield_request_duration_seconds_bucket[5m])))
@@ -29,6 +29,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The controllers have no leader, so failed compute nodes are not replaced."}
+      - alert: NearfieldMapProblem
+        expr: nearfield_map_problem == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The controllers do not act on their map; run `nearfield status`."}
       - alert: NearfieldFailures
         expr: >
           sum(rate(nearfield_failures_total{code=~"unavailable|progress-timeout|deadline-exceeded|attempts-exhausted"}[5m]))
@@ -42,6 +47,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is unreachable or not ready; run `nearfield status`."}
+      - alert: NearfieldDeadWorkers
+        expr: sum by (function, version) (nearfield_workers_dead) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} workers of {{ $labels.function }} cannot start; run `nearfield status`."}
       - alert: NearfieldUnderReplicated
         expr: max(nearfield_under_replicated_shards and nearfield_controller_is_leader == 1) > 0
         for: 15m

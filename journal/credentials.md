@@ -58,3 +58,26 @@ Commands and devices have no link over which to learn it, and would hand their t
   keeps sending refused requests, and costs a timer per request. One deadline for the first valid token covers both.
 - Token and origin refusals were neither counted nor logged, so a revoked device left no record.
 - A refused request's body was not read, so a client in the middle of a large upload could get a reset in place of its 401.
+
+## No credential that a node can replay
+
+`nearfield status` sent the administrator's token to every node, and the dashboard forwarded the viewer's. One compromised node, or a
+function that read its node's key, got the whole cluster.
+
+| Option | Outcome |
+|---|---|
+| A token per node, signed by the command | Every operator would need the issuing key. |
+| A proof of possession derived from the existing token's signature | No new file, but home-made cryptography. |
+| An operator key that signs a token per audience | Works, but Prometheus cannot do it, and the dashboard needs a second mechanism. |
+| Client certificates | Chosen. One mechanism serves commands, Prometheus and the dashboard, whose controller has a monitor's rights. |
+
+Asking every HTTPS client for a certificate makes some browsers show a dialog, so a node asks only under the cluster's own server names.
+`nearfield call` speaks NDN to an edge router, and uses a token that only calls. A worker's token is a line in its node's key file, so it is
+renewed and revoked with the certificate.
+
+Tokens can now expire, but by default still do not, for the reason above.
+
+A token issued while the clock was an hour ahead escaped its revocation. Revocations are now numbered per name, and a token carries the latest
+number. The number is the clock or the previous number plus one, whichever is greater: a lost list or a wrong clock alone lets nothing
+escape, and a lost list fails safe, by refusing new tokens until the name is revoked again. The command used to succeed when any one node had
+confirmed. It now fails unless each node has confirmed or refuses connections.

@@ -31,3 +31,16 @@ were refused with a line and a cause, and the two without roles got the default 
 
 Numbering nodes by their position in the file would rename them when a line is deleted, and a name ties a node to its disk.
 So `init` reads its previous output, and never reuses a name that has a certificate, except for a controller's.
+
+## Figures that were wrong
+
+| Symptom | Cause | Change |
+|---|---|---|
+| "Merged 55%" for distinct requests, with one node killed and one paused | Every hop counted a resend that met its own first attempt, and the total was for the nodes' lifetime. | The edge router counts each result once, by the source in its trace. |
+| p99 of 39.8 s for one call of 20.1 s | A bucket from 20 to 40 s | Sparse buckets that are 8% wide. Prometheus keeps the 31 old bounds, which are a subset: about 280 series per histogram on 400 routers are too many. |
+| No p99 for a rare function | A window of 2 s | The window grows to 200 replies, or five minutes. |
+| A dead controller shown as the leader | Followers remember it, and a Raft leader keeps its role without a quorum. | Only a controller that a quorum acknowledged within 2 s counts. |
+
+A full disk or a few dead workers fail `status --wait` but not `/readyz`: the node still serves, and a load balancer or `fault restart`
+should not give up on it. Workers that are starting count only until the first replacement, or a function that recycles its workers would
+keep a large cluster from ever being ready.

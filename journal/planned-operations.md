@@ -54,3 +54,21 @@ the abandoned disk, was refused and exited. Then the quorum returned, and the fi
 
 A refusal now needs a quorum confirmation, and waits for any proposal that registers the same node. That also replaced a special case for
 deposed leaders. A node whose registration was already in the log still joins, exactly like one that crashes just after joining.
+
+## A restart that keeps its shards
+
+SIGTERM moved every shard away, and the restart moved them back. Each node's store was copied twice, so a rolling upgrade with a week of
+results would take days.
+
+| Option | Verdict |
+|---|---|
+| A flag in the map for a drain that keeps its shards | Needs a map change at the start, and then the permission to exit comes before a 90 s plan has ended. |
+| No map change until the node is idle | Chosen. The node stays active, says in its heartbeat when its work is done, and only then is each quorum checked. |
+
+The cost is two replicas for the seconds of the restart. `node drain` still moves the shards, for a long absence. A reboot that outlasts
+`repair_delay` used to leave the shard on two replicas until a full copy had finished, so a repair that is still copying is now abandoned when the
+node returns with its disk.
+
+With `benchmarks/rolling_restart.py`, a compute node took 0.1 to 0.6 s at 100,000 stored results and 0.7 to 0.8 s at 990,000, which
+includes the 0.5 s polling interval of `status --wait`. With a model load of 20 s it took 20.3 to 20.8 s, and none of 30,000 requests failed. These
+are single runs of a debug build on a busy host.

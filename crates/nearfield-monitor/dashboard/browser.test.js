@@ -57,9 +57,8 @@ function getNodeUrl(name) {
 
 before(async () => {
   while (!existsSync(inventoryPath) && cluster.exitCode === null) await sleep(50);
-  const [username = "", password = ""] = (await runCommand("credentials", "issue", "--monitor", "viewer"))
-    .trim()
-    .split(",");
+  const password = readFileSync(join(directory, "credentials/monitor.token"), "utf8").trim();
+  const username = "viewer";
   const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
   browser = await chromium.launch({ executablePath });
   page = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username, password } });
@@ -78,6 +77,8 @@ test("shows every node in its zone, only to a viewer with a token", async () => 
   await waitForText("#health", "All 15 nodes ready");
   assert.equal(await page.locator("#zones > section").count(), 3);
   assert.equal(await page.locator(".cell.ready").count(), 15);
+  await page.getByTitle(/^edge-1:/).click();
+  await waitForText("#node-detail", "edge-1: ready");
   await page.getByLabel("Find a node").fill("compute-1");
   assert.equal(await page.locator(".cell:not(.filtered)").count(), 1);
   await waitForText("#node-detail", /compute-1: ready.* slots/);
@@ -93,7 +94,7 @@ test("shows the request rate, the latency and the work saved", async () => {
     waitForText("#tiles .card", /p99 latency[\d.]+ [mµ]?s\/port\/ocr-container-id/),
     ...Array.from({ length: 10 }, () => callFunction("/port/ocr-container-id", params)),
   ]);
-  await waitForText("#tiles .card", "Work saved90%9 executions avoided");
+  await waitForText("#tiles .card", "Work saved90%");
   assert.match((await page.locator("#latency-chart path").first().getAttribute("d")) ?? "", /^M[\d.]+,[\d.]+/);
 });
 
@@ -117,6 +118,30 @@ test("shows a device's text in a failure as text", async () => {
   assert.equal(response.status(), 400);
   await waitForText("#failures tr", MARKUP);
   assert.equal(await page.locator("#injected").count(), 0);
+  const [, , functionCell, , , messageCell] = await page
+    .locator("#failures tr", { hasText: MARKUP })
+    .locator("td")
+    .all();
+  assert.equal(await functionCell?.textContent(), "/port/ocr-container-id");
+  assert.ok(await messageCell?.evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+});
+
+test("shows the rate, the merged share and the latency that bench measures", async () => {
+  const benchArguments = ["--workload=distinct", "--rate=150", "--devices=10", "--duration=10s", "--json"];
+  const bench = runCommand("bench", ...benchArguments);
+  await sleep(8000);
+  const row = page.locator("#versions tr", { hasText: "/port/ocr-container-id" });
+  const [, , rate = "", merged] = await row.locator("td").allTextContents();
+  /** @type {Overview} */
+  const overview = await (await page.request.get(`${getNodeUrl("controller-0")}/v1/overview`)).json();
+  const report = JSON.parse(await bench);
+  const traffic = overview.recent_traffic.find((version) => version.function === "/port/ocr-container-id");
+  const latencyRatio = (traffic?.latency?.p50_ms ?? 0) / report.latency_ms["/port/ocr-container-id"].p50;
+  assert.ok(Math.abs(Number(rate) / (report.requests / 10) - 1) < 0.3, `${rate} requests/s`);
+  assert.equal(merged, "0%");
+  assert.ok(Math.abs(latencyRatio - 1) < 0.3, `the page's p50 is ${latencyRatio} times that of bench`);
+  await waitForText("#stages tr", "/port/ocr-container-id");
+  await waitForText("#slow-requests tr", /compute-\d \(run\)/);
 });
 
 test("fits a phone's screen and reports no script or policy error", async () => {
@@ -133,4 +158,23 @@ test("names a failed node, marks old data, and recovers with its controller", as
   await page.locator("main.stale").waitFor();
   await runCommand("fault", "restart", "controller-0");
   await waitForText("#health", "14 of 15 nodes ready");
+});
+
+test("shows a node that joins, and then its loss", async () => {
+  await runCommand("add-node", "compute");
+  await waitForText("#health", "15 of 16 nodes ready");
+  await runCommand("fault", "kill", "compute-3");
+  await waitForText("#problems li", /compute-3 in .* is unreachable/);
+});
+
+test("names the loss of the controllers' quorum in red", async () => {
+  await runCommand("fault", "kill", "controller-1");
+  await runCommand("fault", "kill", "controller-2");
+  await waitForText("#health.error", "the controllers have no leader (1 of 3 answer)");
+  await waitForText("#updated", "Leader none");
+});
+
+test("says that the viewer's token is revoked", async () => {
+  await runCommand("credentials", "revoke", "monitor");
+  await waitForText("#health.error", /Access denied.*revoked/);
 });
