@@ -1,5 +1,7 @@
 //! The state of one pending identity.
 
+use std::time::Duration;
+
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
@@ -7,6 +9,9 @@ use crate::inputs::{BlobFetch, Inputs};
 use crate::queries::Requester;
 use crate::scheduler::{RunId, Ticket};
 use crate::waiters::Waiters;
+
+/// Covers a released grant, and the delay of a rerun.
+const EXEMPTION_PERIOD: Duration = Duration::from_millis(500);
 
 /// Everything that a job needs to run on this node.
 #[derive(Debug)]
@@ -17,6 +22,8 @@ pub(crate) struct Work {
     pub ticket: Option<Ticket>,
     /// The rerun gate has delayed the job once, and does not again.
     pub was_deferred: bool,
+    /// When the job was admitted as one that starts now, or crashed.
+    pub exempted_at: Option<Time>,
 }
 
 impl Work {
@@ -26,7 +33,15 @@ impl Work {
             inputs,
             ticket: None,
             was_deferred: false,
+            exempted_at: None,
         })
+    }
+
+    /// Work that can start now starts whatever its deadline, because callers submit long work with
+    /// a short one and return.
+    pub fn is_exempt_from_deadline(&self, now: Time) -> bool {
+        self.exempted_at
+            .is_some_and(|time| now - time < EXEMPTION_PERIOD)
     }
 
     pub fn get_ticket(&self) -> &Ticket {

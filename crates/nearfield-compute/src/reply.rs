@@ -68,6 +68,8 @@ pub(crate) enum Refusal {
     TooManyQueries,
     #[error("the compute node or its replicas are out of CPU time")]
     Overloaded,
+    #[error("the edge router is overloaded, and accepts no new work")]
+    Shed,
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,
     #[error("other results hold all of compute.result_memory_bytes")]

@@ -58,6 +58,11 @@ impl Waiter {
         self.method == Method::Call
     }
 
+    /// An overloaded edge router has sent the call only in case it needs no run.
+    pub fn is_shed(&self) -> bool {
+        self.flags.contains(InterestFlags::NO_NEW_WORK)
+    }
+
     fn get_flow(&self) -> Flow {
         Flow {
             rank: Rank {
@@ -140,6 +145,10 @@ impl Waiters {
 
     pub fn has_call(&self) -> bool {
         self.detached_flow.is_some() || self.iter_calls().next().is_some()
+    }
+
+    pub fn are_all_calls_shed(&self) -> bool {
+        self.iter_calls().next().is_some() && self.iter_calls().all(Waiter::is_shed)
     }
 
     pub fn is_detached(&self) -> bool {

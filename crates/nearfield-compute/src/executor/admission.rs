@@ -15,9 +15,6 @@ use crate::reply::{Refusal, Reply};
 use crate::scheduler::{Admission, QueuePolicy};
 use crate::waiters::Waiter;
 
-/// A job that has been queued for less starts whatever its deadline, like one that never waited.
-const START_GRACE_PERIOD: Duration = Duration::from_millis(50);
-
 /// A function of the short class counts as long work if it runs for this long.
 const MIN_LONG_RUNTIME: Duration = Duration::from_secs(1);
 
@@ -96,8 +93,9 @@ impl<S: Storage> Executor<S> {
                 return;
             }
             None if self.jobs.count_jobs() >= self.max_job_count => Refusal::TooManyJobs.into(),
+            None if waiter.is_shed() && !self.engine.has_local_outcome(key) => Refusal::Shed.into(),
             None => {
-                let is_call = waiter.is_call();
+                let is_call = waiter.is_call() && !waiter.is_shed();
                 (self.jobs).insert_job(key, Job::new(now, identity.to_identity()));
                 self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
@@ -143,6 +141,9 @@ impl<S: Storage> Executor<S> {
             let needs_lookup = needs_lookup && !job.waiters.is_empty();
             return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
         }
+        if !was_admitted && job.waiters.are_all_calls_shed() {
+            return self.refuse_job(now, key, work, Refusal::Shed.into(), needs_lookup, out);
+        }
         let index = match self.find_runnable_function(now, job.identity.as_ref()) {
             Ok(index) => index,
             Err(obstacle) => {
@@ -183,7 +184,8 @@ impl<S: Storage> Executor<S> {
                 let needs_lookup = needs_lookup && !has_later_attempt;
                 self.refuse_job(now, key, work, refusal.into(), needs_lookup, out);
             }
-            (None, Some(work)) => {
+            (None, Some(mut work)) => {
+                work.exempted_at = (admission != Admission::Queued).then_some(now);
                 self.enqueue_job(now, key, work);
                 // A claim finds a saved outcome too, so only a job that must wait looks it up.
                 if needs_lookup && admission == Admission::Queued {
@@ -206,7 +208,7 @@ impl<S: Storage> Executor<S> {
     ) {
         if !needs_lookup {
             self.finish_job(now, key, reply, out);
-        } else if self.is_overloaded(now, key) {
+        } else if self.is_overloaded(now, key) && !self.engine.has_local_outcome(key) {
             self.finish_job(now, key, Refusal::Overloaded.into(), out);
         } else {
             self.set_phase(key, Phase::LookingUp(work));
@@ -249,7 +251,10 @@ impl<S: Storage> Executor<S> {
             return false;
         };
         let deadline = job.waiters.get_deadline();
-        if now - job.phase_started_at < START_GRACE_PERIOD
+        if job
+            .phase
+            .get_work()
+            .is_some_and(|work| work.is_exempt_from_deadline(now))
             || !self.scheduler.would_finish_late(now, index, deadline)
         {
             return true;

@@ -10,7 +10,6 @@ use super::phases::create_timeout_reply;
 use crate::Action;
 use crate::job::{Job, Phase};
 use crate::reply::{Refusal, Reply};
-use crate::scheduler::Grant;
 
 impl<S: Storage> Executor<S> {
     /// Starts to clear the saved failure or the exhaustion of `identity`; [`Action::FinishReset`]
@@ -52,7 +51,8 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
-        if let Event::NotFound { key } | Event::Saved { key, .. } = event
+        // A saved result may come from this node's own copy, which says nothing about the others.
+        if let Event::NotFound { key } = event
             && let job = self.jobs.get_job_mut(key)
             && let Some(started_at) = job.lookup_started_at.take()
             && !matches!(job.phase, Phase::Attached(_))
@@ -126,6 +126,7 @@ impl<S: Storage> Executor<S> {
 
     fn handle_grant(&mut self, now: Time, key: Key, attempt: u8, out: &mut impl Outbox) {
         let claim_latency = now - self.jobs.get_job(key).phase_started_at;
+        self.scheduler.record_claim_latency(claim_latency);
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !self.inputs.verify_inputs(&mut work.inputs) {
@@ -140,13 +141,13 @@ impl<S: Storage> Executor<S> {
             work.was_deferred = true;
             self.set_phase(key, Phase::Deferred(work));
         } else {
-            let grant = Grant {
-                key,
-                precedence: work.get_ticket().get_precedence(),
-                granted_at: now,
-                runs_alone: attempt > 1,
+            let deadline = match work.is_exempt_from_deadline(now - claim_latency) {
+                true => Time::MAX,
+                false => self.jobs.get_job(key).waiters.get_deadline(),
             };
-            (self.scheduler).add_grant(work.function_index, grant, claim_latency);
+            let (index, ticket) = (work.function_index, work.get_ticket());
+            self.scheduler
+                .add_grant(now, index, key, ticket, deadline, attempt > 1);
             self.set_phase(key, Phase::Granted { work, attempt });
         }
     }

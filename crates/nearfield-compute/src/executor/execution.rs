@@ -48,7 +48,7 @@ impl<S: Storage> Executor<S> {
         self.release_slot(now, &running, &ending, out);
         self.jobs.get_job_mut(key).record_advance(now, None);
         let Running {
-            work,
+            mut work,
             attempt,
             cancellers,
             ..
@@ -83,6 +83,7 @@ impl<S: Storage> Executor<S> {
                 );
             }
             Ending::Crashed(message) => {
+                work.exempted_at = Some(now);
                 self.set_phase(
                     key,
                     Phase::Crashed {

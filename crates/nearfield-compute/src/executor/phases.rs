@@ -52,9 +52,9 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn enqueue_job(&mut self, now: Time, key: Key, mut work: Box<Work>) {
-        let flow = self.jobs.get_job(key).waiters.compute_demand().flow;
+        let demand = self.jobs.get_job(key).waiters.compute_demand();
         let index = work.function_index;
-        work.ticket = Some((self.scheduler).enqueue_job(now, index, key, flow, work.ticket));
+        work.ticket = Some((self.scheduler).enqueue_job(now, index, key, &demand, work.ticket));
         self.set_phase(key, Phase::Queued(work));
     }
 

@@ -63,10 +63,9 @@ impl Share<'_> {
         // A job behind an overdue run is admitted, since an idle node would take it over.
         let queued_count = position.predicted_ahead_count + extra_count;
         let wait = self.predict_wait(precedence, queued_count, 1);
-        let capacity = function.max_slots * function.batch_size * self.get_pool().queue_per_slot;
         let is_full = match demand.policy {
             QueuePolicy::Never => true,
-            QueuePolicy::IfSpace => queued_count >= capacity,
+            QueuePolicy::IfSpace => queued_count >= self.get_queue_capacity(),
             QueuePolicy::IfOnTime => false,
         };
         // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
@@ -80,6 +79,33 @@ impl Share<'_> {
             },
             _ => Admission::Queued,
         }
+    }
+
+    /// Returns how many later jobs could start before a new one that still meets its deadline.
+    pub fn count_tolerable_overtakes(&self, demand: &Demand) -> usize {
+        let position = self.function.queue.find_position(demand.flow);
+        let service_time = self.scheduler.predict_service_time(self.function);
+        let is_on_time = |count: usize| {
+            let wait = self.predict_wait(position.precedence, position.ahead_count + count, 1);
+            wait.is_none_or(|wait| self.now + wait + wait / 16 + service_time <= demand.deadline)
+        };
+        let (mut low, mut high) = (0, self.get_queue_capacity());
+        if is_on_time(high) {
+            return usize::MAX;
+        }
+        while low + 1 < high {
+            let middle = low.midpoint(high);
+            *if is_on_time(middle) {
+                &mut low
+            } else {
+                &mut high
+            } = middle;
+        }
+        low
+    }
+
+    fn get_queue_capacity(&self) -> usize {
+        self.function.max_slots * self.function.batch_size * self.get_pool().queue_per_slot
     }
 
     pub fn admit_without_queueing(
@@ -140,13 +166,11 @@ impl Share<'_> {
             times.sort_unstable();
             free_times.extend(times.into_iter().take(missing_count));
         }
-        free_times.sort_unstable();
-
-        let round_count = batch_index.checked_div(free_times.len())?;
-        let mut wait = free_times[batch_index % free_times.len()].max(Duration::from_nanos(1));
-        if round_count > 0 {
-            wait += function.estimator.get_runtime()?.mean.max(MIN_RUN_COST) * round_count as u32;
-        }
+        let mean = function
+            .estimator
+            .get_runtime()
+            .map(|runtime| runtime.mean.max(MIN_RUN_COST));
+        let mut wait = predict_start(free_times, mean, batch_index)?.max(Duration::from_nanos(1));
         for other in self.iter_other_functions() {
             let backlog = other.get_job_cost() * other.queue.count_jobs_above(rank) as u32;
             // A function that is limited by its own workers leaves the other slots alone.
@@ -156,4 +180,25 @@ impl Share<'_> {
         }
         Some(wait)
     }
+}
+
+/// Returns when run number `index` starts, if slots become free at `free_times` and each run takes
+/// `runtime`.
+fn predict_start(
+    mut free_times: SmallVec<[Duration; 16]>,
+    runtime: Option<Duration>,
+    mut index: usize,
+) -> Option<Duration> {
+    free_times.sort_unstable();
+    let Some(runtime) = runtime else {
+        return free_times.get(index).copied();
+    };
+    // The slots take turns once each is free within one runtime of the first.
+    while index > 0 && *free_times.last()? > free_times[0] + runtime {
+        let time = free_times.remove(0) + runtime;
+        free_times.insert(free_times.partition_point(|other| *other < time), time);
+        index -= 1;
+    }
+    let round_count = index.checked_div(free_times.len())?;
+    Some(free_times[index % free_times.len()] + runtime * round_count as u32)
 }

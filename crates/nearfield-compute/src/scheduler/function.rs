@@ -27,10 +27,12 @@ const _: () = assert!(
 
 /// A job that holds its claim and waits for a worker.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Grant {
+pub(super) struct Grant {
     pub key: Key,
     pub precedence: Precedence,
     pub granted_at: Time,
+    /// The job releases its claim if it has not started by then.
+    pub expires_at: Time,
     /// A second attempt shares its worker with no other job.
     pub runs_alone: bool,
 }

@@ -18,8 +18,7 @@ use nearfield_wire::{Key, Priority, Time};
 use smallvec::SmallVec;
 
 pub(crate) use self::admission::{Admission, Demand, QueuePolicy};
-pub(crate) use self::function::Grant;
-use self::function::{FunctionState, Run};
+use self::function::{FunctionState, Grant, Run};
 use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};
 use self::sharing::{STALL_TIMEOUT, Share};
@@ -197,14 +196,22 @@ impl Scheduler {
         now: Time,
         index: usize,
         key: Key,
-        flow: Flow,
+        demand: &Demand,
         ticket: Option<Ticket>,
     ) -> Ticket {
-        let function = self.get_function_mut(index);
-        let ticket = ticket
-            .filter(|ticket| ticket.flow.rank >= flow.rank)
-            .unwrap_or_else(|| function.queue.issue_ticket(flow));
-        function.queue.insert_job(now, ticket, key);
+        let ticket = ticket.filter(|ticket| ticket.flow.rank >= demand.flow.rank);
+        let ticket = ticket.unwrap_or_else(|| {
+            let max_overtaken_count = match self.count_idle_capacity(now, index) {
+                0 => self
+                    .get_share(now, &self.functions[&index])
+                    .count_tolerable_overtakes(demand),
+                _ => usize::MAX,
+            };
+            (self.get_function_mut(index).queue).issue_ticket(demand.flow, max_overtaken_count)
+        });
+        self.get_function_mut(index)
+            .queue
+            .insert_job(now, ticket, key);
         ticket
     }
 
@@ -261,9 +268,30 @@ impl Scheduler {
         claims.swap_remove(position.expect("the job has a claim"));
     }
 
-    pub fn add_grant(&mut self, index: usize, grant: Grant, claim_latency: Duration) {
-        self.claim_latency = (self.claim_latency * 7 + claim_latency.min(MAX_CLAIM_SAMPLE)) / 8;
+    /// The job must start in time for `deadline`, unless a worker is free at once.
+    pub fn add_grant(
+        &mut self,
+        now: Time,
+        index: usize,
+        key: Key,
+        ticket: &Ticket,
+        deadline: Time,
+        runs_alone: bool,
+    ) {
+        let remaining_time =
+            self.predict_service_time(&self.functions[&index]) - self.get_claim_lead();
+        let grant = Grant {
+            key,
+            precedence: ticket.get_precedence(),
+            granted_at: now,
+            expires_at: (now + MAX_GRANT_WAIT).min(deadline - remaining_time),
+            runs_alone,
+        };
         self.get_function_mut(index).grants.push_back(grant);
+    }
+
+    pub fn record_claim_latency(&mut self, latency: Duration) {
+        self.claim_latency = (self.claim_latency * 7 + latency.min(MAX_CLAIM_SAMPLE)) / 8;
     }
 
     pub fn remove_grant(&mut self, index: usize, key: Key) {
@@ -273,12 +301,8 @@ impl Scheduler {
     }
 
     pub fn find_expired_grant(&self, now: Time) -> Option<Key> {
-        let mut oldest_grants = self
-            .functions
-            .values()
-            .filter_map(|state| state.grants.front());
-        let expired = oldest_grants.find(|grant| grant.granted_at + MAX_GRANT_WAIT <= now)?;
-        Some(expired.key)
+        let mut grants = self.functions.values().flat_map(|state| &state.grants);
+        Some(grants.find(|grant| grant.expires_at <= now)?.key)
     }
 
     /// Takes a slot for granted jobs if one is free. The caller removes the members' grants.
@@ -350,15 +374,14 @@ impl Scheduler {
         let lead = self.get_claim_lead();
         let times = self.functions.values().flat_map(|function| {
             let stall_time = self.pools[function.class as usize].last_changed_at + STALL_TIMEOUT;
-            let (has_queue, oldest_grant) =
-                (function.queue.count_jobs() > 0, function.grants.front());
+            let has_queue = function.queue.count_jobs() > 0;
             [
                 has_queue
                     .then(|| function.find_next_claim_time(now, lead))
                     .flatten(),
                 (has_queue && function.runs.is_empty()).then_some(stall_time),
                 function.get_batch_start_time(lead),
-                oldest_grant.map(|grant| grant.granted_at + MAX_GRANT_WAIT),
+                function.grants.iter().map(|grant| grant.expires_at).min(),
             ]
         });
         times.flatten().filter(|time| *time > now).min()
@@ -380,10 +403,10 @@ impl Scheduler {
         self.claim_latency * 3 / 2 + TIMER_SLACK
     }
 
-    /// Predicts the time from a job's claim to its reply. A store takes about as long as a claim.
+    /// Predicts the time from a job's claim to its reply. The store and the reply's path each take about as long as a claim.
     fn predict_service_time(&self, function: &FunctionState) -> Duration {
         let runtime = function.estimator.get_runtime();
-        runtime.map_or(Duration::ZERO, |runtime| runtime.median) + 2 * self.get_claim_lead()
+        runtime.map_or(Duration::ZERO, |runtime| runtime.median) + 3 * self.get_claim_lead()
     }
 
     fn get_share<'a>(&'a self, now: Time, function: &'a FunctionState) -> Share<'a> {

@@ -10,8 +10,11 @@ use nearfield_wire::{Key, Priority, Time};
 
 use crate::HashMap;
 
-/// A caller whose new job is more than this many rounds away has a backlog.
-const BACKLOG_ROUND_COUNT: u64 = 3;
+/// A caller dominates the queue if it has at least this many jobs there, and 3/4 of them all.
+const MIN_DOMINANT_BACKLOG: u64 = 6;
+
+/// Rounds vary in size, and an underestimate makes admitted jobs late.
+const ROUND_SIZE_MARGIN: f64 = 1.5;
 
 /// The weight of one served job in each rank's share of the service.
 const SERVICE_SHARE_WEIGHT: f64 = 1.0 / 32.0;
@@ -28,15 +31,15 @@ pub(crate) struct Rank {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Precedence {
     pub rank: Rank,
-    /// The caller had no backlog when the job arrived.
-    pub is_sparse: bool,
+    /// The job's caller had nothing queued, and only a dominant caller's jobs were waiting.
+    pub is_expedited: bool,
 }
 
 impl Precedence {
     pub const fn get_lowest(rank: Rank) -> Self {
         Self {
             rank,
-            is_sparse: false,
+            is_expedited: false,
         }
     }
 }
@@ -53,15 +56,19 @@ pub(crate) struct Flow {
 pub(crate) struct Ticket {
     pub flow: Flow,
     round: u64,
-    is_sparse: bool,
+    /// The caller dominated the queue when the job arrived.
+    is_dominant: bool,
+    is_expedited: bool,
     sequence: u64,
+    /// How many later jobs of its rank may be inserted ahead of the job without making it late.
+    max_overtaken_count: usize,
 }
 
 impl Ticket {
     pub fn get_precedence(&self) -> Precedence {
         Precedence {
             rank: self.flow.rank,
-            is_sparse: self.is_sparse,
+            is_expedited: self.is_expedited,
         }
     }
 
@@ -69,7 +76,7 @@ impl Ticket {
         (
             Reverse(self.flow.rank),
             self.round,
-            !self.is_sparse,
+            self.is_dominant,
             self.sequence,
         )
     }
@@ -134,7 +141,8 @@ impl FairQueue {
         // Callers can still add jobs to the rounds between the present one and the new job's.
         let round_count = (ticket.round - state.round - 1) as f64;
         let queued_count = count_before(ticket.round) - count_before(state.round + 1);
-        let future_count = round_count * state.round_size - round_count.max(queued_count as f64);
+        let round_size = 1.0 + (state.round_size - 1.0) * ROUND_SIZE_MARGIN;
+        let future_count = round_count * round_size - round_count.max(queued_count as f64);
         let ahead_count = self.find_index(&ticket);
         let same_rank_count = ahead_count as f64 + future_count.max(0.0);
         let higher_ranks = self.ranks.iter().filter(|(rank, _)| **rank > flow.rank);
@@ -147,8 +155,13 @@ impl FairQueue {
     }
 
     /// Charges the flow for one job, and returns that job's ticket.
-    pub fn issue_ticket(&mut self, flow: Flow) -> Ticket {
-        let (ticket, flow_round) = self.create_ticket(flow);
+    pub fn issue_ticket(&mut self, flow: Flow, max_overtaken_count: usize) -> Ticket {
+        let (mut ticket, flow_round) = self.create_ticket(flow);
+        ticket.max_overtaken_count = max_overtaken_count;
+        for (other, _) in self.entries.range_mut(self.find_index(&ticket)..) {
+            let count = usize::from(other.flow.rank == flow.rank);
+            other.max_overtaken_count = other.max_overtaken_count.saturating_sub(count);
+        }
         self.last_sequence = ticket.sequence;
         self.flow_rounds.insert(flow, flow_round);
         ticket
@@ -162,7 +175,7 @@ impl FairQueue {
     pub fn remove_job(&mut self, ticket: &Ticket) {
         let index = self.find_index(ticket);
         let removed = self.entries.remove(index);
-        assert_eq!(removed.map(|entry| entry.0), Some(*ticket));
+        assert_eq!(removed.map(|entry| entry.0.sequence), Some(ticket.sequence));
         if index == 0 {
             self.record_service(ticket);
         }
@@ -198,7 +211,6 @@ impl FairQueue {
         let state = self.ranks.entry(ticket.flow.rank).or_default();
         state.service_share += SERVICE_SHARE_WEIGHT;
         if ticket.round > state.round {
-            // An underestimate makes admitted jobs late, so the estimate rises at once.
             let size = std::mem::take(&mut state.served_count) as f64;
             state.round_size = size.max((3.0 * state.round_size + size) / 4.0);
             state.round = ticket.round;
@@ -212,12 +224,31 @@ impl FairQueue {
         let flow_round = self.flow_rounds.get(&flow).copied().unwrap_or_default();
         let flow_round = flow_round.max(current_round as f64) + 1.0;
         let round = flow_round.round() as u64;
-        let ticket = Ticket {
+        let backlog = round - current_round - 1;
+        let mut ticket = Ticket {
             flow,
             round,
-            is_sparse: round <= current_round + BACKLOG_ROUND_COUNT,
+            is_expedited: false,
+            is_dominant: backlog >= MIN_DOMINANT_BACKLOG.max(self.entries.len() as u64 * 3 / 4),
             sequence: self.last_sequence + 1,
+            max_overtaken_count: 0,
         };
+        // Only a dominant caller's admitted jobs may be made late.
+        let overtaken = self
+            .entries
+            .range(self.find_index(&ticket)..)
+            .map(|(other, _)| other);
+        let blocker = overtaken
+            .take_while(|other| other.flow.rank == flow.rank)
+            .filter(|other| !other.is_dominant && other.max_overtaken_count == 0)
+            .last();
+        ticket.round = blocker.map_or(round, |blocker| blocker.round);
+        let mut waiting = self.entries.iter().map(|(other, _)| other);
+        ticket.is_expedited = backlog == 0
+            && blocker.is_none()
+            && waiting
+                .find(|other| !other.is_expedited)
+                .is_some_and(|other| other.is_dominant);
         (ticket, flow_round)
     }
 

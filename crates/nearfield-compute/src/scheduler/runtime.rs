@@ -8,8 +8,9 @@ use nearfield_wire::Time;
 /// After a change of runtime, the median follows within half as many runs.
 const SAMPLE_COUNT: usize = 16;
 
-/// The time constant of the load average.
-const LOAD_PERIOD: Duration = Duration::from_secs(2);
+/// The time constant of the load average, in median runtimes and at least.
+const LOAD_PERIOD_IN_RUNTIMES: u32 = 8;
+const MIN_LOAD_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Runtime {
@@ -35,13 +36,21 @@ impl RuntimeEstimator {
 
     /// Returns the average number of slots that the function has recently used.
     pub fn get_load(&self, now: Time) -> f64 {
-        self.load * (-(now - self.load_updated_at).div_duration_f64(LOAD_PERIOD)).exp()
+        self.load * self.compute_decay(now - self.load_updated_at)
     }
 
     pub fn record_run(&mut self, now: Time, duration: Duration) {
-        self.load = self.get_load(now) + 1.0 - (-duration.div_duration_f64(LOAD_PERIOD)).exp();
-        self.load_updated_at = now;
         self.add_sample(duration);
+        self.load = self.get_load(now) + 1.0 - self.compute_decay(duration);
+        self.load_updated_at = now;
+    }
+
+    fn compute_decay(&self, duration: Duration) -> f64 {
+        let median = self
+            .runtime
+            .map_or(Duration::ZERO, |runtime| runtime.median);
+        let period = MIN_LOAD_PERIOD.max(median * LOAD_PERIOD_IN_RUNTIMES);
+        (-duration.div_duration_f64(period)).exp()
     }
 
     pub fn add_sample(&mut self, duration: Duration) {

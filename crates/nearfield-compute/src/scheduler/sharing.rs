@@ -66,16 +66,9 @@ impl<'a> Share<'a> {
         pool_count.min(self.function.get_slot_limit().saturating_sub(own_count))
     }
 
-    /// Returns whether a worker and a slot are free now. The reserve was applied to the claim.
+    /// Returns whether a worker and a slot are free now.
     pub fn may_start_run(&self, rank: Rank) -> bool {
-        let other_count: usize = (self.iter_other_functions().map(|other| other.runs.len())).sum();
-        let own_count = self.function.runs.len();
-        let pool_limit = match (rank.is_child, own_count) {
-            (true, _) => self.get_child_limit(),
-            (false, 0) => self.get_first_slot_limit(),
-            (false, _) => self.get_pool().size,
-        };
-        own_count < self.function.get_slot_limit() && own_count + other_count < pool_limit
+        self.count_available_slots(rank, |function| function.runs.len()) > 0
     }
 
     /// A parent computes nothing while it waits, so each slot admits one child as well.

@@ -97,7 +97,7 @@ fn queued_jobs_leave_table_space_for_saved_results() {
 }
 
 #[test]
-fn only_a_lasting_backlog_of_many_lookups_is_refused() {
+fn only_a_lasting_backlog_of_many_lookups_refuses_new_work_and_never_a_local_result() {
     for (batch_count, batch_size, is_overloaded) in
         [(2, 600, true), (1, 1200, false), (3, 100, false)]
     {
@@ -126,14 +126,12 @@ fn only_a_lasting_backlog_of_many_lookups_is_refused() {
             cluster.advance_time(0);
         }
         let saved = Some(Reply::Result(b"saved".into()));
-        let token = send_request(&mut cluster, 0);
-        assert_eq!(
-            &cluster.get_reply(token),
-            if is_overloaded { &BUSY } else { &saved }
-        );
+        let tokens = [0, 5000].map(|number| send_request(&mut cluster, number));
+        let replies = tokens.map(|token| cluster.get_reply(token));
+        assert_eq!(replies, [saved, BUSY.filter(|_| is_overloaded)]);
         cluster.advance_time(510);
-        let token = send_request(&mut cluster, 0);
-        assert_eq!(cluster.get_reply(token), saved);
+        let token = send_request(&mut cluster, 5001);
+        assert_eq!(cluster.get_reply(token), None);
     }
 }
 
@@ -154,6 +152,24 @@ fn queued_job_takes_a_result_that_another_node_saves() {
     cluster.finish_execution(0, Ok(b""));
     assert_eq!(cluster.count_executions(), 2);
     cluster.assert_idle();
+}
+
+#[test]
+fn call_that_an_edge_router_sheds_gets_saved_or_running_work_and_starts_none() {
+    let mut cluster = Cluster::with_slots(4);
+    cluster.send_interest(0, &create_plain_identity(1));
+    cluster.finish_execution(0, Ok(b"saved"));
+    cluster.send_interest(0, &create_plain_identity(2));
+    cluster.claim_message_count = 0;
+    let call = Call::new().with_flags(InterestFlags::NO_NEW_WORK);
+    let tokens = [1, 2, 3].map(|number| cluster.send_call(0, &create_plain_identity(number), call));
+    assert_eq!(cluster.claim_message_count, 0);
+    cluster.finish_execution(0, Ok(b"merged"));
+    let [saved, merged] = ["saved", "merged"].map(|text| Some(Reply::Result(text.into())));
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [saved, merged, BUSY]
+    );
 }
 
 #[test]
@@ -239,21 +255,15 @@ fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
 }
 
 #[test]
-fn node_whose_workers_are_starting_is_not_ready_and_queues_only_a_final_attempt() {
+fn node_whose_workers_are_starting_queues_only_a_final_attempt() {
     let mut cluster = Cluster::without_handoffs();
-    let is_ready = |cluster: &Cluster| {
-        cluster.hosts[0]
-            .node
-            .find_not_ready_reason(cluster.now)
-            .is_none()
-    };
     cluster.hosts[0].node.set_ready_workers(0, 0, false);
     let token = cluster.send_interest(0, &create_plain_identity(1));
     assert_eq!(cluster.get_reply(token), BUSY);
     let token =
         cluster.send_flagged_interest(0, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
     cluster.advance_time(5000);
-    assert_eq!((is_ready(&cluster), cluster.count_executions()), (false, 0));
+    assert_eq!(cluster.count_executions(), 0);
 
     cluster.hosts[0].node.set_ready_workers(0, 1, false);
     cluster.advance_time(0);
@@ -262,5 +272,4 @@ fn node_whose_workers_are_starting_is_not_ready_and_queues_only_a_final_attempt(
         cluster.get_reply(token),
         Some(Reply::Result(b"answer".into()))
     );
-    assert!(is_ready(&cluster));
 }
