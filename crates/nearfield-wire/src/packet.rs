@@ -35,8 +35,10 @@ pub enum PacketError {
     Truncated,
     #[error("bytes follow the end of the packet")]
     TrailingBytes,
-    #[error("TLV type {0} is critical, and unknown or repeated here")]
+    #[error("TLV type {0} is critical, and unknown, repeated or out of order here")]
     UnexpectedType(u64),
+    #[error("the HopLimit is 0, so the Interest may not be forwarded")]
+    HopLimitReached,
     #[error("the packet lacks its {0}")]
     MissingField(&'static str),
     #[error("an integer has {0} bytes; it must have 1, 2, 4 or 8")]

@@ -188,6 +188,9 @@ pub mod types {
     pub const APPLICATION_PARAMETERS: u64 = 36;
     pub const FRAGMENT: u64 = 80;
     pub const SEQUENCE: u64 = 81;
+    pub const FRAGMENT_INDEX: u64 = 82;
+    pub const FRAGMENT_COUNT: u64 = 83;
+    pub const NETWORK_NACK: u64 = 800;
     pub const PIT_TOKEN: u64 = 98;
     pub const LP_PACKET: u64 = 100;
 

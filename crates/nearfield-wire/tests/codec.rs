@@ -202,3 +202,39 @@ fn invalid_names_are_refused_and_foreign_bytes_are_escaped() {
     }
     assert_eq!(format_name(&[8, 3, b'a', b'\n', b'<']), "/a%0A%3C");
 }
+
+#[test]
+fn element_order_hop_limit_and_link_headers_follow_the_packet_format() {
+    let encode = |tlv_type, value: &[u8]| {
+        let mut element = Vec::new();
+        tlv::write_element(&mut element, tlv_type, value);
+        element
+    };
+    let classify = |headers: &[u8], fields: &[u8]| {
+        let interest = encode(5, &[&encode(7, &encode(8, b"f")), fields].concat());
+        let frame = encode(100, &[headers, &encode(80, &interest)].concat());
+        Packet::parse(&frame).map(|packet| matches!(packet, Packet::Interest(_)))
+    };
+    let (must_be_fresh, nonce) = (encode(18, &[]), encode(10, &[0; 4]));
+    assert_eq!(
+        classify(&[], &[&must_be_fresh[..], &nonce].concat()),
+        Ok(true)
+    );
+    assert_eq!(
+        classify(&[], &[nonce, must_be_fresh].concat()),
+        Err(PacketError::UnexpectedType(18))
+    );
+    assert_eq!(
+        classify(&[], &encode(34, &[0])),
+        Err(PacketError::HopLimitReached)
+    );
+    assert_eq!(
+        classify(&[encode(82, &[0]), encode(83, &[1])].concat(), &[]),
+        Ok(true)
+    );
+    assert_eq!(
+        classify(&encode(83, &[2]), &[]),
+        Err(PacketError::UnexpectedType(83))
+    );
+    assert_eq!(classify(&encode(800, &[]), &[]), Ok(false));
+}

@@ -34,8 +34,15 @@ impl InputParams {
             return Ok(Self::Encoded(encoded));
         }
         check_size("the parameter map", encoded.len(), MAX_PARAMS_BYTES)?;
-        let canonical = nearfield_canonical::canonicalize(&encoded)
-            .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))?;
+        let canonical =
+            nearfield_canonical::canonicalize(&encoded).map_err(|error| match error {
+                nearfield_canonical::Error::TooLarge { .. } => {
+                    Failure::new(ErrorCode::TooLarge, error.to_string())
+                }
+                nearfield_canonical::Error::Invalid { .. } => {
+                    Failure::new(ErrorCode::InvalidParams, error.to_string())
+                }
+            })?;
         let sha256 = compute_sha256(&canonical);
         // The forwarder's limits count length, so spare capacity is returned.
         Ok(Self::Hashed(Box::<[u8]>::from(canonical).into(), sha256))

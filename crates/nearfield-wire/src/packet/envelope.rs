@@ -83,7 +83,11 @@ impl<'a> Envelope<'a> {
                 }
                 (types::LOAD, value) => envelope.load = tlv::read_integer(value)?.try_into().ok(),
                 (types::TRACE, value) => envelope.trace = Trace::parse(value),
-                (types::SEQUENCE, _) => {}
+                (types::SEQUENCE, _)
+                | (types::FRAGMENT_INDEX, [0])
+                | (types::FRAGMENT_COUNT, [1]) => {}
+                // A forwarder returns an Interest that it was never sent, so there is nothing to do.
+                (types::NETWORK_NACK, _) => return Ok((envelope, &[])),
                 (tlv_type, value) if envelope.options.parse_header(tlv_type, value)? => {}
                 (tlv_type @ 800..=959, _) if tlv_type % 4 == 0 => {}
                 (tlv_type, _) => return Err(PacketError::UnexpectedType(tlv_type)),

@@ -10,6 +10,17 @@ use crate::{IdentityRef, Sha256Digest, compute_sha256};
 /// The InterestLifetime that the packet format assumes when the field is absent.
 const DEFAULT_LIFETIME_MS: u64 = 4000;
 
+/// The elements that may follow the name, in the order that the packet format requires.
+const FIELD_ORDER: [u64; 7] = [
+    types::CAN_BE_PREFIX,
+    types::MUST_BE_FRESH,
+    types::FORWARDING_HINT,
+    types::NONCE,
+    types::INTEREST_LIFETIME,
+    types::HOP_LIMIT,
+    types::APPLICATION_PARAMETERS,
+];
+
 /// A received Interest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interest<'a> {
@@ -63,28 +74,29 @@ impl<'a> Interest<'a> {
                 _ => interest.last_component_offset = offset,
             }
         }
+        let mut allowed_types = &FIELD_ORDER[..];
         while !fields.is_empty() {
             let remainder = fields;
-            match tlv::read_element(&mut fields)? {
-                (types::APPLICATION_PARAMETERS, params) if interest.digest_input.is_empty() => {
-                    interest.params = params;
-                    interest.digest_input = remainder;
+            let (tlv_type, value) = tlv::read_element(&mut fields)?;
+            // A repeated or misplaced element counts as an unrecognized one.
+            let Some(index) = allowed_types
+                .iter()
+                .position(|&allowed| allowed == tlv_type)
+            else {
+                if tlv_type == types::APPLICATION_PARAMETERS {
+                    return Err(PacketError::UnexpectedType(tlv_type));
                 }
-                (repeated @ types::APPLICATION_PARAMETERS, _) => {
-                    return Err(PacketError::UnexpectedType(repeated));
+                reject_critical_type(tlv_type)?;
+                continue;
+            };
+            allowed_types = &allowed_types[index + 1..];
+            match tlv_type {
+                types::APPLICATION_PARAMETERS => {
+                    (interest.params, interest.digest_input) = (value, remainder)
                 }
-                (types::INTEREST_LIFETIME, value) => {
-                    interest.lifetime_ms = tlv::read_integer(value)?
-                }
-                (
-                    types::NONCE
-                    | types::CAN_BE_PREFIX
-                    | types::MUST_BE_FRESH
-                    | types::FORWARDING_HINT
-                    | types::HOP_LIMIT,
-                    _,
-                ) => {}
-                (tlv_type, _) => reject_critical_type(tlv_type)?,
+                types::INTEREST_LIFETIME => interest.lifetime_ms = tlv::read_integer(value)?,
+                types::HOP_LIMIT if value == [0] => return Err(PacketError::HopLimitReached),
+                _ => {}
             }
         }
         Ok(interest)
