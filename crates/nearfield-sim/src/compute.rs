@@ -16,6 +16,8 @@ use crate::simulation::Simulation;
 
 /// How long the hash of a large result takes.
 const TASK_DURATION: Duration = Duration::from_millis(50);
+/// How long it takes to kill and reap a worker.
+const MAX_CANCELLATION_SECONDS: f64 = 0.2;
 
 pub struct ComputeProcess {
     pub node: ComputeNode<Disk>,
@@ -58,12 +60,11 @@ impl ComputeProcess {
         let Some(executor) = self.node.get_executor_mut() else {
             return;
         };
-        match self
-            .functions
-            .get_mut(&id)
-            .expect("the execution is running")
-            .advance()
-        {
+        // A cancellation may have ended the execution before its next step.
+        let Some(function) = self.functions.get_mut(&id) else {
+            return;
+        };
+        match function.advance() {
             Step::Progress(delay) => {
                 executor.handle_execution_progress(now, id, None);
                 self.next_steps.push((id, delay));
@@ -116,6 +117,10 @@ impl Simulation {
                         self.get_compute_process_mut(host).functions.get_mut(&id)
                     {
                         function.is_cancelled = true;
+                        let delay = self.timeline.draw_duration(0.0..=MAX_CANCELLATION_SECONDS);
+                        self.get_compute_process_mut(host)
+                            .next_steps
+                            .push((id, delay));
                     }
                 }
                 Action::RunTask(task) => {

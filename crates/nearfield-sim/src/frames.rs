@@ -73,7 +73,7 @@ impl Simulation {
             cost.record_frame(frame);
         }
         for host in [link.sender, link.receiver] {
-            self.hosts[host].traffic.record_frame(frame);
+            self.hosts[host].frame_count += 1;
         }
         let now = self.hosts[link.receiver]
             .clock

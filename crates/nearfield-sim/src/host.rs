@@ -10,7 +10,6 @@ use crate::clock::Clock;
 use crate::compute::ComputeProcess;
 use crate::controller::ControllerProcess;
 use crate::disk::Disk;
-use crate::scale::Traffic;
 use crate::scenario::Topology;
 use crate::timeline::Timeline;
 
@@ -99,7 +98,8 @@ pub struct Host {
     pub disk: Disk,
     /// The host locks in the node's data directory. The last belongs to the current boot.
     pub host_locks: Vec<HostLockId>,
-    pub traffic: Traffic,
+    /// Frames sent plus frames received.
+    pub frame_count: u64,
 }
 
 impl Host {
@@ -116,7 +116,7 @@ impl Host {
             isolation_end: Time::ZERO,
             disk: Disk::default(),
             host_locks: Vec::new(),
-            traffic: Traffic::default(),
+            frame_count: 0,
         };
         if role != Role::Device {
             host.reboot(timeline);

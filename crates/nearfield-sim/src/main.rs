@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use indicatif::ProgressBar;
 use nearfield_sim::request_path::{PathCost, measure_request_paths};
-use nearfield_sim::scale::measure_control_traffic;
+use nearfield_sim::scale::measure_cluster;
 use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
 use rayon::prelude::*;
 
@@ -53,11 +53,13 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
-    /// Measure control traffic per node, with four routers per compute node
+    /// Measure links, messages and memory per node, with 8 edge routers for every 3 compute nodes
     Scale {
         /// Compute node counts
-        #[arg(default_values_t = [30, 150, 1000], value_parser = clap::value_parser!(u16).range(3..))]
+        #[arg(default_values_t = [150, 1500], value_parser = clap::value_parser!(u16).range(3..))]
         sizes: Vec<u16>,
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+        zones: u16,
     },
 }
 
@@ -88,10 +90,10 @@ fn main() -> ExitCode {
             print_path_costs("stored result", report.stored_results);
             true
         }
-        Command::Scale { sizes } => {
+        Command::Scale { sizes, zones } => {
             sizes
                 .into_iter()
-                .for_each(|size| print_scale_report(size.into()));
+                .for_each(|size| print_scale_report(size.into(), zones.into()));
             true
         }
     };
@@ -184,23 +186,42 @@ fn print_path_costs(name: &str, mut costs: Vec<PathCost>) {
     }
 }
 
-fn print_scale_report(compute_count: usize) {
+fn print_scale_report(compute_count: usize, zone_count: usize) {
     let start = Instant::now();
-    let report = measure_control_traffic(compute_count);
+    let report = measure_cluster(compute_count, zone_count);
     println!(
-        "{compute_count} compute nodes, {} routers: {} requests checked in {:.1?}",
-        report.router_count,
+        "{compute_count} compute nodes, {} edge routers, {zone_count} zones: {} results for {} requests, in {:.1?}",
+        report.edge_count,
+        report.result_count,
         report.request_count,
         start.elapsed()
     );
-    println!("  period  role         mean frames/s   mean B/s   busiest frames/s  busiest B/s");
-    for (period, roles) in [("steady", report.steady), ("outage", report.outage)] {
-        for traffic in roles {
-            let (role, mean, busiest) = (traffic.role, traffic.mean, traffic.busiest);
-            println!(
-                "  {period}  {role:<12} {:>13.1} {:>10.0} {:>18.1} {:>12.0}",
-                mean.frame_count, mean.byte_count, busiest.frame_count, busiest.byte_count
-            );
-        }
+    let headings = [
+        "links",
+        "idle frames/s",
+        "outage frames/s",
+        "load frames/s",
+        "memory KiB",
+    ];
+    println!(
+        "{:<12}{}",
+        "mean (max)",
+        headings.map(|heading| format!("{heading:>20}")).concat()
+    );
+    for role in report.roles {
+        let cells = [
+            (role.link_count, 1.0),
+            (role.idle_frame_rate, 1.0),
+            (role.outage_frame_rate, 1.0),
+            (role.load_frame_rate, 1.0),
+            (role.memory_bytes, 1024.0),
+        ]
+        .map(|(values, unit)| {
+            format!(
+                "{:>20}",
+                format!("{:.0} ({:.0})", values.mean / unit, values.max / unit)
+            )
+        });
+        println!("{:<12}{}", role.role.to_string(), cells.concat());
     }
 }

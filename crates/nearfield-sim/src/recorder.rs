@@ -217,7 +217,8 @@ impl Simulation {
             ErrorCode::Forbidden => call.method == Method::Cancel,
             // P3: a lookup finds every outcome that a device saw before it.
             ErrorCode::NotFound => {
-                call.method == Method::Cancel || call.method == Method::Lookup && !call.follows_save
+                call.method == Method::Cancel
+                    || call.method == Method::Lookup && !(call.follows_save && subject.is_saved)
             }
             _ => false,
         };

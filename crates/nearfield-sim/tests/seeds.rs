@@ -1,6 +1,6 @@
 //! Fixed seeds. `cargo run -p nearfield-sim -- replay SEED` prints the events of a failing one.
 
-use nearfield_sim::scale::measure_control_traffic;
+use nearfield_sim::scale::measure_cluster;
 use nearfield_sim::{Coverage, Suite, run_seed, run_suite_seed};
 use nearfield_wire::Role;
 use rayon::prelude::*;
@@ -58,20 +58,18 @@ fn a_seed_replays_every_frame_at_the_same_time() {
 }
 
 #[test]
-fn control_traffic_per_node_does_not_grow_with_the_cluster() {
-    let (small, large) = rayon::join(
-        || measure_control_traffic(30),
-        || measure_control_traffic(75),
-    );
-    // A controller serves every compute node, so its traffic is proportional to their number.
+fn messages_per_node_do_not_grow_with_the_cluster() {
+    let (small, large) = rayon::join(|| measure_cluster(30, 3), || measure_cluster(75, 3));
+    // A controller serves every compute node, and a zone router every node of its zone.
     for (small, large) in small
-        .steady
+        .roles
         .iter()
-        .zip(large.steady)
-        .filter(|(small, _)| small.role != Role::Controller)
+        .zip(large.roles)
+        .filter(|(small, _)| matches!(small.role, Role::Compute | Role::Edge))
     {
         assert!(
-            large.mean.byte_count <= 1.2 * small.mean.byte_count,
+            large.idle_frame_rate.mean <= 1.2 * small.idle_frame_rate.mean
+                && large.load_frame_rate.mean <= 1.2 * small.load_frame_rate.mean,
             "{small:?} grew to {large:?}"
         );
     }
