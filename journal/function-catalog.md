@@ -36,4 +36,10 @@ that was absent at the pin is ignored. That would leave a script unpinned for ev
 installed, so a pin with no file at all may be completed once.
 
 **The check before a start** compares device, inode, length and `ctime`, and hashes only on a change. A file younger than
-1.1 s is never cached, because a second write can share its timestamp.
+20 ms is never cached, because a second write can share its timestamp.
+It was 1.1 s at first, and every worker of a
+fresh package then hashed the model again.
+
+**A wrong guess:** that checks at a worker's start suffice. A worker that reads its model lazily, or for each request,
+answered from the edited file under the old version. Replies of in-place workers are now checked as well, on a blocking
+thread, and a failure replaces the workers. Checking the script too would stop a cluster under `up` at every save.

@@ -159,12 +159,17 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
-        Event::Ended { id, ending } => reactor.with(|driver, now, links| {
-            driver.functions.record_end(now, id, &ending);
-            if let Some(executor) = driver.node.get_executor_mut() {
-                executor.handle_execution_ended(now, id, convert_ending(ending), links);
+        Event::Ended { id, ending } => {
+            match reactor.inspect(|driver| driver.functions.find_reply_check(id)) {
+                None => end_execution(reactor, id, ending),
+                Some(check) => {
+                    let reactor = reactor.clone();
+                    spawn_task(async move {
+                        end_execution(&reactor, id, check.verify_ending(ending).await)
+                    });
+                }
             }
-        }),
+        }
         Event::Workers {
             function_index,
             status,
@@ -175,6 +180,15 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
             (driver.node).set_ready_workers(function_index, usable_count, status.accepts_batches);
         }),
     }
+}
+
+fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: Ending) {
+    reactor.with(|driver, now, links| {
+        driver.functions.record_end(now, id, &ending);
+        if let Some(executor) = driver.node.get_executor_mut() {
+            executor.handle_execution_ended(now, id, convert_ending(ending), links);
+        }
+    });
 }
 
 fn convert_ending(ending: Ending) -> nearfield_compute::Ending {

@@ -16,8 +16,6 @@ use walkdir::WalkDir;
 use crate::manifest::HexDigest;
 use crate::{CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io};
 
-/// A file that changed this recently could change again without getting another timestamp.
-const TIMESTAMP_GRANULARITY: Duration = Duration::from_millis(1100);
 /// Python writes these directories, and their content differs between machines.
 const BYTECODE_DIRECTORY: &str = "__pycache__";
 
@@ -30,6 +28,13 @@ struct Stamp {
 }
 
 impl Stamp {
+    /// Returns the time until which the file could change again without getting another stamp.
+    fn get_ambiguity_end(&self) -> Duration {
+        // The kernel's clock ticks at least every 10 ms, but some file systems keep whole seconds.
+        let is_whole_seconds = self.changed_at.subsec_nanos() == 0;
+        self.changed_at + Duration::from_millis(if is_whole_seconds { 2000 } else { 20 })
+    }
+
     fn from_metadata(metadata: &Metadata) -> Self {
         Self {
             file_id: (metadata.dev(), metadata.ino()),
@@ -87,7 +92,7 @@ impl FileScanner {
             return Ok(entry.clone());
         }
         let entry = hash_file(path, &metadata).map_err(describe_io(path))?;
-        if stamp.changed_at + TIMESTAMP_GRANULARITY < scanned_at {
+        if stamp.get_ambiguity_end() < scanned_at {
             entries.insert(path.into(), (stamp, entry.clone()));
         }
         Ok(entry)

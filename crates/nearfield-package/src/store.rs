@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use crate::{ChunkLocation, Manifest, PackageError, describe_io};
+use crate::{CHUNK_BYTES, ChunkLocation, Manifest, PackageError, describe_io};
 
 const MANIFEST_FILE_NAME: &str = "manifest.json";
 
@@ -172,7 +172,16 @@ impl Package {
                 );
                 return Err(PackageError::Invalid(problem));
             }
-            let write = || open_for_writing(path)?.write_all_at(content, *offset);
+            let write = || {
+                let file = open_for_writing(path)?;
+                file.write_all_at(content, *offset)?;
+                // Flushing a whole model at once would stall the syncs of results on the same disk.
+                if *length == CHUNK_BYTES {
+                    file.sync_data()
+                } else {
+                    Ok(())
+                }
+            };
             write().map_err(describe_io(path))?;
         }
         self.lock_missing_chunks().remove(digest);

@@ -121,8 +121,8 @@ fn an_edit_that_keeps_the_length_and_the_modification_time_is_detected() {
         scan_directory(directory.path()),
         directory.path().join("a"),
     );
-    // The scanner caches only a file that is over a second old.
-    std::thread::sleep(Duration::from_millis(1200));
+    // The scanner caches only a file that is older than its timestamp's granularity.
+    std::thread::sleep(Duration::from_millis(50));
     scanner.verify_files(directory.path(), &manifest).unwrap();
     let modified_at = path.metadata().unwrap().modified().unwrap();
     fs::write(&path, "b").unwrap();

@@ -5,13 +5,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_config::FunctionConfig;
+use nearfield_config::{FunctionConfig, FunctionKind};
+use nearfield_function::StartCheck;
 use nearfield_monitor::functions::{VersionPhase, VersionStatus};
 use nearfield_package::{Assignment, Manifest, Origin};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::reply_check::{ReplyCheck, select_data_files};
 use super::requirements::install_requirements;
 use super::{FunctionHost, run_blocking};
 
@@ -28,13 +30,21 @@ impl FunctionHost {
         stopped: oneshot::Receiver<()>,
     ) {
         let serve = async {
-            while let Err(error) = self.install_version(id, &assignment).await {
-                let FunctionConfig { name, version, .. } = &assignment.config;
-                tracing::error!(function = %name, version, "cannot install the function: {error:#}");
-                self.update_status(id, |status| status.error = Some(format!("{error:#}")));
-                sleep(RETRY_INTERVAL).await;
+            loop {
+                match self.install_version(id, &assignment).await {
+                    Ok(Some(reply_check)) => {
+                        reply_check.failed.notified().await;
+                        self.stop_workers(id).await;
+                    }
+                    Ok(None) => std::future::pending().await,
+                    Err(error) => {
+                        let FunctionConfig { name, version, .. } = &assignment.config;
+                        tracing::error!(function = %name, version, "cannot install the function: {error:#}");
+                        self.update_status(id, |status| status.error = Some(format!("{error:#}")));
+                        sleep(RETRY_INTERVAL).await;
+                    }
+                }
             }
-            std::future::pending().await
         };
         tokio::select! {
             _ = stopped => self.drain_version(id).await,
@@ -42,7 +52,11 @@ impl FunctionHost {
         }
     }
 
-    async fn install_version(&self, id: u64, assignment: &Assignment) -> anyhow::Result<()> {
+    async fn install_version(
+        &self,
+        id: u64,
+        assignment: &Assignment,
+    ) -> anyhow::Result<Option<Rc<ReplyCheck>>> {
         let mut config = assignment.config.clone();
         let (directory, manifest) = self.prepare_files(assignment).await?;
         relocate_command(&mut config, directory, &manifest);
@@ -50,13 +64,13 @@ impl FunctionHost {
             self.update_status(id, |status| status.phase = VersionPhase::Installing);
             install_requirements(&mut config).await?;
         }
-        let (scanner, directory) = (self.scanner.clone(), config.directory.clone());
-        let version = format!("version {} of {}", config.version, config.name);
-        let check_files = Arc::new(move || {
-            scanner.verify_files(&directory, &manifest).map_err(|error| {
-                format!("{error}, so it is no longer {version}; restore it, deploy a new version, or restart `nearfield up`")
-            })
-        });
+        let data_files = select_data_files(&manifest);
+        let may_read_edits = config.kind == FunctionKind::Worker
+            && config.directory == assignment.config.directory
+            && !data_files.files.is_empty();
+        let reply_check =
+            may_read_edits.then(|| ReplyCheck::new(self.create_file_check(&config, data_files)));
+        let check_files = self.create_file_check(&config, manifest);
         let index = self.reactor.with(|driver, _, _| {
             let index = driver
                 .node
@@ -68,6 +82,7 @@ impl FunctionHost {
             (driver.node).set_ready_workers(index, workers.count_usable(), workers.accepts_batches);
             let entry = driver.functions.edit_entry(id);
             (entry.function_index, entry.status.phase) = (Some(index), VersionPhase::Running);
+            entry.reply_check.clone_from(&reply_check);
             anyhow::Ok(index)
         })?;
         // While earlier workers serve the version, the new ones take over only once they are ready.
@@ -79,7 +94,17 @@ impl FunctionHost {
             sleep(POLL_INTERVAL).await;
         }
         self.set_offered(id, index, true);
-        Ok(())
+        Ok(reply_check)
+    }
+
+    fn create_file_check(&self, config: &FunctionConfig, manifest: Manifest) -> StartCheck {
+        let (scanner, directory) = (self.scanner.clone(), config.directory.clone());
+        let version = format!("version {} of {}", config.version, config.name);
+        Arc::new(move || {
+            scanner.verify_files(&directory, &manifest).map_err(|error| {
+                format!("{error}, so it is no longer {version}; restore it, deploy a new version, or restart `nearfield up`")
+            })
+        })
     }
 
     /// Returns the directory in which the version runs, and the files that it must hold.
@@ -108,26 +133,32 @@ impl FunctionHost {
 
     async fn drain_version(&self, id: u64) {
         self.update_status(id, |status| status.phase = VersionPhase::Draining);
-        if let Some(index) = self
-            .reactor
-            .inspect(|driver| driver.functions.entries[&id].function_index)
-        {
+        if let Some(index) = self.get_function_index(id) {
             sleep(ROUTING_DELAY).await;
             // Callers that keep naming the version cannot delay its end for longer than this.
             let _ = timeout(DEFAULT_DEADLINE, self.wait_for_jobs(index)).await;
-            self.set_offered(id, index, false);
-            self.wait_for_jobs(index).await;
         }
+        self.stop_workers(id).await;
+        self.reactor
+            .with(|driver, _, _| driver.functions.entries.remove(&id));
+    }
+
+    /// Takes no more requests, and stops the workers once their executions have ended.
+    async fn stop_workers(&self, id: u64) {
+        let Some(index) = self.get_function_index(id) else {
+            return;
+        };
+        self.set_offered(id, index, false);
+        self.wait_for_jobs(index).await;
         self.reactor.with(|driver, _, _| {
-            if let Some(index) = driver
-                .functions
-                .entries
-                .remove(&id)
-                .and_then(|entry| entry.function_index)
-            {
-                driver.runner.remove_function(index);
-            }
+            driver.runner.remove_function(index);
+            driver.functions.edit_entry(id).function_index = None;
         });
+    }
+
+    fn get_function_index(&self, id: u64) -> Option<usize> {
+        self.reactor
+            .inspect(|driver| driver.functions.entries[&id].function_index)
     }
 
     async fn wait_for_jobs(&self, function_index: usize) {

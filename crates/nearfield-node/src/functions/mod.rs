@@ -3,6 +3,7 @@
 mod installation;
 mod packages;
 mod relay;
+mod reply_check;
 mod requirements;
 mod table;
 mod upload;

@@ -13,11 +13,14 @@ use nearfield_store::DiskStorage;
 use nearfield_wire::{Sha256Digest, Time};
 use tokio::sync::Notify;
 
+use super::reply_check::ReplyCheck;
+
 pub(super) struct Entry {
     pub status: VersionStatus,
     /// Set once the runner has the function.
     pub function_index: Option<usize>,
     pub is_offered: bool,
+    pub reply_check: Option<Rc<ReplyCheck>>,
     /// The package that holds the version's files, if it does not run in place.
     pub package: Option<Sha256Digest>,
 }
@@ -47,6 +50,16 @@ impl FunctionTable {
 
     pub fn record_start(&mut self, now: Time, execution_id: u64, function_index: usize) {
         self.executions.insert(execution_id, (function_index, now));
+    }
+
+    /// Returns the check that the ending of a running execution must pass, if it has one.
+    pub fn find_reply_check(&self, execution_id: u64) -> Option<Rc<ReplyCheck>> {
+        let index = self.executions.get(&execution_id)?.0;
+        let mut entries = self.entries.values();
+        entries
+            .find(|entry| entry.function_index == Some(index))?
+            .reply_check
+            .clone()
     }
 
     pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &Ending) {
@@ -163,6 +176,7 @@ impl FunctionTable {
             status,
             function_index: None,
             is_offered: false,
+            reply_check: None,
             package,
         };
         self.entries.insert(self.next_id, entry);

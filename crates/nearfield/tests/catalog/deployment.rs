@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_local::harness::{LocalCluster, compute_params_sha256, send_post, wait_until};
 use nearfield_wire::Role;
 use rand::RngCore;
 
@@ -62,6 +62,16 @@ fn deploying_activating_and_rolling_back_fail_no_request() -> Result<()> {
                     .contains("is ready")
             );
             assert_answers(&cluster, 0..6, "1", "old");
+            let path = format!("/v1/call{FUNCTION}?version=2");
+            let reply = send_post(&cluster.get_node("edge-0")?.http_address, &path, b"{}")?;
+            assert_eq!(reply.get_text(), "new");
+
+            cluster.run_command(&["function", "activate", FUNCTION, "2", "--share", "25%"])?;
+            for index in 0..30 {
+                let digest = compute_params_sha256(&format!("{{\"n\": {index}}}"))?;
+                let expected = if digest.as_str() < "4" { "2" } else { "1" };
+                assert_eq!(call_model(&cluster, index)?.0, expected);
+            }
             cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
             assert_answers(&cluster, 0..6, "2", "new");
 
@@ -217,5 +227,40 @@ fn labels_choose_the_nodes_and_others_keep_the_package() -> Result<()> {
         cluster.get_metric(NODES[1], "nearfield_executions_started_total")?,
         9.0
     );
+    Ok(())
+}
+
+#[test]
+fn a_deployment_outlasts_a_restart_of_the_controllers_and_of_a_node() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "old")?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let release_path = project.get_path("released");
+    let wait = format!(
+        "until [ -e {} ]; do sleep 0.05; done",
+        release_path.display()
+    );
+    project.write_file("worker.sh", format!("{wait}\n{script}"))?;
+    std::thread::scope(|scope| {
+        let deployment = scope.spawn(|| project.deploy_model(&cluster, "2", "new"));
+        let faults = (|| {
+            wait_until("version 2 is staged", TIMEOUT, || {
+                Ok(list_versions(&cluster)?.len() == 2)
+            })?;
+            for node in ["controller-0", "controller-1", "controller-2"] {
+                cluster.apply_fault(Restart, node)?;
+            }
+            cluster.apply_fault(RestartEmpty, NODES[2])?;
+            cluster.run_command(&["status", "--wait", "60s"])?;
+            (0..6)
+                .map(|index| Ok(call_model(&cluster, index)?.1))
+                .collect::<Result<Vec<_>>>()
+        })();
+        project.write_file("released", "")?;
+        assert_eq!(faults?, ["old"; 6]);
+        deployment.join().unwrap()
+    })?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 0..6, "2", "new");
     Ok(())
 }

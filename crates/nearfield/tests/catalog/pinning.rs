@@ -1,5 +1,6 @@
 //! Versions that nodes have installed: one version is one declaration and one code.
 
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -83,6 +84,10 @@ fn a_program_does_not_run_from_an_edited_file() -> Result<()> {
 fn a_worker_does_not_restart_from_an_edited_script() -> Result<()> {
     let keys = "version = '1'\nkind = 'worker'\ncommand = ['sh', 'worker.sh']\nmax_requests_per_worker = 1";
     let project = Project::new(keys)?;
+    // An executable is checked only when a worker starts.
+    let make_executable =
+        |name| std::fs::set_permissions(project.get_path(name), PermissionsExt::from_mode(0o755));
+    make_executable("worker.sh")?;
     let cluster = project.start_cluster()?;
     wait_until("every worker is ready", TIMEOUT, || {
         Ok(list_versions(&cluster)?[0]["ready_workers"] == 3)
@@ -93,6 +98,7 @@ fn a_worker_does_not_restart_from_an_edited_script() -> Result<()> {
         "edited.sh",
         script.replace("read -r answer < model.txt", "answer=new"),
     )?;
+    make_executable("edited.sh")?;
     std::fs::rename(project.get_path("edited.sh"), project.get_path("worker.sh"))?;
     let mut index = 0;
     wait_until("a replacement is refused", TIMEOUT, || {
@@ -182,5 +188,27 @@ fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
         cluster.run_command(&["status", "--wait", "1s"]),
         "No module named cv2",
     );
+    Ok(())
+}
+
+#[test]
+fn a_running_worker_does_not_answer_from_an_edited_model() -> Result<()> {
+    let keys = "version = '1'\nkind = 'worker'\ncommand = ['sh', 'worker.sh', 'model.txt']";
+    let project = Project::new(keys)?;
+    let cluster = project.start_cluster()?;
+    assert_answers(&cluster, 0..6, "1", "old");
+    project.write_file("model.txt", "new\n")?;
+    for index in 6..12 {
+        let error = call_model(&cluster, index).unwrap_err().to_string();
+        assert!(error.contains("unavailable"), "{error}");
+    }
+    wait_for_status_text(&cluster, "model.txt has changed")?;
+
+    project.write_file("model.txt", "old\n")?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    wait_until("the request runs again", TIMEOUT, || {
+        Ok(call_model(&cluster, 6).is_ok())
+    })?;
+    assert_answers(&cluster, 6..7, "1", "old");
     Ok(())
 }
