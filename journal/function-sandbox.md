@@ -27,3 +27,11 @@ Three ways around the mounts had to be closed:
 The sandbox does not make a hostile function safe to run as root or as a person's own account: it can still signal the node,
 and write whatever else that account owns, including the ancestors of the data directory. The systemd units run as a user
 who owns nothing else.
+
+## Cost and checks
+
+Starting `/bin/true` under a reaper took a median of 7.3 ms in 0.3.0, 7.7 ms without the sandbox, 10.0 ms with the namespace and
+11.2 ms with Landlock (150 alternating runs, load average 54). A worker pays that once, and a program for each execution.
+
+Besides the tests, a secure local cluster was run as an unprivileged user, and with user namespaces refused, where it chose
+Landlock. Neither could read a key or a store. It has not been run under systemd, in Docker or with a GPU.
