@@ -233,14 +233,15 @@ impl FairQueue {
             sequence: self.last_sequence + 1,
             max_overtaken_count: 0,
         };
-        // Only a dominant caller's admitted jobs may be made late.
+        // An admitted job is made late only if its caller dominates and this one has little queued.
+        let is_light = backlog <= self.entries.len() as u64 / 8;
         let overtaken = self
             .entries
             .range(self.find_index(&ticket)..)
             .map(|(other, _)| other);
         let blocker = overtaken
             .take_while(|other| other.flow.rank == flow.rank)
-            .filter(|other| !other.is_dominant && other.max_overtaken_count == 0)
+            .filter(|other| !(other.is_dominant && is_light) && other.max_overtaken_count == 0)
             .last();
         ticket.round = blocker.map_or(round, |blocker| blocker.round);
         let mut waiting = self.entries.iter().map(|(other, _)| other);
