@@ -48,7 +48,7 @@ before they report, so the sealed state is on their disks: a sealed copyset's pa
 disks. The members that a fork gave the same shards are treated alike. Among forks the one that most nodes hold wins.
 
 Recovery is not automatic. It would be safe with every node present, but old controller disks mean that something else went wrong, and an
-operator should know.
+operator should know. `nearfield up` is the exception, since its controllers run only while it does.
 
 ## A second fault
 

@@ -25,6 +25,7 @@ use crate::{Inventory, UpArguments};
 
 /// Bounds the time for which a node that restarts escapes an isolation.
 const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 const REQUEST_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: u64 = 4096;
 
@@ -112,6 +113,20 @@ async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Resu
         client.bootstrap_cluster().await?;
         File::create(marker_path)?;
     }
+    // Every node is starting, so a lost or outdated map needs no decision from an operator.
+    let recover_map = async {
+        loop {
+            sleep(RECOVERY_INTERVAL).await;
+            _ = client.recover_cluster(&[]).await;
+        }
+    };
+    tokio::select! {
+        outcome = wait_until_serving(config, &client) => outcome,
+        outcome = recover_map => outcome,
+    }
+}
+
+async fn wait_until_serving(config: &ClusterConfig, client: &ControllerClient) -> Result<()> {
     (client.apply_functions_file(READY_TIMEOUT).await?)
         .into_iter()
         .for_each(print_warning);

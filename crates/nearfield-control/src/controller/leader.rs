@@ -165,9 +165,9 @@ impl Leader {
             // The silence of nodes that this leader does not answer must not count against them.
             if is_map_verified {
                 self.observations.record_quorum(now);
+                self.registrations
+                    .send_refusals(Time::from_nanos(id), map, out);
             }
-            self.registrations
-                .send_refusals(Time::from_nanos(id), map, out);
             self.end_confirmation(is_map_verified, map, out);
         }
     }

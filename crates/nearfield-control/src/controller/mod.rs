@@ -5,6 +5,7 @@
 //! in flight at a time, so changes batch by themselves under load.
 
 mod balancer;
+mod command;
 mod drain;
 mod endpoint;
 mod functions;
@@ -22,12 +23,11 @@ mod verification;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fmt;
 use std::sync::Arc;
 
 use nearfield_wire::Time;
-use serde::{Deserialize, Serialize};
 
+pub use self::command::Command;
 pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
 pub use self::functions::FunctionChange;
 use self::leader::Leader;
@@ -36,52 +36,7 @@ pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
 pub use self::verification::MapProblem;
 use self::verification::Verification;
-use crate::{
-    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, MapDelta, MapPosition,
-};
-
-/// An entry of the replicated log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Command {
-    /// Creates the map, unless there is one.
-    Bootstrap(Arc<ClusterMap>),
-    /// Advances the map, unless another proposal has taken this version.
-    Update(Arc<MapDelta>),
-    /// Installs a map that was rebuilt from the compute nodes, if the current one is `replaced`.
-    Recover {
-        replaced: Option<MapPosition>,
-        map: Arc<ClusterMap>,
-    },
-}
-
-impl fmt::Display for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Bootstrap(map) => {
-                write!(formatter, "bootstrap of cluster {}", map.get_cluster_id())
-            }
-            Self::Update(delta) => write!(formatter, "map version {}", delta.version),
-            Self::Recover { map, .. } => write!(formatter, "recovered map {}", map.get_position()),
-        }
-    }
-}
-
-impl Command {
-    /// Applies a committed entry to the replicated state, and returns whether that changed.
-    pub fn apply_to(&self, state: &mut Option<Arc<ClusterMap>>) -> bool {
-        match (self, state) {
-            (Self::Bootstrap(map), state @ None) => state.replace(Arc::clone(map)).is_none(),
-            (Self::Update(delta), Some(map)) => Arc::make_mut(map).apply_delta(delta).is_ok(),
-            (Self::Recover { replaced, map }, state)
-                if *replaced == state.as_ref().map(|map| map.get_position()) =>
-            {
-                *state = Some(Arc::clone(map));
-                true
-            }
-            _ => false,
-        }
-    }
-}
+use crate::{BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControllerAction {

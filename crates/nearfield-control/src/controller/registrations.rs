@@ -148,7 +148,7 @@ fn check_registration(registration: &Registration, map: &ClusterMap) -> Registra
     };
     let problem = if label.cluster_id != map.get_cluster_id() {
         format!(
-            "belongs to cluster {}, but the controllers run cluster {} (if that one replaced it by mistake, restart the controllers with empty disks and run `nearfield bootstrap --recover`)",
+            "belongs to cluster {}, but the controllers run cluster {}",
             label.cluster_id,
             map.get_cluster_id()
         )

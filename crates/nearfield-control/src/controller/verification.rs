@@ -13,8 +13,8 @@ use crate::{ClusterMap, MapPosition, NodeState};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MapProblem {
     #[error(
-        "the controllers have no cluster map, but {node} has version {} of cluster {}; run `nearfield bootstrap --recover`",
-        position.version, position.cluster_id
+        "the controllers have no map of cluster {}, of which {node} has version {}; run `nearfield bootstrap --recover`",
+        position.cluster_id, position.version
     )]
     Lost { node: String, position: MapPosition },
     #[error(
@@ -48,25 +48,35 @@ impl Verification {
         }
     }
 
-    /// A node of another cluster is no evidence either way: its registration is refused.
+    /// A few nodes of another cluster are no evidence either way: their registrations are refused.
     pub fn find_problem(&self, map: Option<&ClusterMap>) -> Option<MapProblem> {
         if !Rule::CheckMapLineage.is_enforced() {
             return None;
         }
-        let mut positions = self
+        let positions = self
             .positions
             .iter()
             .filter_map(|(node, position)| Some((node, (*position)?)));
-        let Some(map) = map else {
-            let (node, position) = positions.max_by_key(|(_, position)| position.version)?;
-            return Some(MapProblem::Lost {
+        let cluster_id = map.map(ClusterMap::get_cluster_id);
+        let foreign = positions
+            .clone()
+            .filter(|(_, position)| Some(position.cluster_id) != cluster_id);
+        let find_lost_map = || {
+            let (node, position) = foreign
+                .clone()
+                .max_by_key(|(_, position)| position.version)?;
+            Some(MapProblem::Lost {
                 node: node.clone(),
                 position,
-            });
+            })
+        };
+        let Some(map) = map else {
+            return find_lost_map();
         };
         let own = map.get_position();
-        if let Some((node, position)) =
-            positions.find(|(_, position)| map.conflicts_with(*position))
+        if let Some((node, position)) = positions
+            .clone()
+            .find(|(_, position)| map.conflicts_with(*position))
         {
             return Some(MapProblem::Stale {
                 node: node.clone(),
@@ -85,9 +95,16 @@ impl Verification {
                 position.is_none_or(|position| position.cluster_id == own.cluster_id)
             })
             .count();
-        (2 * heard_count <= member_count).then_some(MapProblem::Unconfirmed {
-            heard_count,
-            member_count,
-        })
+        if 2 * heard_count > member_count {
+            None
+        } else if 2 * foreign.clone().count() > member_count {
+            // A `bootstrap` has replaced the lost map while the nodes were down.
+            find_lost_map()
+        } else {
+            Some(MapProblem::Unconfirmed {
+                heard_count,
+                member_count,
+            })
+        }
     }
 }

@@ -193,3 +193,21 @@ fn stored_changes_rebuild_the_map() {
         cluster.run_for(seconds(2));
     }
 }
+
+#[test]
+fn a_cluster_that_was_bootstrapped_by_mistake_is_replaced() {
+    let mut cluster = Cluster::start(6, 3);
+    let descriptors = Vec::from_iter((0..6).map(|index| describe_node(index, index % 3)));
+    let other_map = ClusterMap::new(ClusterId(8), descriptors, DEFAULT_COPYSET_WIDTH).unwrap();
+    (0..6).for_each(|index| cluster.restart_host(index));
+    cluster.restart_controller(Some(Arc::new(other_map)));
+    cluster.run_for(seconds(10));
+    assert!(matches!(
+        cluster.controller.find_map_problem(),
+        Some(MapProblem::Lost { .. })
+    ));
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(cluster.get_map().get_cluster_id(), ClusterId(7));
+    assert_eq!(cluster.count_claiming_hosts(), 6);
+}

@@ -69,3 +69,18 @@ fn results_survive_a_restart_on_a_map_that_is_older_than_the_nodes_disks() -> Re
     assert_eq!(cluster.read_executions()?.len(), params.len());
     Ok(())
 }
+
+#[test]
+fn up_resumes_a_cluster_whose_controllers_have_lost_their_disks() -> Result<()> {
+    let mut cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let params = build_ocr_params(1, 1).to_string();
+    let expected = call_ocr(&cluster, &params)?;
+    let config = cluster.load_config()?;
+    cluster.stop()?;
+    for name in CONTROLLERS {
+        std::fs::remove_dir_all(config.get_node_directory(name))?;
+    }
+    cluster.resume(&[])?;
+    assert_eq!(call_ocr(&cluster, &params)?, expected);
+    Ok(())
+}
