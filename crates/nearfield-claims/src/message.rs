@@ -20,8 +20,6 @@ use crate::{Ballot, Notice};
 pub(crate) enum Message {
     /// The claim protocol of one identity.
     Claim(Key, ClaimMessage),
-    /// The store of a saved outcome, for the replica that was not asked. It has no reply.
-    ThirdCopy(Key, Request),
     /// From a holder to the coordinators that are attached to it.
     Progress {
         key: Key,
@@ -116,6 +114,8 @@ pub(crate) struct GapHistory {
 pub(crate) enum ClaimMessage {
     Request(Request),
     Reply(Reply),
+    /// The store of a saved outcome, for the replica that was not asked. It has no reply.
+    ThirdCopy(Request),
     /// From a claim's owner: it has not run and will never store under this ballot.
     Withdraw(Ballot),
     /// The owner no longer holds the claim, but may have stored under its ballot.
@@ -323,7 +323,7 @@ impl Message {
     pub fn is_lazy(&self) -> bool {
         matches!(
             self,
-            Self::ThirdCopy(..) | Self::Claim(_, ClaimMessage::Commit(_))
+            Self::Claim(_, ClaimMessage::ThirdCopy(_) | ClaimMessage::Commit(_))
         )
     }
 

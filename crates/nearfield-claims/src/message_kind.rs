@@ -30,7 +30,7 @@ pub enum MessageKind {
 pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
     match decode_message::<(u32, Message)>(payload).map(|(_, message)| message) {
         Ok(Message::Claim(key, message)) => (classify_claim_message(&message), Some(key)),
-        Ok(Message::ThirdCopy(key, ..)) => (MessageKind::ThirdCopy, Some(key)),
+
         Ok(Message::Step(_, StepMessage::Reassert(..))) => (MessageKind::Reassert, None),
         Ok(Message::Step(..)) => (MessageKind::Step, None),
         Ok(Message::CatchUp(..)) => (MessageKind::CatchUp, None),
@@ -40,6 +40,7 @@ pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
 
 fn classify_claim_message(message: &ClaimMessage) -> MessageKind {
     match message {
+        ClaimMessage::ThirdCopy(_) => MessageKind::ThirdCopy,
         ClaimMessage::Request(Request::Claim { .. }) => MessageKind::Claim,
         ClaimMessage::Request(Request::Prepare { .. }) => MessageKind::Prepare,
         ClaimMessage::Request(Request::Store { .. }) => MessageKind::Store,

@@ -21,12 +21,6 @@ impl<S: Storage> Engine<S> {
         let shared = &mut self.shared;
         match message {
             Message::Claim(key, message) => self.dispatch_claim_message(sender, key, message)?,
-            Message::ThirdCopy(key, request) => {
-                _ = self
-                    .acceptor
-                    .replica
-                    .handle_request(&mut shared.topology, key, &request)?
-            }
             Message::Progress { key, fraction } => {
                 self.coordinator
                     .handle_progress(shared, sender.node, key, fraction)
@@ -45,7 +39,10 @@ impl<S: Storage> Engine<S> {
                 self.uploads
                     .handle_upload_message(shared, sender.node, key, message)
             }
-            Message::Notice(key, notice) => self.dispatch_notice(key, notice),
+            Message::Notice(key, notice) => {
+                self.coordinator.discard_latency_sample(sender.node);
+                self.dispatch_notice(key, notice);
+            }
         }
         Ok(())
     }
@@ -57,6 +54,14 @@ impl<S: Storage> Engine<S> {
         request: Request,
     ) -> StorageResult {
         self.coordinator.clock.observe_ballot(request.get_ballot());
+        if matches!(request, Request::Claim { .. })
+            && sender != self.shared.topology.local.node
+            && self
+                .coordinator
+                .attach_claimant(&mut self.shared, sender, key)
+        {
+            return Ok(());
+        }
         if let Some(outcome) =
             self.acceptor
                 .handle_request(&mut self.shared, sender, key, request)?
@@ -86,6 +91,9 @@ impl<S: Storage> Engine<S> {
         match message {
             ClaimMessage::Request(request) => self.dispatch_request(sender.node, key, request)?,
             ClaimMessage::Reply(reply) => coordinator.handle_reply(shared, sender, key, reply),
+            ClaimMessage::ThirdCopy(request) => {
+                _ = replica.handle_request(&mut shared.topology, key, &request)?
+            }
             ClaimMessage::Withdraw(ballot) => {
                 replica.update_record(key, |record| record.withdraw_claim(ballot))?
             }
@@ -97,11 +105,23 @@ impl<S: Storage> Engine<S> {
                 coordinator.handle_query(shared, sender.node, key, ballot)
             }
             ClaimMessage::HolderStatus(ballot, status) => {
+                coordinator.discard_latency_sample(sender.node);
                 if status == HolderStatus::Left && replica.get_record(key).is_some() {
                     replica.update_record(key, |record| record.release_claim(ballot))?;
                 }
-                coordinator.drive_operation(shared, key, |operation, context| {
-                    operation.handle_holder_status(context, ballot, status)
+                // The holder's commit or third copy has preceded this message.
+                let was_attached = status == HolderStatus::Left
+                    && coordinator
+                        .get_operation(key)
+                        .is_some_and(|operation| operation.is_attached_to(ballot));
+                let result = if was_attached {
+                    self.acceptor.read_final_result(shared, key)?
+                } else {
+                    None
+                };
+                coordinator.drive_operation(shared, key, |operation, context| match result {
+                    Some(outcome) => operation.handle_saved_outcome(context, outcome),
+                    None => operation.handle_holder_status(context, ballot, status),
                 });
             }
         }

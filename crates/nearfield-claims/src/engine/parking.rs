@@ -56,9 +56,9 @@ fn get_outcome_key(message: &Message) -> Option<Key> {
             ClaimMessage::Request(_)
             | ClaimMessage::Withdraw(_)
             | ClaimMessage::Release(_)
-            | ClaimMessage::Commit(_),
-        )
-        | Message::ThirdCopy(key, _) => Some(*key),
+            | ClaimMessage::Commit(_)
+            | ClaimMessage::ThirdCopy(_),
+        ) => Some(*key),
         _ => None,
     }
 }
@@ -131,8 +131,8 @@ impl<S: Storage> Engine<S> {
     fn offer_operation(&mut self, key: Key, parked: ParkedOperation) -> StorageResult {
         let is_ready = !self.shared.topology.is_replica(key.get_shard())
             || self.acceptor.replica.database.prefetch_outcome(key);
-        let local_result = if is_ready {
-            self.acceptor.read_final_result(&self.shared, key)?
+        let local_answer = if is_ready {
+            self.acceptor.find_local_answer(&self.shared, key)?
         } else if self.shared.now < parked.deadline {
             self.shared.wakeup.schedule(parked.deadline);
             self.parking.operations.insert(key, parked);
@@ -145,7 +145,7 @@ impl<S: Storage> Engine<S> {
             key,
             parked.identity,
             parked.goal,
-            local_result,
+            local_answer,
         );
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nearfield_control::{ClusterMap, ConfigurationNumber};
+use nearfield_control::{ClusterMap, ConfigurationNumber, NodeId};
 
 use super::maps::{IDENTITY, KEY, get_incarnation};
 use crate::MemoryStorage;
@@ -51,6 +51,8 @@ pub struct Process {
     has_survivor: bool,
     /// The state as of the latest vote that waited for a sync, if the scenario loses later writes.
     synced_state: Option<(Option<ClaimRecord>, Option<Arc<OutcomeRecord>>)>,
+    /// The replica that the next input may omit.
+    pub spare_node: Option<NodeId>,
     clock: BallotClock,
     operation: Option<Operation>,
     replica: Replica<MemoryStorage>,
@@ -82,6 +84,7 @@ impl Process {
             outcome: None,
             has_survivor,
             synced_state: has_power_loss.then_some((None, None)),
+            spare_node: None,
             clock: BallotClock::new(incarnation),
             operation: None,
             replica: Replica::load(Database::open(MemoryStorage::new(), map, incarnation).unwrap())
@@ -91,6 +94,10 @@ impl Process {
 
     pub fn get_record(&self) -> Option<&ClaimRecord> {
         self.replica.get_record(KEY)
+    }
+
+    pub fn get_omitted_node(&self) -> Option<NodeId> {
+        self.operation.as_ref()?.get_omitted_node()
     }
 
     pub fn is_active(&self) -> bool {
@@ -164,6 +171,13 @@ impl Process {
                     self.synced_state = Some((self.get_record().cloned(), self.outcome.clone()));
                 }
                 create_reply(ClaimMessage::Reply(reply))
+            }
+            ClaimMessage::ThirdCopy(request) => {
+                self.replica
+                    .handle_request(&mut self.topology, KEY, &request)
+                    .unwrap();
+                self.reload_outcome();
+                Vec::new()
             }
             ClaimMessage::Withdraw(ballot) => {
                 self.update_record(|record| record.withdraw_claim(ballot))
@@ -262,6 +276,7 @@ impl Process {
                     topology: &mut self.topology,
                     clock: &mut self.clock,
                     may_claim: true,
+                    spare_node: self.spare_node.take(),
                     is_suspected: &|_| false,
                     may_bypass: &|replica| {
                         is_waiting.set(Some(replica) == survivor);

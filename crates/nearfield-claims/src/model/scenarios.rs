@@ -30,6 +30,8 @@ pub struct Scenario {
     pub finishes_executions: bool,
     /// If false, every commit is lost, which saves most states.
     pub delivers_commits: bool,
+    /// If set, first claims omit replica 2 and their stores replica 1, until a `Hedge` step.
+    pub is_hedging: bool,
     /// If false, the decisions after the prefix are taken only in the liveness check.
     pub explores_decisions: bool,
 }
@@ -43,6 +45,7 @@ impl Scenario {
             budget: Budget::default(),
             finishes_executions: true,
             delivers_commits: false,
+            is_hedging: false,
             explores_decisions: true,
         }
     }

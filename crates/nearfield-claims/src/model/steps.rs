@@ -31,6 +31,7 @@ impl System {
                 (process.status == Status::Running && state.budget.worker_crashes > 0)
                     .then_some(Step::CrashWorker(node)),
             );
+            steps.extend(process.get_omitted_node().map(|_| Step::Hedge(node)));
             steps.extend(
                 (process.is_active() && state.budget.crashes > 0).then_some(Step::Crash(node)),
             );

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use indexmap::IndexSet;
-use nearfield_control::{ClusterMap, Recovery};
+use nearfield_control::{ClusterMap, NodeId, Recovery};
 use smallvec::SmallVec;
 
 use super::maps::*;
@@ -39,6 +39,8 @@ pub enum Step {
     CrashWorker(usize),
     /// A granted claim is given up before its execution starts. Only prefixes use it.
     Cancel(usize),
+    /// A round or a run has lasted long enough to ask the omitted replica.
+    Hedge(usize),
     EndBackoff(usize),
     Timeout(usize),
     Crash(usize),
@@ -96,6 +98,7 @@ enum Input {
     FinishExecution,
     CrashWorker,
     Cancel,
+    Hedge,
     Timeout,
     Crash,
     Map(Id),
@@ -181,6 +184,7 @@ impl System {
                 self.apply_input(state, node, Input::CrashWorker);
             }
             Step::Cancel(node) => self.apply_input(state, node, Input::Cancel),
+            Step::Hedge(node) => self.apply_input(state, node, Input::Hedge),
             Step::EndBackoff(node) => self.apply_input(state, node, Input::Timeout),
             Step::Timeout(node) => {
                 consume(&mut state.budget.timeouts);
@@ -331,6 +335,11 @@ impl System {
     }
 
     fn run_input(&self, process: &mut Process, node: usize, input: Input) -> Vec<Envelope> {
+        process.spare_node = match input {
+            Input::Start if self.scenario.is_hedging => Some(NodeId(2)),
+            Input::FinishExecution => process.get_omitted_node().map(|_| NodeId(1)),
+            _ => None,
+        };
         match input {
             Input::Start => {
                 process.start_operation(self.scenario.goals[node - FIRST_COORDINATOR].0.clone())
@@ -339,6 +348,7 @@ impl System {
             Input::FinishExecution => process.finish_execution(),
             Input::CrashWorker => process.crash_worker(),
             Input::Cancel => process.cancel_claim(),
+            Input::Hedge => process.drive_operation(Operation::send_withheld_request),
             Input::Timeout => process.drive_operation(Operation::handle_timeout),
             Input::Crash => {
                 process.forget_operation();

@@ -47,6 +47,22 @@ fn two_contenders_with_a_crash() {
 }
 
 #[test]
+fn two_hedging_contenders_with_a_crash() {
+    let mut scenario = Scenario::new(&[(CLAIM, 2), (CLAIM, 2)]);
+    (scenario.is_hedging, scenario.delivers_commits) = (true, true);
+    scenario.budget.crashes = 1;
+    scenario.check(&[]);
+}
+
+#[test]
+fn hedged_request_and_loss_of_two_replicas() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[0, 1]);
+    scenario.is_hedging = true;
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.check(&[Rule::DoubtUnfinishedClaims]);
+}
+
+#[test]
 fn withdrawal_overtaken_by_the_next_claim() {
     Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (SECOND_CLAIM, 1)])
         .start_round(FIRST, &[1])

@@ -94,10 +94,7 @@ impl Operation {
                 _,
             ) => self.propose_outcome(context, ballot, highest, dead_attempt),
             (Some(Decision::Saved(outcome)), _) => {
-                let header = outcome.record.header;
-                if header.kind == OutcomeKind::Result && !header.is_committed {
-                    self.send_to_replicas(context, &ClaimMessage::Commit(header.ballot));
-                }
+                self.announce_outcome(context, outcome.record.header);
                 self.handle_saved_outcome(context, outcome)
             }
             (Some(Decision::Committed(outcome)), _) => {

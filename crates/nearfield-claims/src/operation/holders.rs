@@ -6,7 +6,7 @@ use nearfield_control::NodeId;
 
 use super::round::Holders;
 use super::{Action, Conclusion, Context, Goal, Operation, Phase, Timer};
-use crate::message::{ClaimMessage, HolderStatus};
+use crate::message::{ClaimMessage, HolderStatus, Request};
 use crate::rule::Rule;
 use crate::{Ballot, ResetResult};
 
@@ -23,6 +23,17 @@ impl Operation {
             Phase::Voting(round) if round.request.get_ballot() == ballot => HolderStatus::Claiming,
             _ => HolderStatus::Left,
         }
+    }
+
+    /// Attaches the sender of a claim if this node is running the function, and returns the ballot
+    /// with which to say so in place of a vote.
+    pub fn attach_claimant(&mut self, sender: NodeId) -> Option<Ballot> {
+        let ballot = self
+            .held_claim
+            .filter(|_| self.phase == Phase::Running)?
+            .ballot;
+        self.handle_query(sender, ballot);
+        Some(ballot)
     }
 
     pub fn handle_holder_status(
@@ -46,11 +57,24 @@ impl Operation {
                     self.back_off(context);
                 }
             }
+            Phase::Voting(round)
+                if status == HolderStatus::Holding
+                    && matches!(round.request, Request::Claim { .. }) =>
+            {
+                round.record_holder(ballot);
+                self.leave_round(context);
+                self.attach_to_holder(context, ballot);
+            }
             Phase::Attached { holder, .. } if *holder == ballot && status == HolderStatus::Left => {
                 self.start_round(context)
             }
             _ => {}
         }
+    }
+
+    /// Returns whether the operation waits for the holder of the claim under `ballot`.
+    pub fn is_attached_to(&self, ballot: Ballot) -> bool {
+        matches!(self.phase, Phase::Attached { holder, .. } if holder == ballot)
     }
 
     /// Notes progress from `sender`, and returns whether that is the holder that it is attached to.
@@ -64,7 +88,7 @@ impl Operation {
         }
     }
 
-    pub(super) fn query_holders(&mut self, context: &mut Context, holders: Holders) {
+    pub fn query_holders(&mut self, context: &mut Context, holders: Holders) {
         // A replica whose map lags may still name a dead holder.
         if holders
             .iter()

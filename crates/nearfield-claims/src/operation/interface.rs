@@ -69,6 +69,8 @@ pub(crate) struct Context<'a> {
     pub topology: &'a mut Topology,
     pub clock: &'a mut BallotClock,
     pub may_claim: bool,
+    /// The replica that the next claim or store may omit at first.
+    pub spare_node: Option<NodeId>,
     pub is_suspected: &'a dyn Fn(NodeId) -> bool,
     /// Tells whether the observers of a replica have recorded that it may miss outcomes now.
     pub may_bypass: &'a dyn Fn(Incarnation) -> bool,

@@ -3,6 +3,7 @@
 //! An operation knows no clock. It names the timer that it needs, and its driver reports expiry.
 
 mod decisions;
+mod hedging;
 mod holders;
 mod interface;
 mod retransmission;
@@ -52,6 +53,7 @@ pub(crate) struct Operation {
     /// The nodes that are attached to `held_claim`.
     followers: SmallVec<[NodeId; 4]>,
     retry_count: u8,
+    omitted_node: Option<NodeId>,
     /// Whether `held_claim` is a short function's, and may not be its first attempt.
     may_follow_unknown_attempt: bool,
 }
@@ -68,6 +70,7 @@ impl Operation {
             grantors: Members::new(),
             followers: SmallVec::new(),
             retry_count: 0,
+            omitted_node: None,
             may_follow_unknown_attempt: false,
         }
     }
@@ -195,6 +198,9 @@ impl Operation {
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, sender: Incarnation, reply: Reply) {
+        if !matches!(reply.vote, Vote::Accepted | Vote::Committed(_)) {
+            self.send_withheld_request(context);
+        }
         match &reply.vote {
             Vote::Refused {
                 promise: ballot, ..
@@ -233,8 +239,9 @@ impl Operation {
     }
 
     /// Sends the current request to the selected replicas. Those that have voted may vote differently.
-    fn send_request(&self, context: &mut Context, is_selected: impl Fn(NodeId) -> bool) {
+    fn send_request(&mut self, context: &mut Context, is_selected: impl Fn(NodeId) -> bool) {
         if let Phase::Voting(round) = &self.phase {
+            self.omitted_node.take_if(|node| is_selected(*node));
             let nodes = round
                 .members
                 .iter()
@@ -263,11 +270,15 @@ impl Operation {
 
     /// Withdraws the claim of the current round, if it has one.
     fn leave_round(&mut self, context: &mut Context) {
+        let omitted_node = self.omitted_node.take();
         if let Phase::Voting(round) = std::mem::replace(&mut self.phase, Phase::Waiting)
             && let Request::Claim { ballot, .. } = round.request
         {
-            let possible_grantors = round.iter_members().filter(|(_, vote)| {
-                !matches!(vote, Some(Vote::Outcome { .. } | Vote::Committed(_)))
+            let possible_grantors = round.iter_members().filter(|(member, vote)| match vote {
+                Some(Vote::Outcome { .. } | Vote::Committed(_)) => false,
+                // Only a repeated claim can be granted later.
+                Some(Vote::Held(_)) => round.timeout_count > 0,
+                _ => Some(member.node) != omitted_node,
             });
             context.actions.extend(
                 possible_grantors
@@ -315,8 +326,18 @@ impl Operation {
             .get_configuration(self.key.get_shard())
             .members
             .clone();
+        let may_omit = request.is_store()
+            || matches!(
+                request,
+                Request::Claim {
+                    is_tracked: false,
+                    ..
+                }
+            );
+        let omitted_node = context.spare_node.take().filter(|_| may_omit);
         self.phase = Phase::Voting(Round::new(request, members));
-        self.send_request(context, |_| true);
+        self.omitted_node = omitted_node;
+        self.send_request(context, |node| Some(node) != omitted_node);
         context.actions.push(Action::SetTimer(Timer::Probe));
     }
 

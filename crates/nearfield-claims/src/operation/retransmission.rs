@@ -28,7 +28,9 @@ impl Operation {
                 round.timeout_count = (round.timeout_count + 1).min(STALLED_ROUND_TIMEOUTS);
                 let silent_members = round
                     .iter_members()
-                    .filter(|(member, vote)| vote.is_none() && !self.grantors.contains(member));
+                    .filter(|(member, vote)| vote.is_none() && !self.grantors.contains(member))
+                    // After a stall of this process, this timer may fire before the hedge.
+                    .filter(|(member, _)| Some(member.node) != self.omitted_node);
                 context
                     .actions
                     .extend(silent_members.map(|(member, _)| Action::Suspect(member.node)));
@@ -42,11 +44,12 @@ impl Operation {
 
     /// Repeats a running execution's claim to the replicas that have not granted it, so that its
     /// attempt is still counted if the others' disks are destroyed.
-    pub fn repeat_held_claim(&self, context: &mut Context) {
+    pub fn repeat_held_claim(&mut self, context: &mut Context) {
         if let (Phase::Running, Some(HeldClaim { ballot, attempt })) =
             (&self.phase, self.held_claim)
             && self.is_current(context, ballot)
         {
+            self.omitted_node = None;
             let request = ClaimMessage::Request(Request::Claim {
                 ballot,
                 attempt,
@@ -66,7 +69,7 @@ impl Operation {
     }
 
     /// Repeats what `node` may have missed while it had no connection.
-    pub fn handle_reconnection(&self, context: &mut Context, node: NodeId) {
+    pub fn handle_reconnection(&mut self, context: &mut Context, node: NodeId) {
         self.send_request(context, |member| member == node);
         if let Phase::Querying(holders) = &self.phase {
             let holders = holders.iter().filter(|holder| holder.owner.node == node);

@@ -74,6 +74,17 @@ impl Round {
         }
     }
 
+    /// Records that the owner of `ballot` has answered as the holder, which grants nothing.
+    pub fn record_holder(&mut self, ballot: Ballot) {
+        if let Some(index) = self
+            .members
+            .iter()
+            .position(|member| *member == ballot.owner)
+        {
+            self.votes[index].get_or_insert((Vote::Held(ballot), VoterSet::ALL));
+        }
+    }
+
     pub fn iter_members(&self) -> impl Iterator<Item = (Incarnation, Option<&Vote>)> {
         let votes = self
             .votes

@@ -52,11 +52,6 @@ fn start_hedging_cluster(hedge_delay_ms: u64) -> Cluster {
 fn new_request_on_a_replica_takes_ten_messages_or_six_with_hedging() {
     for (hedge_delay_ms, expected_count) in [(0, 10), (20, 6)] {
         let mut cluster = start_hedging_cluster(hedge_delay_ms);
-        let count_messages = |cluster: &mut Cluster| {
-            (0..3)
-                .map(|node| cluster.get_engine(node).get_statistics().messages_sent)
-                .sum::<u64>()
-        };
         let initial_count = count_messages(&mut cluster);
         cluster.expect_outcomes(Call::Claim, 0, 0..1000);
         assert_eq!(
@@ -84,6 +79,22 @@ fn attached_replica_gets_its_third_copy_before_it_reads_the_outcome() {
 }
 
 #[test]
+fn duplicate_on_another_replica_adds_three_or_five_messages() {
+    let mut cluster = start_hedging_cluster(20);
+    cluster.expect_outcomes(Call::Claim, 0, 0..1);
+    let initial_count = count_messages(&mut cluster);
+    for request in 1..=100 {
+        cluster.start_call(Call::Claim, 0, request);
+        cluster.run_for_millis(8);
+        cluster.expect_outcome(Call::Claim, 1, request);
+        assert_eq!(cluster.history.count_executions(request), 1);
+    }
+    // Polls add 12 messages a second.
+    let added_count = count_messages(&mut cluster) - initial_count - 600;
+    assert!((300..450).contains(&added_count), "{added_count}");
+}
+
+#[test]
 fn omitted_replica_learns_of_a_claim_whose_execution_lasts() {
     let mut cluster = start_hedging_cluster(20);
     cluster.expect_outcomes(Call::Claim, 0, 0..1);
@@ -107,6 +118,12 @@ fn replica_that_missed_a_long_claim_learns_of_it_after_reconnecting() {
     assert_eq!(count_claim_records(&mut cluster), 2);
     cluster.set_isolated(2, false);
     cluster.wait_until(3, |cluster| count_claim_records(cluster) == 3);
+}
+
+fn count_messages(cluster: &mut Cluster) -> u64 {
+    (0..3)
+        .map(|node| cluster.get_engine(node).get_statistics().messages_sent)
+        .sum()
 }
 
 fn count_claim_records(cluster: &mut Cluster) -> usize {

@@ -8,6 +8,7 @@ use nearfield_control::{NodeId, Step};
 use nearfield_wire::{Key, Time};
 
 use self::notices::TransientErrors;
+use super::coordinator::LocalAnswer;
 use super::gaps::Reports;
 use super::shared::Shared;
 use crate::database::{Database, StorageResult};
@@ -55,6 +56,32 @@ impl<S: Storage> Acceptor<S> {
         Ok(record.map(|record| LocatedOutcome {
             record: Arc::new(record),
             source: topology.local.node,
+        }))
+    }
+
+    /// Returns this replica's final result for `key`, or else the other node that has its grant.
+    pub fn find_local_answer(
+        &self,
+        shared: &Shared,
+        key: Key,
+    ) -> StorageResult<Option<LocalAnswer>> {
+        let topology = &shared.topology;
+        let result = self
+            .read_final_result(shared, key)?
+            .map(LocalAnswer::Result);
+        Ok(result.or_else(|| {
+            let record = self
+                .replica
+                .get_record(key)
+                .filter(|_| topology.is_replica(key.get_shard()))?;
+            // Only a quorum can tell whether a silent holder has saved its outcome.
+            let is_queried = |holder: NodeId| {
+                holder != topology.local.node && shared.links.is_responsive(holder)
+            };
+            let holder = record
+                .iter_live_grants(&topology.map)
+                .find(|ballot| is_queried(ballot.owner.node));
+            holder.map(LocalAnswer::Holder)
         }))
     }
 

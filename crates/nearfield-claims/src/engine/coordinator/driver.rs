@@ -1,7 +1,7 @@
 //! Drives the operations: their timers and their actions.
 
 use std::ops::Range;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use nearfield_control::NodeId;
@@ -10,13 +10,13 @@ use nearfield_wire::{Key, Shard, Time};
 use rand::Rng;
 
 use super::Coordinator;
-use super::hedging::Hedge;
+
 use crate::engine::shared::Shared;
 use crate::limits::{
     HOLDER_TIMEOUT, MAX_BACKOFF, MAX_CLAIM_OMISSION, MIN_BACKOFF, PROBE_TIMEOUT, QUORUM_TIMEOUT,
     RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
-use crate::message::{ClaimMessage, Message, Request};
+use crate::message::{ClaimMessage, Message};
 use crate::operation::{Action, Conclusion, Context, Operation, Timer};
 use crate::topology::VoterSet;
 use crate::{Event, FailureReason};
@@ -25,10 +25,12 @@ impl Coordinator {
     pub(super) fn expire_operation_timers(&mut self, shared: &mut Shared) {
         let (mut expired, mut overdue_keys) = (Vec::new(), Vec::new());
         for (key, entry) in &mut self.operations {
-            if let Hedge::Withheld { deadline, .. } = entry.hedge
+            if entry.operation.get_omitted_node().is_some()
                 && entry.operation.get_held_claim().is_some()
                 && entry.content.is_none()
-                && shared.wakeup.check_deadline(shared.now, deadline)
+                && shared
+                    .wakeup
+                    .check_deadline(shared.now, entry.hedge_deadline)
             {
                 overdue_keys.push(*key);
             }
@@ -42,7 +44,7 @@ impl Coordinator {
             }
         }
         for key in overdue_keys {
-            self.send_withheld_request(shared, key, shared.now);
+            self.send_withheld_request(shared, key);
         }
         expired.into_iter().for_each(|(key, has_timed_out)| {
             let is_unavailable = has_timed_out || self.is_in_outage(shared, key.get_shard());
@@ -107,6 +109,7 @@ impl Coordinator {
             topology: &mut shared.topology,
             clock: &mut self.clock,
             may_claim: shared.now < self.claim_deadline,
+            spare_node: spare,
             is_suspected: &|node| shared.links.is_suspected(node),
             may_bypass: &|replica| self.permits.may_bypass(shared.now, replica, copyset),
             actions: &mut self.actions,
@@ -114,43 +117,19 @@ impl Coordinator {
         drive(&mut entry.operation, &mut context);
         self.claiming_count += usize::from(entry.operation.is_claiming());
 
-        // The third copy precedes the messages that make attached nodes read the outcome. It also
-        // takes the place of that replica's commit.
-        let mut copy_receiver = None;
-        if matches!(self.actions.last(), Some(Action::Conclude(_)))
-            && let Hedge::Withheld {
-                node,
-                request: Request::Store { mut record, source },
-                ..
-            } = std::mem::take(&mut entry.hedge)
-        {
-            let commit = Action::Send(node, ClaimMessage::Commit(record.header.ballot));
-            Arc::make_mut(&mut record).header.is_committed |= self.actions.contains(&commit);
-            shared.links.send(
-                node,
-                Message::ThirdCopy(key, Request::Store { record, source }),
-            );
-            copy_receiver = Some(node);
+        if spare.is_some() && entry.operation.get_omitted_node() == spare {
+            let is_store = entry.operation.get_held_claim().is_some();
+            entry.hedge_deadline = self.hedges[usize::from(is_store)]
+                .add_round(key, shared.now + self.settings.hedge_delay);
         }
-
-        let mut withheld_request = None;
         for action in self.actions.drain(..) {
             match action {
-                Action::Send(node, ClaimMessage::Request(request)) if Some(node) == spare => {
-                    withheld_request = Some((node, request))
-                }
-                Action::Send(node, ClaimMessage::Commit(_)) if Some(node) == copy_receiver => {}
                 Action::Send(node, message) => {
                     if let ClaimMessage::Request(request) = &message {
                         self.latencies.record_request(shared.now, node, request);
                     }
-                    // The round of a withheld request has been abandoned, or is being repeated.
-                    entry.hedge = Hedge::Off;
                     shared.links.send(node, Message::Claim(key, message));
                 }
-                // After a stall of this process, the probe timer may fire before the hedge.
-                Action::Suspect(suspect) if matches!(entry.hedge, Hedge::Withheld { node, .. } if node == suspect) =>
-                    {}
                 Action::Suspect(node) => shared.links.suspect_node(shared.now, node),
                 Action::ReportGap(replica) => self.permits.report_gap(
                     shared.now,
@@ -167,8 +146,8 @@ impl Coordinator {
                     }
                 }
                 Action::Run { attempt } => {
-                    if let Hedge::Withheld { deadline, .. } = &mut entry.hedge {
-                        *deadline = shared.wakeup.schedule(
+                    if entry.operation.get_omitted_node().is_some() {
+                        entry.hedge_deadline = shared.wakeup.schedule(
                             (shared.now + MAX_CLAIM_OMISSION).round_up(TIMER_GRANULARITY),
                         );
                     }
@@ -182,15 +161,6 @@ impl Coordinator {
                 }
                 Action::Conclude(value) => self.conclusions.push_back((key, value)),
             }
-        }
-        if let Some((node, request)) = withheld_request {
-            let deadline = self.hedges[usize::from(request.is_store())]
-                .add_round(key, shared.now + self.settings.hedge_delay);
-            entry.hedge = Hedge::Withheld {
-                node,
-                request,
-                deadline,
-            };
         }
         shared.wakeup.schedule(entry.deadline);
     }

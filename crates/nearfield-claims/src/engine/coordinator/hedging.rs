@@ -1,8 +1,4 @@
-//! Sends the claim and the store of a short execution to a quorum first.
-//!
-//! The third replica's request is withheld until the round is slow or a vote is not an acceptance.
-//! The claim and the store omit different replicas, so each of the three has still seen one of them
-//! before the reply. To the protocol this is only message delay and loss.
+//! Chooses the replica that a round omits at first, and the time at which it is asked after all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,24 +10,10 @@ use rand::seq::IteratorRandom;
 use super::Coordinator;
 use crate::engine::shared::Shared;
 use crate::limits::TIMER_GRANULARITY;
-use crate::message::{ClaimMessage, Message, Request};
+use crate::operation::Operation;
 
 const DELAY_STEP: Duration = Duration::from_micros(100);
 const MAX_EXTRA_DELAY: Duration = Duration::from_millis(20);
-
-/// How an operation's current round treats the third replica.
-#[derive(Default)]
-pub(super) enum Hedge {
-    /// Every replica is asked.
-    #[default]
-    Off,
-    /// A granted claim stays withheld under a later deadline, and its store must reach `node`.
-    Withheld {
-        node: NodeId,
-        request: Request,
-        deadline: Time,
-    },
-}
 
 /// The hedged rounds of one kind, claims or stores.
 #[derive(Default)]
@@ -109,25 +91,15 @@ impl Coordinator {
             .choose(&mut self.random)
     }
 
-    /// Sends the withheld request of `key`, if there is one whose deadline is at most `limit`.
-    /// Returns whether it did.
-    pub(super) fn send_withheld_request(
-        &mut self,
-        shared: &mut Shared,
-        key: Key,
-        limit: Time,
-    ) -> bool {
-        if let Some(entry) = self.operations.get_mut(&key)
-            && matches!(entry.hedge, Hedge::Withheld { deadline, .. } if deadline <= limit)
-            && let Hedge::Withheld { node, request, .. } = std::mem::take(&mut entry.hedge)
-        {
-            self.latencies.record_request(shared.now, node, &request);
-            shared
-                .links
-                .send(node, Message::Claim(key, ClaimMessage::Request(request)));
-            return true;
+    /// Sends the withheld request of `key` if it is overdue, and returns whether it was.
+    pub(super) fn send_withheld_request(&mut self, shared: &mut Shared, key: Key) -> bool {
+        let is_due = self.operations.get(&key).is_some_and(|entry| {
+            entry.hedge_deadline <= shared.now && entry.operation.get_omitted_node().is_some()
+        });
+        if is_due {
+            self.drive_operation(shared, key, Operation::send_withheld_request);
         }
-        false
+        is_due
     }
 
     /// Runs after every batch. The timer is coarse, because a busy node wakes often anyway and an
@@ -138,7 +110,7 @@ impl Coordinator {
                 .rounds
                 .pop_front_if(|(deadline, _)| *deadline <= shared.now)
             {
-                let was_overdue = self.send_withheld_request(shared, key, shared.now);
+                let was_overdue = self.send_withheld_request(shared, key);
                 self.hedges[index].adjust_delay(was_overdue);
             }
             if let Some((deadline, _)) = self.hedges[index].rounds.front() {

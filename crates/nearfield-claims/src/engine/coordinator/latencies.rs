@@ -75,6 +75,10 @@ impl Latencies {
         }
     }
 
+    pub fn discard_sample(&mut self, node: NodeId) {
+        self.get_estimate(node).sample = None;
+    }
+
     /// Returns the one of three `members` that is much slower than both others, if there is one.
     pub fn find_slow_member(&mut self, now: Time, members: &[Incarnation]) -> Option<Incarnation> {
         let members: [Incarnation; 3] = members.try_into().ok()?;

@@ -14,13 +14,13 @@ use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Identity, Key, Shard, Time};
 use rand::rngs::SmallRng;
 
-use self::hedging::{Hedge, HedgeQueue};
+use self::hedging::HedgeQueue;
 use self::latencies::Latencies;
 use super::gaps::Permits;
 use super::shared::Shared;
 use crate::ballot::BallotClock;
 use crate::limits::{MAX_INLINE_BYTES, OUTAGE_PROBE_TIMEOUT};
-use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reassertion, Reply, Vote};
+use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reassertion, Reply};
 use crate::operation::{Action, Conclusion, Goal, LocatedOutcome, Operation};
 use crate::outcome::{SegmentedBody, Stamp};
 use crate::{Ballot, Event, KeyMap, OutcomeKind, Settings};
@@ -35,8 +35,15 @@ struct Entry {
     /// count a pause of this process.
     quorum_wait: Duration,
     is_attached: bool,
-    hedge: Hedge,
+    /// When to ask the replica that the operation has omitted.
+    hedge_deadline: Time,
     next_transfer_report: Time,
+}
+
+/// What this node's own replica knows, which spares an operation its first round.
+pub(super) enum LocalAnswer {
+    Result(LocatedOutcome),
+    Holder(Ballot),
 }
 
 pub(super) struct Coordinator {
@@ -109,14 +116,14 @@ impl Coordinator {
             .collect()
     }
 
-    /// Starts an operation on `key`, which has none. With `local_result` it needs no round.
+    /// Starts an operation on `key`, which has none.
     pub fn start_operation(
         &mut self,
         shared: &mut Shared,
         key: Key,
         identity: Identity,
         goal: Goal,
-        local_result: Option<LocatedOutcome>,
+        local_answer: Option<LocalAnswer>,
     ) {
         let is_long = match goal {
             Goal::Claim { is_long, .. } => Some(is_long),
@@ -131,13 +138,16 @@ impl Coordinator {
             timer_duration: Duration::ZERO,
             quorum_wait: Duration::ZERO,
             is_attached: false,
-            hedge: Hedge::Off,
+            hedge_deadline: Time::MAX,
             next_transfer_report: shared.now,
         };
         self.operations.insert(key, entry);
-        if let Some(outcome) = local_result {
-            return self.drive_operation(shared, key, |operation, context| {
-                operation.handle_saved_outcome(context, outcome)
+        if let Some(answer) = local_answer {
+            return self.drive_operation(shared, key, |operation, context| match answer {
+                LocalAnswer::Result(outcome) => operation.handle_saved_outcome(context, outcome),
+                LocalAnswer::Holder(ballot) => {
+                    operation.query_holders(context, [ballot].into_iter().collect())
+                }
             });
         }
         let may_hedge =
@@ -167,10 +177,8 @@ impl Coordinator {
             return;
         };
         entry.content.get_or_insert_with(|| content.clone());
-        let spare = match entry.hedge {
-            Hedge::Withheld { node, .. }
-                if content.len() <= MAX_INLINE_BYTES && !has_slow_replica =>
-            {
+        let spare = match entry.operation.get_omitted_node() {
+            Some(node) if content.len() <= MAX_INLINE_BYTES && !has_slow_replica => {
                 self.select_spare_replica(shared, key, Some(node))
             }
             _ => None,
@@ -206,12 +214,14 @@ impl Coordinator {
         reply: Reply,
     ) {
         self.latencies.record_reply(shared.now, sender.node, &reply);
-        if !matches!(reply.vote, Vote::Accepted | Vote::Committed(_)) {
-            self.send_withheld_request(shared, key, Time::MAX);
-        }
         self.drive_operation(shared, key, |operation, context| {
             operation.handle_reply(context, sender, reply)
         });
+    }
+
+    /// Notes that `sender` has answered without a vote, so that its latency is not the wait for one.
+    pub fn discard_latency_sample(&mut self, sender: NodeId) {
+        self.latencies.discard_sample(sender);
     }
 
     pub fn handle_query(&mut self, shared: &mut Shared, sender: NodeId, key: Key, ballot: Ballot) {
@@ -225,6 +235,19 @@ impl Coordinator {
                 Message::Claim(key, ClaimMessage::HolderStatus(ballot, status)),
             );
         }
+    }
+
+    /// Returns whether this node runs the function, and has answered the claim of `sender` as a query.
+    pub fn attach_claimant(&mut self, shared: &mut Shared, sender: NodeId, key: Key) -> bool {
+        let ballot = self
+            .operations
+            .get_mut(&key)
+            .and_then(|entry| entry.operation.attach_claimant(sender));
+        let message =
+            ballot.map(|ballot| ClaimMessage::HolderStatus(ballot, HolderStatus::Holding));
+        message
+            .map(|message| shared.links.send(sender, Message::Claim(key, message)))
+            .is_some()
     }
 
     pub fn handle_gap_recorded(
