@@ -185,6 +185,8 @@ pub(crate) struct Reply {
     pub is_store: bool,
     /// The members with whose votes this one may form a quorum.
     pub voters: VoterSet,
+    /// The latest deletion that the replica has applied.
+    pub deletion_number: u64,
     pub vote: Vote,
 }
 

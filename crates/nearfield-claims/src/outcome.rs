@@ -64,7 +64,7 @@ pub(crate) struct Stamp {
     pub saved_at: Option<u64>,
     /// The expiry under the retention of that time.
     pub expires_at: Option<u64>,
-    /// The executor's map version. Only later deletions apply.
+    /// The executor's map version, or its grantors' latest deletion. Only later deletions apply.
     pub map_version: u64,
 }
 

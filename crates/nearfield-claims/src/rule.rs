@@ -69,6 +69,8 @@ pub enum Rule {
     TombstoneKeepsDoubt,
     /// A holder's prepare is not refused for the grant of an earlier holder whose worker has crashed.
     HolderPassesLowerGrants,
+    /// An outcome counts as later than every deletion that its grantors had applied.
+    RerunOutlivesDeletion,
 }
 
 #[cfg(any(test, feature = "simulation"))]

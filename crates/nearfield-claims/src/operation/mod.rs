@@ -54,6 +54,8 @@ pub(crate) struct Operation {
     followers: SmallVec<[NodeId; 4]>,
     retry_count: u8,
     omitted_node: Option<NodeId>,
+    /// The latest deletion that any replica had applied when it answered a claim.
+    deletion_number: u64,
     /// Whether `held_claim` is a short function's, and may not be its first attempt.
     may_follow_unknown_attempt: bool,
 }
@@ -71,6 +73,7 @@ impl Operation {
             followers: SmallVec::new(),
             retry_count: 0,
             omitted_node: None,
+            deletion_number: 0,
             may_follow_unknown_attempt: false,
         }
     }
@@ -174,6 +177,11 @@ impl Operation {
             && self.may_follow_unknown_attempt
             && Rule::DoubtShortReruns.is_enforced();
         let attempt = if is_last_crash { MAX_ATTEMPTS } else { attempt };
+        // A deletion that has allowed this run must not remove its outcome too, even if this node's map lags.
+        let stamp = Stamp {
+            map_version: stamp.map_version.max(self.deletion_number),
+            ..stamp
+        };
         let header = OutcomeHeader::new(ballot, kind, attempt, stamp);
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));
         self.goal = Goal::Save(Arc::clone(&record));
@@ -200,6 +208,9 @@ impl Operation {
     pub fn handle_reply(&mut self, context: &mut Context, sender: Incarnation, reply: Reply) {
         if !matches!(reply.vote, Vote::Accepted | Vote::Committed(_)) {
             self.send_withheld_request(context);
+        }
+        if self.held_claim.is_none() && Rule::RerunOutlivesDeletion.is_enforced() {
+            self.deletion_number = self.deletion_number.max(reply.deletion_number);
         }
         match &reply.vote {
             Vote::Refused {

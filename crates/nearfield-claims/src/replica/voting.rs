@@ -32,7 +32,13 @@ impl<S: Storage> Replica<S> {
         request: &Request,
     ) -> StorageResult<Option<(Reply, SyncId)>> {
         let (shard, ballot) = (key.get_shard(), request.get_ballot());
+        let deletion_number = topology
+            .map
+            .get_deletions()
+            .last()
+            .map_or(0, |deletion| deletion.number);
         let create_reply = |voters, vote| Reply {
+            deletion_number,
             ballot,
             is_store: request.is_store(),
             voters,

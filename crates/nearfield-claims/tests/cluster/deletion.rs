@@ -81,6 +81,22 @@ fn deleted_results_never_return_from_a_replica_that_was_down() {
 }
 
 #[test]
+fn rerun_on_a_node_that_has_missed_the_deletion_is_kept() {
+    let mut cluster = Cluster::start(4);
+    let executor = cluster.find_non_replica(0);
+    cluster.expect_outcome(Call::Claim, executor, 0);
+    cluster.nodes[executor].is_isolated = true;
+    delete_outcomes(&mut cluster, select_all());
+    cluster.history.forget_request(0);
+    let number = cluster.get_map().get_deletions()[0].number;
+    let outcome = cluster.expect_outcome(Call::Claim, executor, 0);
+    assert!(cluster.get_engine(executor).get_map_version() < number);
+    cluster.set_isolated(executor, false);
+    cluster.run_for_millis(3000);
+    assert_eq!(cluster.expect_outcome(Call::Lookup, executor, 0), outcome);
+}
+
+#[test]
 fn deletion_by_digest_or_age_spares_the_other_results() {
     let mut cluster = Cluster::start(3);
     cluster.expect_outcomes(Call::Claim, 0, 0..10);
