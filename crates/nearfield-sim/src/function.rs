@@ -90,9 +90,9 @@ pub fn draw_request(
 }
 
 /// Draws a request without blobs, which usually ends in a small result within a round of faults.
-pub fn draw_small_request(timeline: &mut Timeline, serial_number: usize) -> (Request, u16) {
-    let is_long = timeline.rng.random_ratio(1, 4);
-    let max_seconds = choose_value(&mut timeline.rng, &[0.04, 0.04, 0.04, 1.0, 25.0]);
+pub fn draw_small_request(timeline: &mut Timeline, serial_number: usize, long_probability: f64) -> (Request, u16) {
+    let is_long = timeline.rng.random_bool(long_probability);
+    let max_seconds = choose_value(&mut timeline.rng, &[0.04, 0.04, 0.04, 1.0, 4.0, 25.0]);
     let runtime = timeline.draw_duration(0.001..=max_seconds);
     let ending = if timeline.rng.random_ratio(1, 12) {
         "error"

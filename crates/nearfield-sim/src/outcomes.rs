@@ -35,7 +35,12 @@ impl Simulation {
             "P4: a device saw the outcome of {key:?} while its function runs"
         );
         self.check_copies(subject);
-        self.fire_trigger(Trigger::FirstReply, Some(key.get_shard()), None);
+        let shard = key.get_shard();
+        self.fire_trigger(Trigger::FirstReply, Some(shard), None);
+        let mut replicas = self.list_replicas(shard).into_iter();
+        if let Some(host) = replicas.find(|&host| !self.hosts[host].disk.has_outcome(&key)) {
+            self.fire_trigger(Trigger::ReplyWithTwoCopies, Some(shard), Some(host));
+        }
     }
 
     /// Requires that a reconfiguration has kept two copies of every delivered outcome.

@@ -24,7 +24,7 @@ const FILTERED_KINDS: &[(MessageKind, f64, &[u64])] = &[
     (MessageKind::Claim, 0.6, &[30, 40]),
     (MessageKind::Store, 0.7, &[35, 65, 65, 100]),
     (MessageKind::ThirdCopy, 0.8, &[100]),
-    (MessageKind::Stored, 0.3, &[50, 100]),
+    (MessageKind::Stored, 0.4, &[50, 100]),
     (MessageKind::Lookup, 0.4, &[35]),
     (MessageKind::Prepare, 0.4, &[35, 35, 65]),
     (MessageKind::Granted, 0.1, &[35, 65]),
@@ -45,7 +45,6 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::Partition,
     FaultKind::OneWayLink,
     FaultKind::ControllerPartition,
-    FaultKind::ReplicaFaults,
     FaultKind::SlowDisk,
     FaultKind::FailedSync,
     FaultKind::OldDisk,
@@ -68,6 +67,9 @@ pub struct Interleavings {
     /// The probability that a round loses the catch-up messages, which would repair most partial
     /// states within a second.
     catch_up_loss_probability: f64,
+    long_probability: f64,
+    /// Coordinators often lose the controllers, and so act on an old map.
+    has_map_lag: bool,
     /// How many more calls the messages of this round may cause.
     reaction_count: usize,
 }
@@ -104,24 +106,30 @@ impl Scenario {
             ];
             scenario.fault_kinds.push(choose_value(rng, &kinds));
         }
-        for kind in [FaultKind::TwoReplicaLoss, FaultKind::ReplicaDrain] {
-            if rng.random_ratio(2, 5) {
+        for kind in [
+            FaultKind::TwoReplicaLoss,
+            FaultKind::ReplicaDrain,
+            FaultKind::ReplicaFaults,
+        ] {
+            if rng.random_ratio(1, 3) {
                 scenario
                     .fault_kinds
                     .extend(vec![kind; scenario.fault_kinds.len().div_ceil(3)]);
             }
         }
         scenario.fault_count = choose_value(rng, &[4, 8, 12]);
-        let filtered_count = FILTERED_KINDS.len() - choose_value(rng, &[0, 0, 2, 4]);
+        // Lost claims cause gap reports, after which a survivor may not continue alone.
+        let loses_claims = !scenario.fault_kinds.contains(&FaultKind::TwoReplicaLoss) || rng.random();
+        let filtered_kinds = FILTERED_KINDS.iter().copied().filter(|(kind, ..)| {
+            (loses_claims || *kind != MessageKind::Claim) && rng.random_ratio(7, 8)
+        });
+        let filtered_kinds = filtered_kinds.collect();
         scenario.interleavings = Some(Interleavings {
             shard: rng.random_range(0..nearfield_control::SHARD_COUNT as Shard),
             max_identities_per_round: choose_value(rng, &[1, 2, 4, 12]),
-            filtered_kinds: FILTERED_KINDS
-                .choose_multiple(rng, filtered_count)
-                .copied()
-                .collect(),
+filtered_kinds,
             catch_up_loss_probability: choose_value(rng, &[0.1, 0.5, 1.0]),
-            reaction_count: 0,
+long_probability: choose_value(rng, &[0.0, 0.3, 1.0]), has_map_lag: rng.random_ratio(1, 4), reaction_count: 0,
         });
         scenario
     }
@@ -142,6 +150,7 @@ impl Simulation {
         interleavings.reaction_count = 3 * interleavings.max_identities_per_round;
         let (shard, max_count) = (interleavings.shard, interleavings.max_identities_per_round);
 
+        let (long_probability, has_map_lag) = (interleavings.long_probability, interleavings.has_map_lag);
         let subject_count = self.workload.subjects.len();
         for subject_index in
             subject_count.saturating_sub(ACTIVE_ROUND_COUNT * max_count / 2)..subject_count
@@ -163,6 +172,10 @@ impl Simulation {
             }
         }
         self.replace_shard_filter();
+        if has_map_lag && self.timeline.rng.random() {
+            let duration = self.timeline.draw_duration(0.5..=4.0);
+            self.apply_fault(FaultKind::ControllerPartition, self.list_non_replicas(shard), duration);
+        }
         if !self
             .consensus
             .get_map()
@@ -176,7 +189,7 @@ impl Simulation {
         }
         if index < self.scenario.fault_count {
             for _ in 0..self.timeline.rng.random_range(1..=max_count) {
-                let subject_index = self.create_copyset_subject(shard);
+                let subject_index = self.create_copyset_subject(shard, long_probability);
                 self.replace_filter(self.workload.subjects[subject_index].key);
                 for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 3]) {
                     self.schedule_single_call(subject_index, 0.02);
@@ -245,7 +258,7 @@ impl Simulation {
         }
     }
 
-    fn create_copyset_subject(&mut self, shard: Shard) -> usize {
+    fn create_copyset_subject(&mut self, shard: Shard, long_probability: f64) -> usize {
         let shards = self
             .consensus
             .get_map()
@@ -254,7 +267,7 @@ impl Simulation {
             .clone();
         loop {
             let (request, function) =
-                draw_small_request(&mut self.timeline, self.workload.subjects.len());
+                draw_small_request(&mut self.timeline, self.workload.subjects.len(), long_probability);
             if shards.contains(&to_wire_identity(&request).compute_key().get_shard()) {
                 return self.add_subject(request, function);
             }

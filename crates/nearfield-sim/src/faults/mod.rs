@@ -99,6 +99,8 @@ pub enum Trigger {
     Sync,
     /// A device receives the first outcome of an identity.
     FirstReply,
+    /// The same, while one replica lacks that outcome.
+    ReplyWithTwoCopies,
 }
 
 /// Repetition gives weight.
@@ -187,13 +189,14 @@ impl Simulation {
         }
     }
 
-    /// Half of the faults wait for a trigger, at most for `TRIGGER_TIMEOUT`.
+    /// Most faults wait for a trigger, at most for `TRIGGER_TIMEOUT`.
     fn arm_fault(&mut self, index: usize, kind: FaultKind, shard: Shard) {
-        if self.timeline.rng.random() {
+        if self.timeline.rng.random_ratio(1, 3) {
             return self.inject_fault(kind, shard, None);
         }
         let triggers: &[Trigger] = match self.scenario.has_contended_uploads {
             true => &[Trigger::UploadStart],
+            false if kind == FaultKind::TwoReplicaLoss && self.timeline.rng.random_ratio(3, 4) => &[Trigger::ReplyWithTwoCopies],
             false => TRIGGERS,
         };
         let trigger = choose_value(&mut self.timeline.rng, triggers);

@@ -41,7 +41,9 @@ impl Simulation {
         let mut replicas = self.list_replicas(shard);
         replicas.shuffle(&mut self.timeline.rng);
         let mut delay = Duration::ZERO;
-        for host in replicas {
+        // The fault model allows one stale disk, so two of the faults are outages.
+        let other_index = self.timeline.rng.random_range(0..4).min(2);
+        for (index, host) in replicas.into_iter().enumerate() {
             let other_kinds = [
                 FaultKind::OldDisk,
                 FaultKind::OldDisk,
@@ -49,7 +51,11 @@ impl Simulation {
                 FaultKind::PowerLoss,
                 FaultKind::Crash,
             ];
-            let kinds = choose_value(&mut self.timeline.rng, &[OUTAGE_KINDS, &other_kinds]);
+            let kinds = if index == other_index {
+                &other_kinds
+            } else {
+                OUTAGE_KINDS
+            };
             let kind = choose_value(&mut self.timeline.rng, kinds);
             let seconds = [0.1..=9.0, LONG_OUTAGE_SECONDS]
                 .choose(&mut self.timeline.rng)
