@@ -90,7 +90,11 @@ pub fn draw_request(
 }
 
 /// Draws a request without blobs, which usually ends in a small result within a round of faults.
-pub fn draw_small_request(timeline: &mut Timeline, serial_number: usize, long_probability: f64) -> (Request, u16) {
+pub fn draw_small_request(
+    timeline: &mut Timeline,
+    serial_number: usize,
+    long_probability: f64,
+) -> (Request, u16) {
     let is_long = timeline.rng.random_bool(long_probability);
     let max_seconds = choose_value(&mut timeline.rng, &[0.04, 0.04, 0.04, 1.0, 4.0, 25.0]);
     let runtime = timeline.draw_duration(0.001..=max_seconds);

@@ -119,7 +119,8 @@ impl Scenario {
         }
         scenario.fault_count = choose_value(rng, &[4, 8, 12]);
         // Lost claims cause gap reports, after which a survivor may not continue alone.
-        let loses_claims = !scenario.fault_kinds.contains(&FaultKind::TwoReplicaLoss) || rng.random();
+        let loses_claims =
+            !scenario.fault_kinds.contains(&FaultKind::TwoReplicaLoss) || rng.random();
         let filtered_kinds = FILTERED_KINDS.iter().copied().filter(|(kind, ..)| {
             (loses_claims || *kind != MessageKind::Claim) && rng.random_ratio(7, 8)
         });
@@ -127,9 +128,11 @@ impl Scenario {
         scenario.interleavings = Some(Interleavings {
             shard: rng.random_range(0..nearfield_control::SHARD_COUNT as Shard),
             max_identities_per_round: choose_value(rng, &[1, 2, 4, 12]),
-filtered_kinds,
+            filtered_kinds,
             catch_up_loss_probability: choose_value(rng, &[0.1, 0.5, 1.0]),
-long_probability: choose_value(rng, &[0.0, 0.3, 1.0]), has_map_lag: rng.random_ratio(1, 4), reaction_count: 0,
+            long_probability: choose_value(rng, &[0.0, 0.3, 1.0]),
+            has_map_lag: rng.random_ratio(1, 4),
+            reaction_count: 0,
         });
         scenario
     }
@@ -150,7 +153,8 @@ impl Simulation {
         interleavings.reaction_count = 3 * interleavings.max_identities_per_round;
         let (shard, max_count) = (interleavings.shard, interleavings.max_identities_per_round);
 
-        let (long_probability, has_map_lag) = (interleavings.long_probability, interleavings.has_map_lag);
+        let (long_probability, has_map_lag) =
+            (interleavings.long_probability, interleavings.has_map_lag);
         let subject_count = self.workload.subjects.len();
         for subject_index in
             subject_count.saturating_sub(ACTIVE_ROUND_COUNT * max_count / 2)..subject_count
@@ -174,7 +178,11 @@ impl Simulation {
         self.replace_shard_filter();
         if has_map_lag && self.timeline.rng.random() {
             let duration = self.timeline.draw_duration(0.5..=4.0);
-            self.apply_fault(FaultKind::ControllerPartition, self.list_non_replicas(shard), duration);
+            self.apply_fault(
+                FaultKind::ControllerPartition,
+                self.list_non_replicas(shard),
+                duration,
+            );
         }
         if !self
             .consensus
@@ -266,8 +274,11 @@ impl Simulation {
             .shards
             .clone();
         loop {
-            let (request, function) =
-                draw_small_request(&mut self.timeline, self.workload.subjects.len(), long_probability);
+            let (request, function) = draw_small_request(
+                &mut self.timeline,
+                self.workload.subjects.len(),
+                long_probability,
+            );
             if shards.contains(&to_wire_identity(&request).compute_key().get_shard()) {
                 return self.add_subject(request, function);
             }

@@ -196,7 +196,9 @@ impl Simulation {
         }
         let triggers: &[Trigger] = match self.scenario.has_contended_uploads {
             true => &[Trigger::UploadStart],
-            false if kind == FaultKind::TwoReplicaLoss && self.timeline.rng.random_ratio(3, 4) => &[Trigger::ReplyWithTwoCopies],
+            false if kind == FaultKind::TwoReplicaLoss && self.timeline.rng.random_ratio(3, 4) => {
+                &[Trigger::ReplyWithTwoCopies]
+            }
             false => TRIGGERS,
         };
         let trigger = choose_value(&mut self.timeline.rng, triggers);
