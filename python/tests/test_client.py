@@ -153,3 +153,18 @@ def test_invalid_arguments_are_refused() -> None:
         Client("no-port")
     with pytest.raises(ValueError, match="together"):
         Client([], token="t")
+
+
+def test_lookup_and_cancel_follow_a_detached_plan(cluster: LocalCluster) -> None:
+    params = build_plan_params(20_000)
+    with Client(cluster.list_edges()) as client:
+        with pytest.raises(CallError, match=r"^not-found"):
+            client.lookup(STACK_PLAN, params)
+        with pytest.raises(CallError, match=r"^deadline-exceeded"):
+            client.call(STACK_PLAN, params, deadline=1, priority="low", detach=True, version="1")
+        wait_until(lambda: getattr(client.lookup(STACK_PLAN, params), "state", "") == "running")
+        asyncio.run(AsyncClient(cluster.list_edges()).cancel(STACK_PLAN, params))
+        with pytest.raises(CallError, match=r"^not-found"):
+            client.cancel(STACK_PLAN, params)
+        ocr_params = build_ocr_params()
+        assert client.call(OCR, ocr_params) == client.lookup(OCR, ocr_params)

@@ -125,7 +125,7 @@ struct Call {
     /// One bit per edge that owes a reply.
     asked_edges: u64,
     was_sent: bool,
-    /// The attachments of the next Interest. After a failover the inputs are pulled instead.
+    /// The attachments of the next Interest. After a failover the inputs are offered.
     attachments: Vec<(Sha256Digest, Bytes)>,
     has_sent_attachments: bool,
     has_offered_inputs: bool,
@@ -184,7 +184,12 @@ impl Call {
         let Some(face) = links.get_active_face().filter(|_| !self.is_asked(edge)) else {
             return false;
         };
-        let inputs = std::mem::take(&mut self.attachments);
+        let offers = self
+            .attachments
+            .iter()
+            .map(|(digest, _)| (*digest, Bytes::new()))
+            .collect();
+        let inputs = std::mem::replace(&mut self.attachments, offers);
         let attachments = Attachments::new(&inputs).unwrap_or_default();
         self.has_sent_attachments |= !attachments.is_empty();
         self.has_offered_inputs |= attachments
@@ -249,6 +254,7 @@ impl Device {
             self.next_expiry = Time::MAX;
             self.route_calls(now, out);
         }
+        self.observe_send_queue(now, out);
         let mut call = Call {
             deadline: now + request.get_deadline(),
             attachments: self.upload_policy.select_attachments(now, &request),
@@ -269,6 +275,12 @@ impl Device {
             self.calls.insert(id, call).is_none(),
             "call ID {id} is already pending"
         );
+    }
+
+    fn observe_send_queue(&mut self, now: Time, out: &impl Outbox) {
+        let face = self.links.get_active_face();
+        let queued_bytes = face.map_or(0, |face| out.get_queued_bytes(face));
+        self.upload_policy.record_queue_length(now, queued_bytes);
     }
 
     /// Forgets a call without a reply. An execution that has started continues, and its result is

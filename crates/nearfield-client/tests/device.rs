@@ -522,3 +522,31 @@ fn refuses_invalid_and_oversized_requests() {
     let failure = request.with_blob(Blob::new(vec![1]).unwrap()).unwrap_err();
     assert_eq!(failure.code, ErrorCode::TooLarge);
 }
+
+#[test]
+fn small_blobs_are_attached_once_and_offered_after_that_or_after_busy() {
+    let (mut harness, face) = Harness::start();
+    let list_lengths = |interest: &[u8]| {
+        let attachments = parse_interest(interest).options.attachments;
+        Vec::from_iter(attachments.iter().map(|(_, content)| content.len()))
+    };
+    let submit_blob = |harness: &mut Harness, id, length| {
+        harness.submit(
+            id,
+            build_request()
+                .with_blob(Blob::new(vec![7; length]).unwrap())
+                .unwrap(),
+        );
+        harness.take_interest(face)
+    };
+    assert!(list_lengths(&submit_blob(&mut harness, 1, 300_000)).is_empty());
+    assert_eq!(list_lengths(&submit_blob(&mut harness, 2, 1000)), [1000]);
+    let offer = submit_blob(&mut harness, 3, 1000);
+    assert_eq!(list_lengths(&offer), [0]);
+
+    harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    assert_eq!(list_lengths(&harness.take_interest(face)), [1000]);
+    assert_eq!(harness.take_reply(), None);
+    harness.send_nack(face, &offer, ErrorCode::Busy);
+    assert_eq!(list_lengths(&submit_blob(&mut harness, 4, 2000)), [0]);
+}

@@ -35,6 +35,8 @@ pub struct Statistics {
     pub merged: u64,
     /// Requests answered from the content store.
     pub cache_hits: u64,
+    /// Requests that were not allowed to start work, because routers or nodes were overloaded.
+    pub shed: u64,
     /// Interests sent to next hops.
     pub forwarded: u64,
     /// Interests sent to another zone router.

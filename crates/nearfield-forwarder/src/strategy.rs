@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{InterestFlags, Method, Role, Sha256Digest, Time, get_shard};
+use nearfield_wire::{InterestFlags, Role, Sha256Digest, Time, get_shard};
 
 use crate::table::entry::{Attempt, AttemptState, Entry, Scope};
 use crate::table::fib::{Fib, Route};
@@ -63,7 +63,7 @@ pub fn select_next_hop(
             return Some(choice);
         }
         selector.select_last_resort()?
-    } else if entry.get_method() == Method::Call
+    } else if entry.may_start_work()
         && let Some(hop) = selector.select_free_slot(config.placement)
     {
         return Some(Choice {
@@ -135,9 +135,7 @@ impl<'a> Selector<'a> {
         {
             return None;
         }
-        if self.entry.get_method() != Method::Call
-            || self.now < self.entry.target.saturated_until.get()
-        {
+        if !self.entry.may_start_work() || self.now < self.entry.target.saturated_until.get() {
             return Some(Choice {
                 hop: replica,
                 is_final: true,
@@ -274,7 +272,8 @@ impl<'a> Selector<'a> {
     #[inline]
     fn is_usable(&self, &(index, hop): &Candidate<'_>) -> bool {
         self.route.get_cost(index).is_some()
-            && (hop.locality == Locality::Direct || self.entry.scope == Scope::Origin)
+            && (hop.locality == Locality::Direct
+                || matches!(self.entry.scope, Scope::Origin | Scope::Shed))
             && self.count_attempts(|attempt| {
                 attempt.face == hop.face && attempt.state != AttemptState::Busy
             }) == 0

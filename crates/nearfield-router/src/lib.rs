@@ -10,6 +10,7 @@ mod http;
 mod large_frames;
 mod recorder;
 mod router;
+mod saturation;
 mod traffic;
 
 use std::process::ExitCode;

@@ -22,6 +22,8 @@ const REPORT_JITTER: Duration = Duration::from_millis(20);
 /// keeps a device on an edge router that answers steadily but has a backlog ahead of the probe.
 const MAX_REPLY_EVIDENCE_AGE: Duration = Duration::from_secs(1);
 
+const UPLINK_RETRY_AFTER_MS: u32 = 250;
+
 /// The connection on which a packet arrived.
 #[derive(Clone, Copy)]
 pub(super) struct Source {
@@ -138,6 +140,7 @@ impl Device {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
+        self.observe_send_queue(now, out);
         if failure.code == ErrorCode::Busy {
             self.upload_policy.record_busy();
         }
@@ -146,6 +149,13 @@ impl Device {
             && std::mem::take(&mut call.has_offered_inputs)
         {
             call.forget_edge(edge);
+            if self.upload_policy.is_uplink_overloaded(now, &call.request) {
+                let failure = Failure::new_busy(
+                    "the device's uplink cannot carry its uploads in time",
+                    UPLINK_RETRY_AFTER_MS,
+                );
+                return self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
+            }
             call.attachments = call.request.list_inputs();
             if call.send_interest(now, id, &self.links, out) {
                 self.events.push_back(Event::Resent { id });

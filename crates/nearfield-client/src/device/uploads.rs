@@ -16,11 +16,18 @@ const OFFERS_AFTER_BUSY: u32 = 8;
 /// reports progress, so it also succeeds on an uplink too slow to send the inputs in 3 s.
 const PULL_PERIOD: Duration = Duration::from_secs(30);
 
+/// With more than this unsent, inputs are offered, which lets the Interest overtake the backlog.
+const MAX_QUEUED_BYTES: usize = 128 << 10;
+/// An upload is refused if the backlog has lasted for this fraction of the call's deadline.
+const BACKLOG_DEADLINE_DIVISOR: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct UploadPolicy {
     recent_digests: VecDeque<Sha256Digest>,
     remaining_offer_count: u32,
     pull_until: Time,
+    /// Since when every observation of the send queue has exceeded [`MAX_QUEUED_BYTES`].
+    backlog_since: Option<Time>,
 }
 
 impl UploadPolicy {
@@ -38,7 +45,9 @@ impl UploadPolicy {
         {
             return Vec::new();
         }
-        let is_offered = request.is_uploaded_on_demand || self.remaining_offer_count > 0;
+        let is_offered = request.is_uploaded_on_demand
+            || self.remaining_offer_count > 0
+            || self.backlog_since.is_some();
         self.remaining_offer_count = self.remaining_offer_count.saturating_sub(1);
         for (digest, content) in &mut inputs {
             let is_recent = self.recent_digests.contains(digest);
@@ -51,6 +60,17 @@ impl UploadPolicy {
             }
         }
         inputs
+    }
+
+    pub fn record_queue_length(&mut self, now: Time, queued_bytes: usize) {
+        self.backlog_since =
+            (queued_bytes > MAX_QUEUED_BYTES).then(|| self.backlog_since.unwrap_or(now));
+    }
+
+    /// Whether the device offers more than its uplink carries, so that `request` would only be late.
+    pub fn is_uplink_overloaded(&self, now: Time, request: &Request) -> bool {
+        (self.backlog_since)
+            .is_some_and(|since| now - since > request.get_deadline() / BACKLOG_DEADLINE_DIVISOR)
     }
 
     pub fn record_busy(&mut self) {

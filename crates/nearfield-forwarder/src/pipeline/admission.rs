@@ -177,6 +177,7 @@ impl<O: Observer> Forwarder<O> {
                 Scope::CrossedForQueue
             }
             Role::ZoneRouter => Scope::CrossedForSlot,
+            _ if interest.flags.contains(InterestFlags::NO_NEW_WORK) => Scope::Shed,
             _ => Scope::Origin,
         };
         let mut waiter = Waiter::new(

@@ -1,10 +1,13 @@
 //! Checks the replies of next hops, and ends entries.
 
+use std::time::Duration;
+
 use nearfield_transfer::send_to;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{FunctionClass, StatusReply, decode_token};
 use nearfield_wire::{
-    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time, Trace,
+    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Source, Stage, Time,
+    Trace,
 };
 
 use super::Forwarder;
@@ -48,6 +51,7 @@ impl<O: Observer> Forwarder<O> {
             return self.finish_entry(now, id, Reply::Failure(&failure), out);
         }
         self.record_latency(now, id, hop);
+        self.record_overhead(now, id, data.trace);
         let sender = self
             .faces
             .get(self.fib.get_hop(hop).face)
@@ -67,6 +71,25 @@ impl<O: Observer> Forwarder<O> {
             Content::Reference(reference) => {
                 self.start_result_fetch(now, id, hop, reference, trace, out)
             }
+        }
+    }
+
+    /// A large result or a failover takes long without any backlog, but the shedder needs a majority.
+    #[inline]
+    fn record_overhead(&mut self, now: Time, id: EntryId, trace: Option<Trace<'_>>) {
+        let entry = self.pit.get(id);
+        if let Some(waiter) = &entry.first_waiter
+            && entry.may_start_work()
+        {
+            let stage_times = trace.unwrap_or_default().stage_times;
+            let executor_time: Duration = [Stage::Upload, Stage::Queue, Stage::Run]
+                .map(|stage| stage_times.get_duration(stage))
+                .iter()
+                .sum();
+            // Only the request that started the execution knows how long its executor held it.
+            let is_measured = trace.is_some_and(|trace| trace.source == Source::Run);
+            self.shedder
+                .record_result(is_measured.then(|| now - (waiter.arrived_at + executor_time)));
         }
     }
 
@@ -292,7 +315,9 @@ impl<O: Observer> Forwarder<O> {
             first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at),
         );
         self.fib.get_hop_mut(hop).congestion.record_reply(now);
-        if let Some(free_slots) = load {
+        if let Some(free_slots) = load
+            && self.pit.get(id?).may_start_work()
+        {
             self.fib
                 .get_hop_mut(hop)
                 .record_load(now, self.pit.get(id?).target.class, free_slots);

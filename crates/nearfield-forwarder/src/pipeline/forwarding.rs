@@ -64,7 +64,10 @@ impl<O: Observer> Forwarder<O> {
         } else {
             AttemptState::Failed
         };
-        if state == AttemptState::Busy && self.fib.get_hop(hop).locality == Locality::Parent {
+        if state == AttemptState::Busy
+            && self.fib.get_hop(hop).locality == Locality::Parent
+            && self.pit.get(id).may_start_work()
+        {
             self.pit
                 .get(id)
                 .target
@@ -139,8 +142,9 @@ impl<O: Observer> Forwarder<O> {
         }
         flags.set(
             InterestFlags::CROSSED_ZONE,
-            is_crossing || entry.scope != Scope::Origin,
+            is_crossing || matches!(entry.scope, Scope::CrossedForSlot | Scope::CrossedForQueue),
         );
+        flags.set(InterestFlags::NO_NEW_WORK, entry.scope == Scope::Shed);
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
@@ -275,7 +279,11 @@ impl<O: Observer> Forwarder<O> {
         entry.is_final_attempt = choice.is_final;
         entry.awaits_first_route = false;
         let hop = self.fib.get_hop_mut(choice.hop);
-        hop.record_interest(now, entry.target.class, was_idle);
+        hop.record_interest(
+            now,
+            entry.may_start_work().then_some(entry.target.class),
+            was_idle,
+        );
         self.next_liveness_check = self
             .next_liveness_check
             .min(hop.get_check_time(true).max(now));

@@ -19,6 +19,9 @@ use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
+/// A device need not send what it has offered, so the admissions that it can save up are bounded.
+const MAX_ADMITTED_OFFERS: u32 = 256;
+
 /// What a request brings besides its identity.
 pub struct Arrival<'a> {
     pub waiter: Waiter,
@@ -56,9 +59,9 @@ impl<O: Observer> Forwarder<O> {
     ) {
         let Arrival {
             waiter,
-            scope,
+            mut scope,
             mut uploads,
-            attachments,
+            mut attachments,
             last_progress,
             short_hash,
         } = arrival;
@@ -92,7 +95,12 @@ impl<O: Observer> Forwarder<O> {
                 .replier
                 .send_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
-        let pending = pending.filter(|_| waiter.method == Method::Call);
+        let mut pending = pending.filter(|_| waiter.method == Method::Call);
+        if pending.is_none() && !self.admit_new_work(now, &waiter, attachments) {
+            self.replier.statistics.shed += 1;
+            (scope, uploads, attachments) = (Scope::Shed, Vec::new(), Attachments::default());
+            pending = self.pit.find_identity(short_hash, identity, scope);
+        }
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
             uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
         }
@@ -120,6 +128,10 @@ impl<O: Observer> Forwarder<O> {
             _ => Some(Inputs::new()),
         };
         let Some(inputs) = inputs else {
+            waiter
+                .face
+                .admitted_offer_count
+                .update(|count| MAX_ADMITTED_OFFERS.min(count + 1));
             return self.replier.request_offered_inputs(waiter, request, out);
         };
         if pending.is_none() && waiter.flags.contains(InterestFlags::SUSPECTED) {
@@ -148,6 +160,22 @@ impl<O: Observer> Forwarder<O> {
             Some(_) => self.send_update(now, id, out),
             None => self.forward_new_entry(now, id, out),
         }
+    }
+
+    /// Returns false if an overloaded edge router sheds the request. A request that was admitted with
+    /// offered inputs is not judged again once the device has sent them.
+    #[inline]
+    fn admit_new_work(&mut self, now: Time, waiter: &Waiter, attachments: Attachments<'_>) -> bool {
+        let offer_count = &waiter.face.admitted_offer_count;
+        if offer_count.get() > 0 && attachments.count_bytes() > 0 {
+            offer_count.update(|count| count - 1);
+            return true;
+        }
+        !waiter.face.is_device()
+            || waiter.method != Method::Call
+            // Refusing a function's inner call would waste its parent's run.
+            || waiter.flags.contains(InterestFlags::CHILD)
+            || self.shedder.admit_request(now, waiter.caller, waiter.priority, self.pit.get_entry_count())
     }
 
     /// Returns the short hash of `identity`, and starts loading what its lookup will read.

@@ -38,6 +38,7 @@ use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
 use crate::table::pit::{EntryId, Pit};
+use crate::table::shedder::Shedder;
 use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
 use crate::{ForwarderConfig, Observer, Statistics};
 
@@ -54,6 +55,7 @@ pub struct Forwarder<O = ()> {
     result_fetcher: Fetcher<FaceId, EntryId>,
     relays: RelayTable,
     blob_store: BlobStore,
+    shedder: Shedder,
     blob_transfers: BlobTransfers,
     /// The address of each compute node that an edge router dials, by name.
     direct_links: BTreeMap<String, String>,
@@ -104,6 +106,7 @@ impl<O: Observer> Forwarder<O> {
                 },
                 FixedState::with_seed(config.seed),
             ),
+            shedder: Shedder::default(),
             blob_transfers: BlobTransfers::default(),
             direct_links: BTreeMap::new(),
             announcer: Announcer::default(),
@@ -120,6 +123,11 @@ impl<O: Observer> Forwarder<O> {
             drain_started_at: None,
             config,
         }
+    }
+
+    /// Tells an edge router whether its event loop has a standing backlog, and so must shed work.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.shedder.is_saturated = is_saturated;
     }
 
     pub fn get_observer(&self) -> &O {

@@ -34,6 +34,8 @@ pub enum Scope {
     CrossedForSlot,
     /// Another zone router allows the request to queue here.
     CrossedForQueue,
+    /// An overloaded edge router asks only for a saved result or a pending execution.
+    Shed,
 }
 
 #[derive(Debug)]
@@ -197,6 +199,12 @@ impl Entry {
         self.extension
             .as_ref()
             .is_some_and(|state| state.is_invalidated)
+    }
+
+    /// Whether the entry's Interests need an execution slot.
+    #[inline]
+    pub fn may_start_work(&self) -> bool {
+        self.get_method() == Method::Call && self.scope != Scope::Shed
     }
 
     #[inline]

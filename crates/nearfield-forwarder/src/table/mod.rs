@@ -13,6 +13,7 @@ pub mod next_hop;
 pub mod pit;
 mod prefetch;
 mod route;
+pub mod shedder;
 mod slots;
 pub mod target;
 mod timer_wheel;

@@ -125,13 +125,21 @@ impl NextHop {
         };
     }
 
+    /// `slot_class` is `None` if the Interest needs no slot.
     #[inline]
-    pub fn record_interest(&mut self, now: Time, class: FunctionClass, was_idle: bool) {
+    pub fn record_interest(
+        &mut self,
+        now: Time,
+        slot_class: Option<FunctionClass>,
+        was_idle: bool,
+    ) {
         if was_idle {
             self.silent_since = now;
         }
-        let load = &mut self.loads[class as usize];
-        load.free_slots = load.free_slots.saturating_sub(1);
+        if let Some(class) = slot_class {
+            let load = &mut self.loads[class as usize];
+            load.free_slots = load.free_slots.saturating_sub(1);
+        }
     }
 
     /// Records a completed round trip, and returns whether that ended a suspicion.

@@ -1,7 +1,9 @@
 //! The HTTP and WebSocket interfaces of edge routers, against real processes.
 
 mod calls;
+mod downloads;
 mod drain;
 mod multipart;
+mod queries;
 mod support;
 mod websocket;
