@@ -1,9 +1,10 @@
-//! The async client: a handle to a [`Device`](crate::Device) that runs on its own thread.
+//! The async client: a handle to a [`Device`](crate::Device) that runs on a background thread.
 //!
 //! The thread keeps deadlines and failover on time while the caller's executor is busy, and lets the
 //! futures here run on any executor.
 
 mod driver;
+mod threads;
 
 use std::future::poll_fn;
 use std::io;

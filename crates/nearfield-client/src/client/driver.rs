@@ -1,4 +1,4 @@
-//! The thread behind a [`Client`](super::Client).
+//! The task behind a [`Client`](super::Client).
 
 use std::collections::HashMap;
 use std::io;
@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nearfield_server::{
-    Dialer, Reactor, connect_device, consume_budget, create_runtime, create_work_spawner,
-    request_short_time_slice, spawn_task,
+    Dialer, Reactor, connect_device, consume_budget, create_work_spawner, spawn_task,
 };
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use super::threads::spawn_on_thread;
 use crate::{ClientConfig, Device, DeviceConfig, Event, Progress, Request, RequestStatus};
 
 /// How long a call waits for a connection before the driver asks the edge routers for the cause.
@@ -41,25 +41,13 @@ struct Driver {
     has_ever_connected: bool,
 }
 
-/// Starts the thread, which ends when every sender is dropped.
+/// Starts the task, which ends when every sender is dropped.
 pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSender<Instruction>> {
     // Each queued instruction belongs to a `Call` that the caller made, which bounds the queue.
     let (sender, instructions) = mpsc::unbounded_channel();
-    let (startup_sender, startup) = std::sync::mpsc::channel();
-    std::thread::Builder::new()
-        .name("nearfield-client".into())
-        .spawn(move || {
-            request_short_time_slice();
-            let outcome = create_runtime().map(|runtime| {
-                runtime.block_on(async {
-                    let reactor = start_reactor(&config);
-                    let _ = startup_sender.send(Ok(()));
-                    run_instructions(reactor, instructions, config).await;
-                })
-            });
-            let _ = startup_sender.send(outcome);
-        })?;
-    startup.recv().map_err(io::Error::other)??;
+    spawn_on_thread(|| async {
+        run_instructions(start_reactor(&config), instructions, config).await
+    })?;
     Ok(sender)
 }
 
