@@ -224,37 +224,41 @@ impl<E: Endpoint + 'static> FaceReader<E> {
             ..
         } = core;
         links.register_task(face, context.waker());
-        let mut byte_count = 0;
-        while byte_count < BYTES_PER_TURN {
-            let Some(stream) = links.get_open_stream(face) else {
-                return Poll::Ready(false);
-            };
-            let mut input = ReadBuf::new(read_buffer);
-            if std::task::ready!(Pin::new(stream).poll_read(context, &mut input)).is_err()
-                || input.filled().is_empty()
-            {
-                return Poll::Ready(false);
+        let Some(stream) = links.get_open_stream(face) else {
+            return Poll::Ready(false);
+        };
+        // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
+        let mut input = ReadBuf::new(read_buffer);
+        let outcome = loop {
+            let byte_count = input.filled().len();
+            match Pin::new(&mut *stream).poll_read(context, &mut input) {
+                Poll::Pending => break Poll::Pending,
+                Poll::Ready(Ok(())) if input.remaining() == 0 => break Poll::Ready(true),
+                Poll::Ready(Ok(())) if input.filled().len() > byte_count => {}
+                Poll::Ready(_) => break Poll::Ready(false),
             }
-            byte_count += input.filled().len();
-            let now = read_clock();
-            framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
-                _ if links.get_open_stream(face).is_none() => {}
-                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                    reactor.handle_hello(&frame, links)
-                }
-                FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                    endpoint.handle_frame(now, face, frame, links)
-                }
-                FramerEvent::Frame(Cow::Owned(frame)) => {
-                    endpoint.handle_owned_frame(now, face, frame, links)
-                }
-                FramerEvent::Refused { .. } if is_node => links.close(face),
-                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
-                    framer::encode_refusal(buffer, head, &failure)
-                }),
-            });
+        };
+        let now = read_clock();
+        framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
+            _ if links.get_open_stream(face).is_none() => {}
+            FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                reactor.handle_hello(&frame, links)
+            }
+            FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                endpoint.handle_frame(now, face, frame, links)
+            }
+            FramerEvent::Frame(Cow::Owned(frame)) => {
+                endpoint.handle_owned_frame(now, face, frame, links)
+            }
+            FramerEvent::Refused { .. } if is_node => links.close(face),
+            FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                framer::encode_refusal(buffer, head, &failure)
+            }),
+        });
+        match links.get_open_stream(face) {
+            Some(_) => outcome,
+            None => Poll::Ready(false),
         }
-        Poll::Ready(true)
     }
 }
 
