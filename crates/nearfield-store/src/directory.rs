@@ -32,13 +32,17 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
 ///
 /// A failed sync leaves the directory clean in the page cache, so this first changes an entry.
 pub(crate) fn resync_directory(directory: &Path) -> Result<()> {
+    try_resync_directory(directory).with_path(directory)
+}
+
+pub(crate) fn try_resync_directory(directory: &Path) -> io::Result<()> {
     let path = directory.join(format!(".sync-{:016x}", rand::random::<u64>()));
     match File::create(&path).and_then(|_| fs::remove_file(&path)) {
         // A node on a full disk must still start, to serve its stored results.
         Err(error) if is_out_of_space(&error) => {}
-        result => result.with_path(&path)?,
+        result => result?,
     }
-    (File::open(directory).and_then(|file| file.sync_all())).with_path(directory)
+    File::open(directory)?.sync_all()
 }
 
 /// Calls `read`, which only reads under `path`, and reports a bad sector as corruption.

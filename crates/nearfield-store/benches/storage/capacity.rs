@@ -4,7 +4,7 @@ use std::fs::File;
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nearfield_claims::{Storage, SyncId, Table};
@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
 use crate::measurement::{ResourceSample, format_latencies};
-use crate::workload::{Request, open_store};
+use crate::workload::{Completions, Request, open_store};
 
 const RESULTS_PER_SYNC: u64 = 1000;
 const SCANNED_RESULT_COUNT: usize = 500_000;
@@ -45,7 +45,7 @@ impl Arguments {
         }
         evict_page_cache(directory)?;
         let start_time = Instant::now();
-        let (storage, _) = open_store(directory)?;
+        let (storage, completions) = open_store(directory)?;
         println!("open after {:.2?}", start_time.elapsed());
         let is_indexing = || !storage.is_fully_indexed();
         let random_indexes = std::iter::repeat_with(|| rand::random_range(1..=self.results));
@@ -63,7 +63,35 @@ impl Arguments {
         }
         evict_page_cache(directory)?;
         measure_scan(&storage)?;
-        print_peak_memory()
+        print_peak_memory()?;
+        if self.store.is_none() {
+            self.measure_reclamation(storage, &completions)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the oldest tenth of the results, and waits until half of their space has returned.
+    fn measure_reclamation(
+        &self,
+        mut storage: DiskStorage,
+        completions: &Completions,
+    ) -> Result<()> {
+        let target_bytes = storage.get_usage().used_bytes / 20 * 19;
+        for index in 1..=self.results / 10 {
+            storage.delete(Table::Outcomes, &Request::new(index).key)?;
+            if index % RESULTS_PER_SYNC == 0 {
+                storage.write_log()?;
+                storage.request_sync(SyncId(index));
+                completions.recv()??;
+            }
+        }
+        let start_time = Instant::now();
+        while storage.get_usage().used_bytes > target_bytes {
+            storage.write_log()?;
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        println!("space returned after {:.1?}", start_time.elapsed());
+        Ok(())
     }
 
     fn load_results(&self, directory: &Path) -> Result<()> {

@@ -149,8 +149,14 @@ impl Maintenance {
         if !self.space.set_failed_write(job, true) {
             tracing::warn!(%error, "disk full; a flush or compaction waits for space");
         }
-        let start_time = Instant::now();
-        self.tree.reopen_engine(None)?;
+        let mut start_time = Instant::now();
+        while let Err(error) = self.tree.reopen_engine(None) {
+            if !matches!(error, JobError::OutOfSpace(_)) || self.lock_state().is_stopped {
+                return Err(error.into());
+            }
+            self.wait_while(SPACE_CHECK_INTERVAL, |_| true);
+            start_time = Instant::now();
+        }
         self.wait_while(
             SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * start_time.elapsed()),
             |_| true,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{Resource, getrlimit};
 
 use super::Maintenance;
-use crate::error::{JobResult, Result};
+use crate::error::JobResult;
 use crate::tree::{Tree, TreeStatistics};
 
 const MIN_GARBAGE_BYTES: u64 = 1 << 20;
@@ -106,7 +106,7 @@ fn limit_rewritten_files(
     tree: &Tree,
     statistics: &TreeStatistics,
     available_bytes: u64,
-) -> Result<()> {
+) -> JobResult<()> {
     let descriptor_limit =
         getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft_limit, _)| soft_limit);
     let file_count = MAX_REWRITTEN_FILE_COUNT.min(descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR);

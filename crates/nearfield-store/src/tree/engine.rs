@@ -13,7 +13,7 @@ use nearfield_config::StoreSettings;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::job_control::{CompactionHooks, JobControl};
-use crate::directory::{read_with_diagnosis, resync_directory};
+use crate::directory::read_with_diagnosis;
 use crate::error::{PathContext, Result, build_corruption_error, convert_engine_error};
 
 pub(super) const TABLE_DIRECTORY_NAME: &str = "tables";
@@ -32,6 +32,9 @@ pub(super) struct Engine {
 
 impl Engine {
     /// Opens the tree in `path`, or creates it if `path` does not exist.
+    ///
+    /// The caller must have resynced `path`: the switch to its manifest may have failed its sync,
+    /// and the engine deletes the files of the previous one.
     pub fn open(
         path: &Path,
         settings: &StoreSettings,
@@ -40,9 +43,6 @@ impl Engine {
     ) -> Result<Self> {
         if path.exists() {
             verify_manifest(path)?;
-            // The switch to this manifest may have failed its sync, and the engine is about to
-            // delete the files of the previous one.
-            resync_directory(path)?;
         }
         let rewritten_share = rewritten_share.unwrap_or(0.0);
         let sequence = SequenceNumberCounter::default();

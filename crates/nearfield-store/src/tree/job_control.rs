@@ -47,10 +47,10 @@ impl JobControl {
         self.interruption_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// No job may be running, and the engine must be reopened before the next one.
-    pub(super) fn resume(&self) {
+    /// No job may be running, and jobs continue to fail unless the engine `is_reopening`.
+    pub(super) fn resume(&self, is_reopening: bool) {
         self.interruption_count.fetch_sub(1, Ordering::Relaxed);
-        self.has_failed_job.store(false, Ordering::Relaxed);
+        self.has_failed_job.store(!is_reopening, Ordering::Relaxed);
     }
 
     pub(super) fn run_job<T>(

@@ -17,7 +17,9 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 use nearfield_config::StoreSettings;
 
-use crate::directory::{DirectorySize, read_with_diagnosis};
+use crate::directory::{
+    DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
+};
 use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
 use crate::log::Checkpoint;
 use crate::threads::NO_PANIC;
@@ -101,6 +103,9 @@ impl Tree {
     /// Opens the tree of the store in `directory`, or creates it.
     pub fn open(directory: &Path, settings: &StoreSettings) -> Result<Self> {
         let path = directory.join(DIRECTORY_NAME);
+        if path.exists() {
+            resync_directory(&path)?;
+        }
         let control = Arc::new(JobControl::default());
         Ok(Self {
             engine: RwLock::new(Some(Engine::open(&path, settings, &control, None)?)),
@@ -116,10 +121,12 @@ impl Tree {
 
     /// Restarts the engine, which then deletes the output of failed jobs. This interrupts a running
     /// compaction. [`Self::get_rewritten_share`] becomes `rewritten_share`, or 0.
-    pub fn reopen_engine(&self, rewritten_share: Option<f32>) -> Result<()> {
+    pub fn reopen_engine(&self, rewritten_share: Option<f32>) -> JobResult<()> {
         self.control.interrupt();
         let mut engine = self.engine.write().expect(NO_PANIC);
-        self.control.resume();
+        let result = try_resync_directory(&self.path);
+        self.control.resume(result.is_ok());
+        result.map_err(|error| JobError::from_engine(error, &self.path))?;
         *engine = None;
         *engine = Some(Engine::open(
             &self.path,

@@ -17,6 +17,9 @@ use crate::page_cache::Image;
 /// Covers the creation of a store, several log segments, and their flushes and compactions.
 const MAX_CALL_COUNT: i64 = 300;
 
+const SHORT_OUTCOME_PREFIX: &str =
+    r#"{"function":"/port/ocr-container-id","model_version":"7","container_id":"#;
+
 type Contents = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
 
 /// The writes that a store was given, of which the first `synced_count` were acknowledged.
@@ -24,21 +27,38 @@ type Contents = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
 struct History {
     writes: Vec<(Table, Vec<u8>, Option<Vec<u8>>)>,
     synced_count: usize,
+    batch_count: u64,
+    short_batch_count: u64,
 }
 
 impl History {
     fn write_batch(&mut self, store: &mut TestStore) -> Result<(), StorageError> {
-        let index = self.writes.len() as u64;
+        self.batch_count += 1;
+        let index = self.batch_count;
+        // The first segments have enough short outcomes to train a compression dictionary.
+        let is_short = index <= self.short_batch_count;
         let build_key = |index: u64| index.reverse_bits().to_be_bytes().to_vec();
         let build_value = |length| Some(format!("<{index:06}>").repeat(length).into_bytes());
         let batch = [
             (Table::Claims, build_key(index), build_value(2)),
-            (Table::Outcomes, build_key(index), build_value(700)),
-            (Table::Claims, build_key(index.wrapping_sub(5)), None),
-            (Table::Outcomes, build_key(index.wrapping_sub(40)), None),
+            (
+                Table::Outcomes,
+                build_key(index),
+                build_value(if is_short { 10 } else { 700 }),
+            ),
+            (Table::Claims, build_key(index - 1), None),
+            (Table::Outcomes, build_key(index.wrapping_sub(8)), None),
             (Table::Metadata, vec![0], build_value(10)),
         ];
-        for (table, key, value) in batch {
+        let short_outcomes = (0..if is_short { 100 } else { 0 }).map(|offset| {
+            let value = format!("{SHORT_OUTCOME_PREFIX}{index}.{offset}");
+            (
+                Table::Outcomes,
+                build_key(index << 32 | offset),
+                Some(value.into_bytes()),
+            )
+        });
+        for (table, key, value) in batch.into_iter().chain(short_outcomes) {
             self.writes.push((table, key.clone(), value.clone()));
             match value {
                 Some(value) => store.storage.put(table, &key, &value)?,
@@ -97,9 +117,14 @@ fn open_store(directory: &Path, is_below_floor: bool) -> Result<TestStore, Stora
 
 #[test]
 fn a_power_loss_at_any_call_keeps_every_synced_write() {
-    for (is_below_floor, batch_count) in [(false, 150), (true, 30)] {
+    for (is_below_floor, batch_count, short_batch_count) in
+        [(false, 150, 0), (true, 30, 0), (false, 24, 10)]
+    {
         let disk = Disk::new(batch_count);
-        let mut history = History::default();
+        let mut history = History {
+            short_batch_count,
+            ..History::default()
+        };
         let mut image_count = disk.take_images().len();
         let mut store = open_store(disk.get_path(), is_below_floor).unwrap();
         for batch_index in 1..=batch_count {
@@ -114,7 +139,8 @@ fn a_power_loss_at_any_call_keeps_every_synced_write() {
                 image_count += 1;
             }
         }
-        assert!(image_count > MAX_CALL_COUNT as usize, "{image_count}");
+        assert!(image_count > 100, "{image_count}");
+        assert!(short_batch_count == 0 || disk.get_path().join("dictionary-1.b").exists());
     }
 }
 
@@ -122,7 +148,11 @@ fn a_power_loss_at_any_call_keeps_every_synced_write() {
 fn check_recovery(call_count: i64, fault: Fault) {
     let is_below_floor = call_count % 2 == 0;
     let disk = Disk::new(0);
-    let mut history = History::default();
+    let short_batch_count = if call_count % 6 == 1 { 10 } else { 0 };
+    let mut history = History {
+        short_batch_count,
+        ..History::default()
+    };
     disk.schedule_fault(call_count, fault);
     if let Ok(mut store) = open_store(disk.get_path(), is_below_floor) {
         while history.write_batch(&mut store).is_ok() && !disk.has_failed_call() {}

@@ -7,4 +7,5 @@ mod disk;
 mod fixture;
 mod full_disk;
 mod page_cache;
+mod startup;
 mod system_calls;

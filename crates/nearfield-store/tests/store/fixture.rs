@@ -1,13 +1,15 @@
 #![allow(dead_code, reason = "two test executables share this file")]
 
+use std::fs::{self, File};
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use nearfield_claims::{Storage, StorageError, SyncId, Table};
 use nearfield_config::StoreSettings;
 use nearfield_store::DiskStorage;
+use walkdir::WalkDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -134,4 +136,34 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 /// A new store's tree is idle once a compaction has moved its first table and replaced manifest v1.
 pub fn wait_for_first_compaction(directory: &Path) {
     wait_until("the tree is idle", || !directory.join("tree/v1").exists());
+}
+
+/// Opens the store in `directory`, and reads each of [`Table::ALL`].
+pub fn read_tables(directory: &Path) -> Result<Vec<Entries>, StorageError> {
+    let store = TestStore::open(directory)?;
+    (Table::ALL.iter())
+        .map(|table| read_table(&store.storage, *table))
+        .collect()
+}
+
+pub fn get_release_path(name: &str) -> PathBuf {
+    (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/release-0.3.0")).join(name)
+}
+
+/// Copies the store that release 0.3.0 wrote to `directory`, durably.
+pub fn copy_release_store(directory: &Path) {
+    let source = get_release_path("store");
+    for entry in WalkDir::new(&source).contents_first(true) {
+        let path = entry.unwrap().into_path();
+        let target = directory.join(path.strip_prefix(&source).unwrap());
+        if path.is_file() {
+            fs::create_dir_all(target.parent().unwrap()).unwrap();
+            fs::write(&target, fs::read(path).unwrap()).unwrap();
+        }
+        File::open(target).unwrap().sync_all().unwrap();
+    }
+    File::open(directory.join(".."))
+        .unwrap()
+        .sync_all()
+        .unwrap();
 }

@@ -5,14 +5,13 @@
 //! the client had received: 200 OCR results, one of three segments, and 20 with a retention.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use nearfield_claims::{Storage, Table, read_disk_label};
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
-use crate::damage::read_files;
-use crate::fixture::{Entries, TestStore, read_table};
+use crate::fixture::{Entries, TestStore, copy_release_store, get_release_path, read_table};
 
 /// Each table's entry count and the start of the SHA-256 of its entries, as 0.3.0 reads them.
 const TABLE_SUMMARIES: [&str; 6] = [
@@ -24,20 +23,11 @@ const TABLE_SUMMARIES: [&str; 6] = [
     "20 99821368bb2bfa79",
 ];
 
-fn get_fixture_path(name: &str) -> PathBuf {
-    (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/release-0.3.0")).join(name)
-}
-
 /// Returns a temporary directory, and the path of the store's copy in it.
-pub fn copy_release_store() -> (TempDir, PathBuf) {
-    let source = get_fixture_path("store");
+pub fn create_release_store() -> (TempDir, PathBuf) {
     let root = TempDir::new_in("/dev/shm").unwrap();
     let directory = root.path().join("store");
-    for (path, contents) in read_files(&source) {
-        let target = directory.join(path.strip_prefix(&source).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::write(target, contents).unwrap();
-    }
+    copy_release_store(&directory);
     (root, directory)
 }
 
@@ -58,7 +48,7 @@ fn assert_whole(store: &TestStore) {
 
 #[test]
 fn a_released_store_has_every_delivered_result() {
-    let (_root, directory) = copy_release_store();
+    let (_root, directory) = create_release_store();
     let store = TestStore::open(&directory).unwrap();
     assert_whole(&store);
     let label = read_disk_label(&store.storage).unwrap().unwrap();
@@ -73,7 +63,7 @@ fn a_released_store_has_every_delivered_result() {
     };
     let mut values: Vec<_> = read_values(Table::Outcomes).collect();
     values.push(read_values(Table::Segments).flatten().collect());
-    for line in fs::read_to_string(get_fixture_path("results.txt"))
+    for line in fs::read_to_string(get_release_path("results.txt"))
         .unwrap()
         .lines()
     {
@@ -90,7 +80,7 @@ fn a_released_store_has_every_delivered_result() {
 
 #[test]
 fn a_released_store_stays_whole_through_flushes_and_compactions() {
-    let (_root, directory) = copy_release_store();
+    let (_root, directory) = create_release_store();
     let mut store = TestStore::open(&directory).unwrap();
     let build_key = |index: u32| index.reverse_bits().to_be_bytes();
     for index in 0..4000 {

@@ -7,15 +7,8 @@ use nearfield_claims::{StorageError, Table, read_disk_label};
 use nearfield_store::{quarantine_store, salvage_stores};
 
 use crate::damage::{read_files, restore_files};
-use crate::fixture::{Entries, TestStore, build_settings, read_table};
-use crate::release::copy_release_store;
-
-fn read_tables(directory: &Path) -> Result<Vec<Entries>, StorageError> {
-    let store = TestStore::open(directory)?;
-    (Table::ALL.iter())
-        .map(|table| read_table(&store.storage, *table))
-        .collect()
-}
+use crate::fixture::{Entries, TestStore, build_settings, read_tables};
+use crate::release::create_release_store;
 
 /// Returns how many of the `expected` outcomes the salvaged store lacks.
 fn salvage_and_count_losses(directory: &Path, expected: &[Entries]) -> usize {
@@ -42,8 +35,8 @@ fn salvage_and_count_losses(directory: &Path, expected: &[Entries]) -> usize {
 
 #[test]
 fn damage_in_one_place_loses_only_the_outcomes_stored_there() {
-    let expected = read_tables(&copy_release_store().1).unwrap();
-    let (root, directory) = copy_release_store();
+    let expected = read_tables(&create_release_store().1).unwrap();
+    let (root, directory) = create_release_store();
     let files = read_files(root.path());
     let mut salvage_count = 0;
     for (path, contents) in &files {
