@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
@@ -16,11 +17,12 @@ use tokio::sync::oneshot;
 use crate::disk_growth::DiskGrowth;
 use crate::functions::{FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
-use crate::store::quarantine_store;
+use crate::store::{SyncStatus, quarantine_store};
 use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
 
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
+    pub syncs: Arc<SyncStatus>,
     pub runner: Runner,
     pub functions: FunctionTable,
     pub packages: PackageRelay,
@@ -32,6 +34,14 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    fn poll_completed_sync(&mut self, now: Time) {
+        if let Some(executor) = self.node.get_executor_mut()
+            && let Some(id) = self.syncs.take_new_sync()
+        {
+            executor.handle_sync_completed(now, id);
+        }
+    }
+
     pub fn get_functions_status(&self) -> FunctionsStatus {
         self.functions.get_status(&self.runner, &self.node)
     }
@@ -117,12 +127,18 @@ impl Endpoint for Driver {
     }
 
     fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        self.poll_completed_sync(now);
         self.node.handle_timeout(now, out);
         self.packages.handle_timeout(now, out);
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.poll_completed_sync(now);
         self.node.handle_batch_end(now, out);
+        let executor = self.node.get_executor();
+        (self.syncs).set_needs_wakeup(
+            executor.is_some_and(|executor| executor.get_engine().needs_sync_wakeup()),
+        );
         self.packages.handle_batch_end(now, out);
         if let Some(map) = self.node.get_agent().get_map() {
             self.functions.observe_map(map);

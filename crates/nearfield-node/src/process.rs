@@ -62,6 +62,7 @@ pub(crate) async fn run_process(
     });
     let driver = Driver {
         node,
+        syncs: syncs.clone(),
         runner,
         functions: FunctionTable::default(),
         packages: PackageRelay::new(),

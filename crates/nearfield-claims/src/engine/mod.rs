@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_control::{ClusterMap, Incarnation};
+use nearfield_control::{ClusterMap, Incarnation, NodeId};
 use nearfield_wire::{FaceId, Outbox, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +43,7 @@ use self::uploads::Uploads;
 use self::wakeup::Wakeup;
 use crate::database::{Database, StorageResult};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL};
+use crate::message::Message;
 use crate::topology::Topology;
 use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
@@ -149,6 +150,18 @@ impl<S: Storage> Engine<S> {
             engine.retry_parked_inputs()?;
             engine.run_repair(|repair, context| repair.advance_steps(context))
         });
+    }
+
+    /// Returns whether the next completed sync should be reported at once. If not, all that waits
+    /// for it also waits for another node, and the driver may report it with the next input.
+    pub fn needs_sync_wakeup(&self) -> bool {
+        let local = self.shared.topology.local;
+        let can_wait = |(node, message): (NodeId, &Message)| match message {
+            Message::Claim(key, _) if node == local.node => (self.coordinator.get_operation(*key))
+                .is_some_and(|operation| operation.awaits_first_remote_vote(local)),
+            _ => false,
+        };
+        self.repair.has_steps() || !self.acceptor.iter_unsynced_messages().all(can_wait)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

@@ -98,6 +98,12 @@ impl Operation {
     }
 
     /// Returns whether the operation holds a claim or may still send one.
+    /// Returns whether the current round has no vote yet from a replica other than `local`.
+    pub fn awaits_first_remote_vote(&self, local: Incarnation) -> bool {
+        matches!(&self.phase, Phase::Voting(round)
+            if round.iter_members().all(|(member, vote)| member == local || vote.is_none()))
+    }
+
     pub fn is_claiming(&self) -> bool {
         matches!(self.goal, Goal::Claim { .. } | Goal::Save(_))
     }

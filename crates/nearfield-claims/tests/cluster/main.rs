@@ -15,5 +15,6 @@ mod replica_loss;
 mod scenario;
 mod search;
 mod stale_disks;
+mod sync_wakeups;
 mod unknown_attempts;
 mod worker_failures;

@@ -217,6 +217,11 @@ impl<S: Storage> Acceptor<S> {
         Ok(())
     }
 
+    /// Iterates over the messages that wait for a sync, with their receivers.
+    pub fn iter_unsynced_messages(&self) -> impl Iterator<Item = (NodeId, &Message)> {
+        (self.unsynced_messages.iter()).map(|(_, node, message)| (*node, message))
+    }
+
     /// Sends `message` once every write so far is synced.
     pub fn send_when_durable(&mut self, shared: &mut Shared, node: NodeId, message: Message) {
         let sync = self.replica.database.schedule_sync();

@@ -74,6 +74,10 @@ impl Repair {
     }
 
     /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer.
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     pub fn request_polls(&mut self) {
         self.catch_up.request_polls(|_| true);
     }
