@@ -26,7 +26,7 @@ pub struct ComputeProcess {
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,
     /// The executions that ended in this batch.
-    endings: Vec<(RunningFunction, Ending)>,
+    endings: Vec<(u64, RunningFunction, Ending)>,
     has_crashed: bool,
     kill_time: Option<Time>,
 }
@@ -74,7 +74,7 @@ impl ComputeProcess {
                 self.endings.extend(
                     self.functions
                         .remove(&id)
-                        .map(|function| (function, ending)),
+                        .map(|function| (id, function, ending)),
                 );
             }
             Step::CrashNode => self.has_crashed = true,
@@ -91,7 +91,15 @@ impl Simulation {
     }
 
     pub fn process_compute_actions(&mut self, host: HostId) {
-        while let Some((function, ending)) = self.get_compute_process_mut(host).endings.pop() {
+        let node = &mut self.get_compute_process_mut(host).node;
+        let actions = Vec::from_iter(std::iter::from_fn(|| node.poll_action()));
+        while let Some((id, mut function, ending)) =
+            self.get_compute_process_mut(host).endings.pop()
+        {
+            // A cancellation may precede the ending within one batch.
+            function.is_cancelled |= actions.iter().any(
+                |action| matches!(action, Action::CancelExecution(cancelled) if *cancelled == id),
+            );
             self.record_ending(host, &function, &ending);
         }
         if self.get_compute_process_mut(host).has_crashed {
@@ -102,7 +110,7 @@ impl Simulation {
             .node
             .get_executor()
             .is_some();
-        while let Some(action) = self.get_compute_process_mut(host).node.poll_action() {
+        for action in actions {
             match action {
                 Action::StartExecution(execution) => self.start_execution(host, &execution),
                 Action::StartBatch(executions) => {

@@ -36,6 +36,9 @@ const FILTERED_KINDS: &[(MessageKind, f64, &[u64])] = &[
 /// The mean number of rounds in which an identity is called.
 const ACTIVE_ROUND_COUNT: usize = 8;
 
+/// Exceeds the validity of a gap report and the interval between polls together.
+const GAP_CLOSING_TIME: Duration = Duration::from_secs(3);
+
 const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::Crash,
     FaultKind::Kill,
@@ -80,7 +83,7 @@ impl Scenario {
     pub fn generate_with_interleavings(rng: &mut SmallRng) -> Self {
         let mut scenario = Self::generate_random(rng);
         let topology = &mut scenario.topology;
-        topology.compute_count = choose_value(rng, &[3, 4, 5, 6, 6, 7, 7, 7, 8, 8]);
+        topology.compute_count = choose_value(rng, &[3, 4, 5, 6, 6, 6, 7, 7, 7, 7]);
         topology.zone_count = topology.compute_count;
         topology.zone_routers_per_zone = 1;
         topology.edge_count = topology.zone_count;
@@ -141,37 +144,76 @@ impl Scenario {
 impl Simulation {
     /// Runs round `index`, and schedules the next one.
     pub fn run_interleaving_round(&mut self, index: usize) {
-        let interleavings = self
-            .scenario
+        let mut kind = choose_value(&mut self.timeline.rng, &self.scenario.fault_kinds);
+        let shard = self.get_interleavings_mut().shard;
+        // The rules of a shard with missing disks all concern executors that die.
+        if !self
+            .consensus
+            .get_map()
+            .get_shard_copyset(shard)
+            .missing_disks
+            .is_empty()
+        {
+            self.recorder
+                .coverage
+                .increment("round", "with missing disks");
+            kind = choose_value(
+                &mut self.timeline.rng,
+                &[
+                    kind,
+                    FaultKind::CoordinatorCrash,
+                    FaultKind::CoordinatorCrash,
+                ],
+            );
+        }
+        if index > self.scenario.fault_count {
+            self.get_interleavings_mut().reaction_count = 0;
+            self.faults.message_filters.clear();
+        } else if kind == FaultKind::TwoReplicaLoss && self.timeline.rng.random_ratio(4, 5) {
+            // A survivor continues alone only if it has polled since its last gap report.
+            self.faults.message_filters.clear();
+            self.schedule_fault_step(GAP_CLOSING_TIME, move |simulation| {
+                let count = simulation.timeline.rng.random_range(1..=3);
+                simulation.start_identities(index, count, kind, Duration::ZERO);
+            });
+        } else {
+            self.disturb_identities();
+            let max_count = self.get_interleavings_mut().max_identities_per_round;
+            let count = self.timeline.rng.random_range(1..=max_count);
+            let delay = self.timeline.draw_duration(0.0..=0.4);
+            self.start_identities(index, count, kind, delay);
+        }
+    }
+
+    fn get_interleavings_mut(&mut self) -> &mut Interleavings {
+        self.scenario
             .interleavings
             .as_mut()
-            .expect("the suite has rounds");
-        if index > self.scenario.fault_count {
-            interleavings.reaction_count = 0;
-            return self.faults.message_filters.clear();
-        }
-        interleavings.reaction_count = 3 * interleavings.max_identities_per_round;
-        let (shard, max_count) = (interleavings.shard, interleavings.max_identities_per_round);
+            .expect("the suite has rounds")
+    }
 
-        let (long_probability, has_map_lag) =
-            (interleavings.long_probability, interleavings.has_map_lag);
+    /// Calls recent identities again, and changes some of their filters.
+    fn disturb_identities(&mut self) {
+        let &mut Interleavings {
+            shard,
+            max_identities_per_round,
+            has_map_lag,
+            ..
+        } = self.get_interleavings_mut();
         let subject_count = self.workload.subjects.len();
-        for subject_index in
-            subject_count.saturating_sub(ACTIVE_ROUND_COUNT * max_count / 2)..subject_count
-        {
+        let recent_count = ACTIVE_ROUND_COUNT * max_identities_per_round.div_ceil(2);
+        for subject_index in subject_count.saturating_sub(recent_count)..subject_count {
             let subject = &self.workload.subjects[subject_index];
             let (key, is_saved) = (subject.key, subject.is_saved);
-            if self.timeline.rng.random_ratio(1, 3) {
+            if self.timeline.rng.random_ratio(1, 4) {
                 self.replace_filter(key);
             }
-            if self.timeline.rng.random_ratio(
-                1,
-                if is_saved && !self.may_be_in_doubt(key) {
-                    6
-                } else {
-                    2
-                },
-            ) {
+            let call_probability = if is_saved && !self.may_be_in_doubt(key) {
+                0.15
+            } else {
+                0.6
+            };
+            if self.timeline.rng.random_bool(call_probability) {
                 self.schedule_single_call(subject_index, 0.5);
             }
         }
@@ -184,31 +226,29 @@ impl Simulation {
                 duration,
             );
         }
-        if !self
-            .consensus
-            .get_map()
-            .get_shard_copyset(shard)
-            .missing_disks
-            .is_empty()
-        {
-            self.recorder
-                .coverage
-                .increment("round", "with missing disks");
-        }
-        if index < self.scenario.fault_count {
-            for _ in 0..self.timeline.rng.random_range(1..=max_count) {
-                let subject_index = self.create_copyset_subject(shard, long_probability);
-                self.replace_filter(self.workload.subjects[subject_index].key);
-                for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 3]) {
-                    self.schedule_single_call(subject_index, 0.02);
-                }
+    }
+
+    /// Starts `count` identities, arms a fault after `fault_delay`, and schedules the round's end.
+    fn start_identities(
+        &mut self,
+        index: usize,
+        count: usize,
+        kind: FaultKind,
+        fault_delay: Duration,
+    ) {
+        let interleavings = self.get_interleavings_mut();
+        interleavings.reaction_count = 3 * count + 2;
+        let (shard, long_probability) = (interleavings.shard, interleavings.long_probability);
+        for _ in 0..count {
+            let subject_index = self.create_copyset_subject(shard, long_probability);
+            self.replace_filter(self.workload.subjects[subject_index].key);
+            for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 3]) {
+                self.schedule_single_call(subject_index, 0.02);
             }
-            let kind = choose_value(&mut self.timeline.rng, &self.scenario.fault_kinds);
-            let delay = self.timeline.draw_duration(0.0..=0.4);
-            self.schedule_fault_step(delay, move |simulation| {
-                simulation.arm_fault(index, kind, shard)
-            });
         }
+        self.schedule_fault_step(fault_delay, move |simulation| {
+            simulation.arm_fault(index, kind, shard)
+        });
         let max_seconds = choose_value(&mut self.timeline.rng, &[0.4, 0.7, 1.0, 3.0]);
         let duration = Duration::from_secs_f64(self.timeline.rng.random_range(0.1..=max_seconds));
         let awaits_recovery = self.timeline.rng.random_ratio(5, 6);
@@ -250,16 +290,17 @@ impl Simulation {
         let Some(interleavings) = &mut self.scenario.interleavings else {
             return;
         };
-        let is_step = matches!(
-            kind,
-            MessageKind::Granted | MessageKind::Stored | MessageKind::Store | MessageKind::Prepare
-        );
-        if !is_step || interleavings.reaction_count == 0 || !self.timeline.rng.random_ratio(1, 6) {
+        let probability = match kind {
+            MessageKind::Stored => 0.5,
+            MessageKind::Granted | MessageKind::Store | MessageKind::Prepare => 0.1,
+            _ => return,
+        };
+        if interleavings.reaction_count == 0 || !self.timeline.rng.random_bool(probability) {
             return;
         }
         interleavings.reaction_count -= 1;
         let mut subjects = self.workload.subjects.iter();
-        if self.timeline.rng.random_ratio(1, 4) {
+        if self.timeline.rng.random_ratio(1, 8) {
             self.replace_filter(key);
         } else if let Some(subject_index) = subjects.position(|subject| subject.key == key) {
             self.schedule_single_call(subject_index, 0.05);

@@ -31,7 +31,7 @@ impl Simulation {
         replicas.sort_by_key(|&host| Some(host) == spared_host);
         replicas.truncate(2);
         let kind = choose_value(&mut self.timeline.rng, OUTAGE_KINDS);
-        let duration = Duration::from_secs(self.timeline.rng.random_range(12..=30));
+        let duration = Duration::from_secs(self.timeline.rng.random_range(15..=30));
         self.apply_fault(kind, replicas, duration);
     }
 
