@@ -345,6 +345,9 @@ fn executor_that_reasserts_after_its_store_leaves_the_identity_in_doubt() {
     cluster.restart_node(executor);
     cluster.network.blocked_links.clear();
     scenario.wait_for_recovery(5);
+    scenario.cluster.wait_until_replicated();
+    // A short function would not rerun in any case.
+    scenario.cluster.function.runtime = std::time::Duration::from_secs(1);
     scenario
         .cluster
         .expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
