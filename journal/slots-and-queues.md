@@ -1,5 +1,7 @@
 # Slots, queues and progress on a compute node
 
+This is the design of release 0.3.0. [fair-scheduling.md](fair-scheduling.md) says what replaced its slots and queues.
+
 ## When a job holds a slot
 
 A slot that is held while nothing runs is lost capacity. A slot that is taken too late lets a node accept five plans for four

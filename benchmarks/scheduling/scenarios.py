@@ -169,7 +169,10 @@ def measure_batching(arguments: argparse.Namespace) -> Iterator[Figures]:
     """Three workers cost 15 ms plus 0.5 ms a request, or run --onnx-model."""
     mode = arguments.onnx_model or "accelerator"
     unbatched_rate = 1000.0
-    series: list[tuple[int, list[float]]] = [(1, [1]), (32, [0.05, 1.5, 10, 11])]
+    series: list[tuple[int, list[float]]] = [
+        (1, [1]),
+        (32, [0.05, 0.8, 1.5] if arguments.onnx_model else [0.05, 1.5, 10, 11]),
+    ]
     for batch_size, loads in series:
         functions = declare_function("/work", mode, max_batch_size=batch_size)
         with start_cluster(arguments.binary, functions, "--compute-nodes", "3") as edges:

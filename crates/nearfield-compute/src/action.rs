@@ -63,6 +63,12 @@ pub enum Ending {
     Cancelled,
 }
 
+impl Ending {
+    pub(crate) fn is_outcome(&self) -> bool {
+        matches!(self, Self::Result(_) | Self::Error(_))
+    }
+}
+
 impl From<Result<Bytes, String>> for Ending {
     fn from(result: Result<Bytes, String>) -> Self {
         result.map_or_else(Self::Error, Self::Result)

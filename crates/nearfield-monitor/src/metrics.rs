@@ -113,6 +113,8 @@ impl MetricWriter<'_> {
         self.write_counter("executions_started", "Executions started.", counters.executions_started)?;
         self.write_counter("reruns", "Executions started after a crashed attempt.", counters.reruns)?;
         self.write_counter("storage_hits", "Requests answered from storage.", counters.storage_hits)?;
+        self.write_counter("handoffs", "Queued requests moved to an idle node.", counters.handoffs)?;
+        self.write_counter("abandoned", "Queued requests dropped because their callers had left.", counters.abandoned)?;
         self.write_counter("compute_busy", "Busy refusals sent to routers.", counters.busy)?;
         self.write_counter("compute_failures", "Failure notices sent to routers.", counters.failures)?;
         self.write_gauge("pending_identities", "Identities being looked up, run or saved.", compute.pending_identities)?;

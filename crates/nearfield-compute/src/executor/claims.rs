@@ -129,7 +129,10 @@ impl<S: Storage> Executor<S> {
         self.scheduler.record_claim_latency(claim_latency);
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
-        if !self.inputs.verify_inputs(&mut work.inputs) {
+        if !work.inputs.verify_attached_blobs() {
+            let blobs = work.inputs.blobs.iter();
+            self.inputs
+                .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
             self.engine.cancel_operation(now, key);
             self.start_upload(now, key, work.function_index);
         } else if attempt == MAX_ATTEMPTS

@@ -55,13 +55,18 @@ impl<S: Storage> Executor<S> {
         } = *running;
         let function = self.catalog.get_installed(work.function_index);
         let (retention, error_retention) = (function.retention, function.get_error_retention());
+        // An outcome that has won the race with a cancellation is saved.
+        let is_cancelled = !cancellers.is_empty() && !ending.is_outcome();
+        for canceller in cancellers {
+            let answer = if is_cancelled {
+                Answer::Cancelled
+            } else {
+                Answer::Finished
+            };
+            self.send_answer(canceller, answer, out);
+        }
         match ending {
-            _ if !cancellers.is_empty() => {
-                self.release_claim(now, key, Notice::Cancelled, out);
-                for canceller in cancellers {
-                    self.send_answer(canceller, Answer::Cancelled, out);
-                }
-            }
+            _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),
             Ending::Result(content) => {
                 self.set_phase(key, Phase::Saving);
                 (self.engine).save_outcome(now, key, Outcome::Result(content), retention);
@@ -119,7 +124,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let index = running.work.function_index;
-        let has_completed = matches!(ending, Ending::Result(_) | Ending::Error(_));
+        let has_completed = ending.is_outcome();
         let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
         let was_measured = self.scheduler.get_runtime(index).is_some();
         (self.scheduler).end_execution(now, index, running.run_id, completed_flow);

@@ -35,6 +35,15 @@ pub(crate) struct Inputs {
 }
 
 impl Inputs {
+    /// Hashes the blobs that came with the Interest, and returns whether all match their digests.
+    /// Only a job that has won its claim pays for this. They are not cached, because a later
+    /// request for them brings them along too.
+    pub fn verify_attached_blobs(&mut self) -> bool {
+        let start = self.blobs.len() - std::mem::take(&mut self.unverified_count);
+        let mut attached = self.blobs[start..].iter();
+        attached.all(|(digest, content)| compute_sha256(content) == *digest)
+    }
+
     fn add_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
         self.blob_bytes += content.len();
         if self.blob_bytes > MAX_BLOB_BYTES {
@@ -99,13 +108,21 @@ impl InputStore {
     ) -> Option<Inputs> {
         let inputs = self.try_assemble_inputs(identity, blob_fields, attachments);
         if inputs.is_none() {
-            for (digest, content) in attachments.iter() {
-                if !self.cache.contains_key(digest) && compute_sha256(content) == *digest {
-                    self.cache.insert(*digest, Bytes::copy_from_slice(content));
-                }
-            }
+            self.cache_valid_blobs(attachments.iter());
         }
         inputs
+    }
+
+    /// Keeps the usable part of a job's attachments, so that its upload pulls only the rest.
+    pub fn cache_valid_blobs<'a>(
+        &mut self,
+        blobs: impl Iterator<Item = (&'a Sha256Digest, &'a [u8])>,
+    ) {
+        for (digest, content) in blobs {
+            if !self.cache.contains_key(digest) && compute_sha256(content) == *digest {
+                self.cache.insert(*digest, Bytes::copy_from_slice(content));
+            }
+        }
     }
 
     fn try_assemble_inputs(
@@ -141,20 +158,6 @@ impl InputStore {
             (inputs.add_blob(*digest, Bytes::copy_from_slice(content))).ok()?;
         }
         Some(inputs)
-    }
-
-    /// Hashes the blobs that came with the Interest, and returns whether all match their digests.
-    /// Only a job that has won its claim pays for this.
-    pub fn verify_inputs(&mut self, inputs: &mut Inputs) -> bool {
-        let start = inputs.blobs.len() - std::mem::take(&mut inputs.unverified_count);
-        let mut are_all_valid = true;
-        for (digest, content) in &inputs.blobs[start..] {
-            match compute_sha256(content) == *digest {
-                true => self.cache.insert(*digest, content.clone()),
-                false => are_all_valid = false,
-            }
-        }
-        are_all_valid
     }
 
     pub fn create_inputs(&self, params: Bytes) -> Result<Inputs, Refusal> {

@@ -5,11 +5,11 @@ use std::time::Duration;
 use nearfield_wire::Time;
 use smallvec::SmallVec;
 
-use super::function::{FunctionState, MIN_RUN_COST};
+use super::function::FunctionState;
 use super::queue::{Flow, Precedence};
 use super::sharing::{STALL_TIMEOUT, Share};
 
-/// A job that waits no longer counts as starting now: another node would start it no sooner.
+/// A job that may queue counts as starting now if it waits no longer.
 const MAX_IMMINENT_WAIT: Duration = Duration::from_millis(10);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -57,7 +57,9 @@ impl Share<'_> {
         let position = function.queue.find_position(demand.flow);
         let precedence = position.precedence;
         let present_count = position.ahead_count + extra_count;
-        if let Some(admission) = self.admit_without_queueing(precedence, present_count) {
+        if let Some(admission) =
+            self.admit_without_queueing(precedence, present_count, demand.policy)
+        {
             return admission;
         }
         // A job behind an overdue run is admitted, since an idle node would take it over.
@@ -69,7 +71,7 @@ impl Share<'_> {
             QueuePolicy::IfOnTime => false,
         };
         // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
-        let service_time = self.scheduler.predict_service_time(function);
+        let service_time = self.predict_new_service_time();
         let finish_time = wait.map(|wait| self.now + wait + wait / 8 + service_time);
         let retry_after = self.convert_to_retry_delay(wait);
         match finish_time {
@@ -84,7 +86,7 @@ impl Share<'_> {
     /// Returns how many later jobs could start before a new one that still meets its deadline.
     pub fn count_tolerable_overtakes(&self, demand: &Demand) -> usize {
         let position = self.function.queue.find_position(demand.flow);
-        let service_time = self.scheduler.predict_service_time(self.function);
+        let service_time = self.predict_new_service_time();
         let is_on_time = |count: usize| {
             let wait = self.predict_wait(position.precedence, position.ahead_count + count, 1);
             wait.is_none_or(|wait| self.now + wait + wait / 16 + service_time <= demand.deadline)
@@ -104,6 +106,15 @@ impl Share<'_> {
         low
     }
 
+    /// Later jobs may join a new job's batch, and make it longer.
+    fn predict_new_service_time(&self) -> Duration {
+        let runtime = self.function.estimator.get_runtime();
+        let usual_count = runtime.map_or(1, |runtime| runtime.mean_size as usize);
+        let job_count = 2 * usual_count.max(self.function.count_waiting_jobs() + 1);
+        self.scheduler
+            .predict_service_time(self.function, job_count)
+    }
+
     fn get_queue_capacity(&self) -> usize {
         self.function.max_slots * self.function.batch_size * self.get_pool().queue_per_slot
     }
@@ -112,13 +123,19 @@ impl Share<'_> {
         &self,
         precedence: Precedence,
         queued_count: usize,
+        policy: QueuePolicy,
     ) -> Option<Admission> {
         let lead = self
             .function
             .get_claim_lead(self.scheduler.get_claim_lead());
+        // A wait of up to the lead hides behind the claim, so another node would be no sooner.
+        let max_wait = match policy {
+            QueuePolicy::Never => lead,
+            _ => MAX_IMMINENT_WAIT.max(lead),
+        };
         match self.predict_wait(precedence, queued_count, u32::MAX)? {
             Duration::ZERO => Some(Admission::Immediate),
-            wait => (wait <= MAX_IMMINENT_WAIT.max(lead)).then_some(Admission::Imminent),
+            wait => (wait <= max_wait).then_some(Admission::Imminent),
         }
     }
 
@@ -166,10 +183,7 @@ impl Share<'_> {
             times.sort_unstable();
             free_times.extend(times.into_iter().take(missing_count));
         }
-        let mean = function
-            .estimator
-            .get_runtime()
-            .map(|runtime| runtime.mean.max(MIN_RUN_COST));
+        let mean = function.predict_mean_runtime();
         let mut wait = predict_start(free_times, mean, batch_index)?.max(Duration::from_nanos(1));
         for other in self.iter_other_functions() {
             let backlog = other.get_job_cost() * other.queue.count_jobs_above(rank) as u32;

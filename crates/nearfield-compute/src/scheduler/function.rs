@@ -15,7 +15,7 @@ use super::{MAX_GRANT_WAIT, RunId};
 const OVERDUE_MARGIN: Duration = Duration::from_millis(25);
 
 /// A faster function is limited by its claims and its messages rather than by its workers.
-pub(super) const MIN_RUN_COST: Duration = Duration::from_millis(1);
+const MIN_RUN_COST: Duration = Duration::from_millis(1);
 
 /// A batch's runtime depends on its size, so its members claim this long before the predicted end.
 const BATCH_CLAIM_LEAD: Duration = Duration::from_millis(25);
@@ -88,11 +88,32 @@ impl FunctionState {
         self.max_slots.min(self.ready_workers.unwrap_or(usize::MAX))
     }
 
+    /// Predicts the duration of a run for which `job_count` jobs wait.
+    pub fn predict_runtime(&self, job_count: usize) -> Option<Duration> {
+        let runtime = self.estimator.get_runtime()?;
+        Some(match self.batch_size {
+            1 => runtime.median,
+            _ => runtime.predict_batch(job_count.clamp(1, self.batch_size)),
+        })
+    }
+
+    /// Predicts the average duration of a series of full runs.
+    pub fn predict_mean_runtime(&self) -> Option<Duration> {
+        let mean = self.estimator.get_runtime()?.predict_batch(self.batch_size);
+        Some(mean.max(MIN_RUN_COST))
+    }
+
     /// Returns the worker time that one job is expected to take.
     pub fn get_job_cost(&self) -> Duration {
-        let runtime = self.estimator.get_runtime();
-        let mean = runtime.map_or(Duration::ZERO, |runtime| runtime.mean);
-        mean.max(MIN_RUN_COST) / self.batch_size as u32
+        self.predict_mean_runtime().unwrap_or(MIN_RUN_COST) / self.batch_size as u32
+    }
+
+    pub fn count_waiting_jobs(&self) -> usize {
+        self.queue.count_jobs() + self.claims.len() + self.grants.len()
+    }
+
+    fn predict_end(&self, run: &Run) -> Option<Time> {
+        Some(run.started_at + self.predict_runtime(run.member_count)?)
     }
 
     /// Counts the claiming and granted jobs that would start before a new one of `precedence`.
@@ -113,7 +134,7 @@ impl FunctionState {
     }
 
     pub fn is_active(&self) -> bool {
-        self.queue.count_jobs() + self.claims.len() + self.grants.len() + self.runs.len() > 0
+        self.count_waiting_jobs() + self.runs.len() > 0
     }
 
     /// Returns how long before a worker is free its next job should claim.
@@ -137,8 +158,7 @@ impl FunctionState {
         };
         let lead = self.get_claim_lead(claim_lead);
         let (mut ending_count, mut punctual_count) = (0, 0);
-        for run in &self.runs {
-            let end = run.started_at + runtime.median;
+        for end in self.runs.iter().filter_map(|run| self.predict_end(run)) {
             if now < end + OVERDUE_MARGIN {
                 punctual_count += 1;
                 ending_count += usize::from(end <= now + lead);
@@ -154,9 +174,11 @@ impl FunctionState {
 
     /// Returns the next time after `now` at which a run is about to end.
     pub fn find_next_claim_time(&self, now: Time, claim_lead: Duration) -> Option<Time> {
-        let median = self.estimator.get_runtime()?.median;
         let lead = self.get_claim_lead(claim_lead);
-        let times = self.runs.iter().map(|run| run.started_at + median - lead);
+        let times = self
+            .runs
+            .iter()
+            .filter_map(|run| Some(self.predict_end(run)? - lead));
         times.filter(|time| *time > now).min()
     }
 
@@ -191,9 +213,11 @@ impl FunctionState {
         now: Time,
         max_overrun: u32,
     ) -> impl Iterator<Item = Option<Duration>> {
-        let runtime = self.estimator.get_runtime();
         self.runs.iter().map(move |run| {
-            let (median, elapsed) = (runtime?.median, now - run.started_at);
+            let (median, elapsed) = (
+                self.predict_runtime(run.member_count)?,
+                now - run.started_at,
+            );
             Some(
                 median
                     .abs_diff(elapsed)

@@ -68,6 +68,8 @@ pub(crate) struct Scheduler {
     /// The moving average of the time from a claim to its grant.
     claim_latency: Duration,
     last_run_id: u64,
+    /// The number of queued and granted jobs.
+    waiting_count: usize,
 }
 
 impl Scheduler {
@@ -88,6 +90,7 @@ impl Scheduler {
             functions: BTreeMap::new(),
             claim_latency: Duration::ZERO,
             last_run_id: 0,
+            waiting_count: 0,
         }
     }
 
@@ -149,7 +152,11 @@ impl Scheduler {
         match self.count_idle_capacity(now, index) {
             0 if function.queue.count_jobs() == 0 => {
                 let share = self.get_share(now, function);
-                usize::from(share.admit_without_queueing(LOWEST_PRECEDENCE, 0).is_some())
+                usize::from(
+                    share
+                        .admit_without_queueing(LOWEST_PRECEDENCE, 0, QueuePolicy::Never)
+                        .is_some(),
+                )
             }
             idle_count => idle_count,
         }
@@ -168,7 +175,7 @@ impl Scheduler {
 
     /// Returns whether a job that claims now would finish after `deadline`.
     pub fn would_finish_late(&self, now: Time, index: usize, deadline: Time) -> bool {
-        now + self.predict_service_time(&self.functions[&index]) > deadline
+        now + self.predict_next_service_time(index) > deadline
     }
 
     pub fn get_runtime(&self, index: usize) -> Option<Duration> {
@@ -178,7 +185,9 @@ impl Scheduler {
     /// Adopts another node's measurement, unless the function has one.
     pub fn suggest_runtime(&mut self, index: usize, runtime: Duration) {
         if self.get_runtime(index).is_none() {
-            self.get_function_mut(index).estimator.add_sample(runtime);
+            self.get_function_mut(index)
+                .estimator
+                .add_sample(runtime, 1);
         }
     }
 
@@ -199,6 +208,7 @@ impl Scheduler {
         demand: &Demand,
         ticket: Option<Ticket>,
     ) -> Ticket {
+        self.waiting_count += 1;
         let ticket = ticket.filter(|ticket| ticket.flow.rank >= demand.flow.rank);
         let ticket = ticket.unwrap_or_else(|| {
             let max_overtaken_count = match self.count_idle_capacity(now, index) {
@@ -216,6 +226,7 @@ impl Scheduler {
     }
 
     pub fn remove_queued_job(&mut self, index: usize, ticket: &Ticket) {
+        self.waiting_count -= 1;
         self.get_function_mut(index).queue.remove_job(ticket);
     }
 
@@ -225,7 +236,7 @@ impl Scheduler {
 
     /// Lists each function that has queued jobs, with the time since which it has had some.
     pub fn iter_backlogs(&self) -> impl Iterator<Item = (usize, Time)> {
-        let functions = self.functions.iter();
+        let functions = self.iter_functions_if_waiting();
         functions.filter_map(|(index, state)| Some((*index, state.queue.get_backlog_start()?)))
     }
 
@@ -233,24 +244,26 @@ impl Scheduler {
     /// the fewest slots and has had the least worker time.
     pub fn select_job_to_claim(&self, now: Time) -> Option<Key> {
         let lead = self.get_claim_lead();
-        let candidates = self.functions.values().filter_map(|function| {
-            let (ticket, key) = function.queue.get_head()?;
-            let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
-            let own_count = function.predict_used_slots(now, precedence, lead);
-            // Callers compete only within a function.
-            let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
-                true => own_count,
-                false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
-            };
-            let joins_batch = !(function.count_claimed_jobs(precedence))
-                .is_multiple_of(function.batch_size)
-                && own_count <= function.get_slot_limit();
-            let share = self.get_share(now, function);
-            (joins_batch || share.count_available_slots(rank, count_used) > 0).then(|| {
-                let load = (function.estimator.get_load(now) * 1e6) as u64;
-                ((Reverse(rank), own_count, load), *key)
-            })
-        });
+        let candidates = self
+            .iter_functions_if_waiting()
+            .filter_map(|(_, function)| {
+                let (ticket, key) = function.queue.get_head()?;
+                let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
+                let own_count = function.predict_used_slots(now, precedence, lead);
+                // Callers compete only within a function.
+                let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+                    true => own_count,
+                    false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
+                };
+                let joins_batch = !(function.count_claimed_jobs(precedence))
+                    .is_multiple_of(function.batch_size)
+                    && own_count <= function.get_slot_limit();
+                let share = self.get_share(now, function);
+                (joins_batch || share.count_available_slots(rank, count_used) > 0).then(|| {
+                    let load = (function.estimator.get_load(now) * 1e6) as u64;
+                    ((Reverse(rank), own_count, load), *key)
+                })
+            });
         candidates.min().map(|(_, key)| key)
     }
 
@@ -278,8 +291,7 @@ impl Scheduler {
         deadline: Time,
         runs_alone: bool,
     ) {
-        let remaining_time =
-            self.predict_service_time(&self.functions[&index]) - self.get_claim_lead();
+        let remaining_time = self.predict_next_service_time(index) - self.get_claim_lead();
         let grant = Grant {
             key,
             precedence: ticket.get_precedence(),
@@ -287,6 +299,7 @@ impl Scheduler {
             expires_at: (now + MAX_GRANT_WAIT).min(deadline - remaining_time),
             runs_alone,
         };
+        self.waiting_count += 1;
         self.get_function_mut(index).grants.push_back(grant);
     }
 
@@ -295,21 +308,25 @@ impl Scheduler {
     }
 
     pub fn remove_grant(&mut self, index: usize, key: Key) {
+        self.waiting_count -= 1;
         let grants = &mut self.get_function_mut(index).grants;
         let position = grants.iter().position(|grant| grant.key == key);
         grants.remove(position.expect("the job has a grant"));
     }
 
     pub fn find_expired_grant(&self, now: Time) -> Option<Key> {
-        let mut grants = self.functions.values().flat_map(|state| &state.grants);
+        let mut grants = self
+            .iter_functions_if_waiting()
+            .flat_map(|(_, state)| &state.grants);
         Some(grants.find(|grant| grant.expires_at <= now)?.key)
     }
 
     /// Takes a slot for granted jobs if one is free. The caller removes the members' grants.
     pub fn start_run(&mut self, now: Time) -> Option<(RunId, SmallVec<[Key; 1]>)> {
         let lead = self.get_claim_lead();
-        let candidates =
-            self.functions.iter().filter_map(|(index, function)| {
+        let candidates = self
+            .iter_functions_if_waiting()
+            .filter_map(|(index, function)| {
                 let start_time = function.get_batch_start_time(lead)?;
                 let rank = function
                     .grants
@@ -356,9 +373,9 @@ impl Scheduler {
         }
         run.unfinished_count -= 1;
         if run.unfinished_count == 0 {
-            function.runs.swap_remove(position);
+            let member_count = function.runs.swap_remove(position).member_count;
             if completed_flow.is_some() {
-                function.estimator.record_run(now, duration);
+                function.estimator.record_run(now, duration, member_count);
             }
             let class = function.class;
             self.pools[class as usize].last_changed_at = now;
@@ -372,7 +389,7 @@ impl Scheduler {
     /// Returns the first time after `now` at which a job may claim, start or lose its grant.
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let lead = self.get_claim_lead();
-        let times = self.functions.values().flat_map(|function| {
+        let times = self.iter_functions_if_waiting().flat_map(|(_, function)| {
             let stall_time = self.pools[function.class as usize].last_changed_at + STALL_TIMEOUT;
             let has_queue = function.queue.count_jobs() > 0;
             [
@@ -399,14 +416,26 @@ impl Scheduler {
         usage
     }
 
+    /// Lists every function unless no job waits, which is the case after most events.
+    fn iter_functions_if_waiting(&self) -> impl Iterator<Item = (&usize, &FunctionState)> {
+        (self.waiting_count > 0)
+            .then_some(&self.functions)
+            .into_iter()
+            .flatten()
+    }
+
     fn get_claim_lead(&self) -> Duration {
         self.claim_latency * 3 / 2 + TIMER_SLACK
     }
 
     /// Predicts the time from a job's claim to its reply. The store and the reply's path each take about as long as a claim.
-    fn predict_service_time(&self, function: &FunctionState) -> Duration {
-        let runtime = function.estimator.get_runtime();
-        runtime.map_or(Duration::ZERO, |runtime| runtime.median) + 3 * self.get_claim_lead()
+    fn predict_service_time(&self, function: &FunctionState, job_count: usize) -> Duration {
+        function.predict_runtime(job_count).unwrap_or_default() + 3 * self.get_claim_lead()
+    }
+
+    fn predict_next_service_time(&self, index: usize) -> Duration {
+        let function = &self.functions[&index];
+        self.predict_service_time(function, function.count_waiting_jobs())
     }
 
     fn get_share<'a>(&'a self, now: Time, function: &'a FunctionState) -> Share<'a> {

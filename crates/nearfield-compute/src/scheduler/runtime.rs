@@ -4,25 +4,42 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nearfield_wire::Time;
+use smallvec::SmallVec;
 
 /// After a change of runtime, the median follows within half as many runs.
 const SAMPLE_COUNT: usize = 16;
+
+/// The weight of the assumption that a batch saves nothing, as a sum of squared size deviations.
+const PRIOR_VARIANCE: f64 = 0.5;
 
 /// The time constant of the load average, in median runtimes and at least.
 const LOAD_PERIOD_IN_RUNTIMES: u32 = 8;
 const MIN_LOAD_PERIOD: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Runtime {
     /// Predicts one run. A single slow run does not move it.
     pub median: Duration,
     /// Predicts a series of runs.
     pub mean: Duration,
+    /// The mean number of jobs in a run.
+    pub mean_size: f64,
+    /// The seconds that one more job adds to a batch.
+    job_seconds: f64,
+}
+
+impl Runtime {
+    /// Predicts a run of `size` jobs.
+    pub fn predict_batch(&self, size: usize) -> Duration {
+        let seconds = self.mean.as_secs_f64() + self.job_seconds * (size as f64 - self.mean_size);
+        Duration::from_secs_f64(seconds.max(0.0))
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct RuntimeEstimator {
-    samples: VecDeque<Duration>,
+    /// The duration and the size of each recent run.
+    samples: VecDeque<(Duration, usize)>,
     runtime: Option<Runtime>,
     load: f64,
     load_updated_at: Time,
@@ -39,8 +56,8 @@ impl RuntimeEstimator {
         self.load * self.compute_decay(now - self.load_updated_at)
     }
 
-    pub fn record_run(&mut self, now: Time, duration: Duration) {
-        self.add_sample(duration);
+    pub fn record_run(&mut self, now: Time, duration: Duration, size: usize) {
+        self.add_sample(duration, size);
         self.load = self.get_load(now) + 1.0 - self.compute_decay(duration);
         self.load_updated_at = now;
     }
@@ -53,17 +70,31 @@ impl RuntimeEstimator {
         (-duration.div_duration_f64(period)).exp()
     }
 
-    pub fn add_sample(&mut self, duration: Duration) {
+    pub fn add_sample(&mut self, duration: Duration, size: usize) {
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back(duration);
-        let mut buffer = [Duration::ZERO; SAMPLE_COUNT];
-        let samples = &mut buffer[..self.samples.len()];
-        samples.copy_from_slice(self.samples.make_contiguous());
+        self.samples.push_back((duration, size));
+        let count = self.samples.len();
+        let mut durations =
+            SmallVec::<[_; SAMPLE_COUNT]>::from_iter(self.samples.iter().map(|sample| sample.0));
+        let mean = durations.iter().sum::<Duration>() / count as u32;
+        let mean_size =
+            self.samples.iter().map(|sample| sample.1).sum::<usize>() as f64 / count as f64;
+
+        // A least-squares slope. Until sizes have varied, a batch is assumed to save nothing.
+        let max_slope = mean.as_secs_f64() / mean_size;
+        let (mut covariance, mut variance) = (max_slope * PRIOR_VARIANCE, PRIOR_VARIANCE);
+        for (duration, size) in &self.samples {
+            let deviation = *size as f64 - mean_size;
+            covariance += deviation * duration.as_secs_f64();
+            variance += deviation * deviation;
+        }
         self.runtime = Some(Runtime {
-            mean: samples.iter().sum::<Duration>() / samples.len() as u32,
-            median: *samples.select_nth_unstable((samples.len() - 1) / 2).1,
+            median: *durations.select_nth_unstable((count - 1) / 2).1,
+            mean,
+            mean_size,
+            job_seconds: (covariance / variance).clamp(0.0, max_slope),
         });
     }
 }

@@ -23,6 +23,12 @@ fn attach(inputs: &[(Sha256Digest, Bytes)]) -> Call<'_> {
 fn attached_or_cached_blobs_cost_no_more_messages_than_a_request_without_blobs() {
     let mut cluster = Cluster::new();
     let chunks = create_chunks();
+    cluster.hosts[0]
+        .blobs
+        .insert(chunks[1].0, Some(chunks[1].1.to_vec()));
+    cluster.send_interest(0, &create_blob_identity(&[chunks[1].0, chunks[1].0]));
+    cluster.finish_execution(0, Ok(b""));
+    cluster.election_message_count = 0;
     let requests = [
         (create_plain_identity(1), &[][..]),
         (create_blob_identity(&[chunks[0].0, chunks[1].0]), &chunks),
@@ -44,14 +50,14 @@ fn attached_or_cached_blobs_cost_no_more_messages_than_a_request_without_blobs()
     assert!(
         chunks
             .iter()
-            .all(|chunk| cluster.hosts[0].executions[1].blobs.contains(chunk))
+            .all(|chunk| cluster.hosts[0].executions[2].blobs.contains(chunk))
     );
     assert_eq!(
         (
             cluster.hosts[0].upload_count,
             cluster.election_message_count
         ),
-        (0, 0)
+        (1, 0)
     );
     cluster.assert_idle();
 }

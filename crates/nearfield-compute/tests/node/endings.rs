@@ -183,3 +183,32 @@ fn worker_that_takes_no_batches_gets_none() {
     cluster.finish_execution(0, Ok(b""));
     assert_eq!(cluster.hosts[0].batch_sizes, [1, 1]);
 }
+
+#[test]
+fn deadline_admission_follows_the_measured_cost_of_a_larger_batch() {
+    for (full_batch_ms, expected) in [(120, None), (400, BUSY)] {
+        let mut cluster = create_batching_cluster();
+        for number in 0..=4 {
+            cluster.send_call(0, &create_batched_identity(number), Call::new());
+        }
+        cluster.advance_time(100);
+        cluster.finish_execution(0, Ok(b""));
+        cluster.advance_time(full_batch_ms - 40);
+        for number in 1..=4 {
+            cluster.end_execution(
+                0,
+                &create_batched_identity(number),
+                Ending::Result("".into()),
+            );
+        }
+        for number in 5..=8 {
+            cluster.send_call(0, &create_batched_identity(number), Call::new());
+        }
+        let token = cluster.send_call(
+            0,
+            &create_batched_identity(9),
+            Call::new().with_lifetime(400),
+        );
+        assert_eq!(cluster.get_reply(token), expected);
+    }
+}

@@ -157,3 +157,16 @@ fn cancellation_fails_once_the_store_has_been_sent() {
         Some(Reply::Result(b"answer".into()))
     );
 }
+
+#[test]
+fn result_that_arrives_before_the_worker_is_killed_is_saved() {
+    let mut cluster = Cluster::new();
+    let token = cluster.send_interest(0, &create_plain_identity(1));
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    cluster.finish_execution(0, Ok(b"answer"));
+    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+}
