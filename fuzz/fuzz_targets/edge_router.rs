@@ -87,7 +87,6 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
         class: FunctionClass::Short,
         cost: Some(0),
         retention: None,
-blob_fields: Vec::new(),
 other_versions: Vec::new(),
     };
     let mut frame = Vec::new();

@@ -38,7 +38,6 @@ impl Endpoint for NdnBackend {
             class: FunctionClass::Short,
             cost: Some(1),
             retention: None,
-            blob_fields: Vec::new(),
             other_versions: Vec::new(),
         };
         LinkMessage::Announcement(Announcement {

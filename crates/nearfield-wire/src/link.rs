@@ -128,8 +128,6 @@ pub struct FunctionRoute {
     pub cost: Option<u8>,
     /// How long compute nodes retain a result, if an operator limits it.
     pub retention: Option<Duration>,
-    /// The parameter fields that name blobs in `version`.
-    pub blob_fields: Vec<String>,
     /// The deployed versions other than `version`.
     pub other_versions: Vec<VersionRoute>,
 }
@@ -144,7 +142,6 @@ impl FunctionRoute {
             class: FunctionClass::Short,
             cost: Some(0),
             retention: None,
-            blob_fields: Vec::new(),
             other_versions: Vec::new(),
         }
     }

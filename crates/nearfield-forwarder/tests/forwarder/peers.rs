@@ -35,7 +35,6 @@ pub fn create_announcement(version: &str, epoch: u64) -> Announcement {
                 class,
                 cost: Some(0),
                 retention: None,
-                blob_fields: Vec::new(),
                 other_versions: Vec::new(),
             }
         });

@@ -33,7 +33,6 @@ fn encode_announcement() -> Result<Vec<u8>> {
         class: FunctionClass::default(),
         cost: Some(0),
         retention: None,
-        blob_fields: Vec::new(),
         other_versions: Vec::new(),
     };
     let announcement = Announcement {
