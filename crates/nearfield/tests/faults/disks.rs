@@ -105,6 +105,35 @@ fn node_catches_up_from_any_disk_and_then_restores_both_other_disks() -> Result<
 }
 
 #[test]
+fn results_survive_a_destroyed_manifest_on_every_replica() -> Result<()> {
+    let cluster = start_cluster(&[
+        "--compute-nodes",
+        "3",
+        "--slots",
+        "24",
+        "--set",
+        "store.log_segment_bytes=65536",
+    ])?;
+    let original = request_batch(&cluster, 1)?;
+    for node in NODES {
+        cluster.apply_fault(FaultAction::Kill, node)?;
+    }
+    for node in NODES {
+        fs::write(
+            get_store_directory(&cluster, node)?.join("tree/current"),
+            "",
+        )?;
+        cluster.apply_fault(FaultAction::Restart, node)?;
+    }
+    for node in NODES {
+        cluster.wait_until_ready(node)?;
+        assert!(cluster.read_log(node).contains("salvaged a corrupt store"));
+    }
+    request_batch(&cluster, 1)?.expect_same_results(&original);
+    Ok(())
+}
+
+#[test]
 fn full_disks_refuse_new_work_and_serve_saved_results_until_space_returns() -> Result<()> {
     const QUOTA_BYTES: u64 = 1 << 30;
     let cluster = start_cluster(&[
