@@ -13,10 +13,12 @@ use crate::tree::{Tree, TreeStatistics};
 
 const MIN_GARBAGE_BYTES: u64 = 1 << 20;
 const SEGMENT_BYTES: u64 = 64 << 10;
-/// After a reclamation, the next one waits this many times as long as it took, and at least
-/// `MIN_PAUSE`. It does not wait on a full disk, or for garbage of half the size of the tables.
+/// Each reclamation adds this many times its duration, and at least `MIN_PAUSE`, to a debt that
+/// passing time repays. A full disk, or garbage of half the size of the tables, ignores the debt.
 const PAUSE_FACTOR: u32 = 50;
 const MIN_PAUSE: Duration = Duration::from_secs(20);
+/// The debt of this many reclamations delays nothing, so the end of a long deletion does not wait.
+const UNDELAYED_COUNT: u32 = 3;
 /// A compaction keeps every value file that it rewrites open, with a buffer of 32 KiB.
 const MAX_REWRITTEN_FILE_COUNT: u64 = 4096;
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
@@ -26,6 +28,7 @@ const REWRITTEN_BYTES_PER_STALE_BYTE: u64 = 6;
 pub(super) struct Reclamation {
     /// The start of the reclamation in progress, which is a series of major compactions.
     start_time: Option<Instant>,
+    repayment_time: Instant,
     next_start_time: Instant,
     /// Stale bytes that the last reclamation left, because their files are mostly live.
     residual_bytes: u64,
@@ -35,6 +38,7 @@ impl Reclamation {
     pub fn new() -> Self {
         Self {
             start_time: None,
+            repayment_time: Instant::now(),
             next_start_time: Instant::now(),
             residual_bytes: 0,
         }
@@ -67,15 +71,28 @@ impl Reclamation {
         deleted_segment_count.fetch_sub(segment_count, Ordering::Relaxed);
         let after = tree.get_statistics()?;
         space.measure_usage(&after)?;
-        // The first compaction turns deletions into stale bytes, and the following ones free those.
-        let has_progressed = after.stale_value_bytes < before.stale_value_bytes / 100 * 99;
-        if after.stale_value_bytes == 0 || !(is_first_compaction || has_progressed) {
-            self.start_time = None;
-            self.next_start_time =
-                Instant::now() + MIN_PAUSE.max(PAUSE_FACTOR * start_time.elapsed());
-            self.residual_bytes = after.stale_value_bytes;
+        let [old_bytes, new_bytes] = [before, after].map(|tree| tree.stale_value_bytes);
+        if self.record_compaction(old_bytes, new_bytes, is_first_compaction) {
+            self.finish_reclamation(start_time.elapsed());
         }
         Ok(true)
+    }
+
+    /// Takes the stale bytes before and after a compaction, and returns whether it was the last.
+    /// The first one turns deletions into stale bytes, and the following ones free those.
+    fn record_compaction(&mut self, old_bytes: u64, new_bytes: u64, is_first: bool) -> bool {
+        let has_changed = new_bytes.abs_diff(old_bytes) > old_bytes / 100;
+        // Deletions that arrive during a reclamation leave stale bytes that the next one can free.
+        self.residual_bytes = if has_changed { 0 } else { new_bytes };
+        new_bytes == 0 || !(is_first || has_changed && new_bytes < old_bytes)
+    }
+
+    fn finish_reclamation(&mut self, duration: Duration) {
+        let (now, pause) = (Instant::now(), MIN_PAUSE.max(PAUSE_FACTOR * duration));
+        self.start_time = None;
+        self.repayment_time = self.repayment_time.max(now) + pause;
+        self.next_start_time =
+            now + (self.repayment_time - now).saturating_sub(UNDELAYED_COUNT * pause);
     }
 
     fn is_due(
@@ -120,4 +137,46 @@ fn limit_rewritten_files(
         tree.reopen_engine(Some(if share < 1.0 { share / 2.0 } else { share }))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEBIBYTE: u64 = 1 << 20;
+
+    fn is_due_with_stale_bytes(reclamation: &Reclamation, stale_value_bytes: u64) -> bool {
+        let statistics = TreeStatistics {
+            used_bytes: 4000 * MEBIBYTE,
+            table_bytes: 600 * MEBIBYTE,
+            stale_value_bytes,
+            value_file_count: 200,
+            entry_count: 14_000_000,
+            tombstone_count: 0,
+            level_0_run_count: 0,
+        };
+        reclamation.is_due(&statistics, 0, false)
+    }
+
+    #[test]
+    fn deletions_during_a_reclamation_start_another_and_unfreeable_bytes_do_not() {
+        let mut reclamation = Reclamation::new();
+        assert!(!reclamation.record_compaction(0, 50 * MEBIBYTE, true));
+        assert!(reclamation.record_compaction(50 * MEBIBYTE, 200 * MEBIBYTE, false));
+        reclamation.finish_reclamation(Duration::from_secs(40));
+        assert!(is_due_with_stale_bytes(&reclamation, 200 * MEBIBYTE));
+
+        assert!(!reclamation.record_compaction(200 * MEBIBYTE, 9 * MEBIBYTE, true));
+        assert!(reclamation.record_compaction(9 * MEBIBYTE, 9 * MEBIBYTE, false));
+        reclamation.finish_reclamation(Duration::from_secs(40));
+        assert!(!is_due_with_stale_bytes(&reclamation, 9 * MEBIBYTE));
+    }
+
+    #[test]
+    fn continuous_deletions_wait_for_their_budget_or_for_much_garbage() {
+        let mut reclamation = Reclamation::new();
+        (0..=UNDELAYED_COUNT).for_each(|_| reclamation.finish_reclamation(Duration::from_secs(40)));
+        assert!(!is_due_with_stale_bytes(&reclamation, 200 * MEBIBYTE));
+        assert!(is_due_with_stale_bytes(&reclamation, 300 * MEBIBYTE));
+    }
 }
