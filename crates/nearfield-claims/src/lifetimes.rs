@@ -103,21 +103,21 @@ impl Lifetimes {
             && !self.ends_within(record, EXPIRY_MARGIN)
     }
 
-    fn ends_within(&self, record: &OutcomeRecord, margin: Duration) -> bool {
+    pub fn is_deleted(&self, record: &OutcomeRecord) -> bool {
         let stamp = record.header.stamp;
-        let mut later_deletions = self
-            .deletions
+        self.deletions
             .iter()
             .rev()
-            .take_while(|deletion| deletion.number > stamp.map_version);
-        later_deletions.any(|deletion| {
-            deletion
-                .selector
-                .matches(record.identity.as_ref(), stamp.saved_at)
-        }) || self
-            .get_expiry(record)
-            .zip(self.get_unix_seconds())
-            .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
+            .take_while(|deletion| deletion.number > stamp.map_version)
+            .any(|deletion| (deletion.selector).matches(record.identity.as_ref(), stamp.saved_at))
+    }
+
+    fn ends_within(&self, record: &OutcomeRecord, margin: Duration) -> bool {
+        self.is_deleted(record)
+            || self
+                .get_expiry(record)
+                .zip(self.get_unix_seconds())
+                .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
     }
 }
 

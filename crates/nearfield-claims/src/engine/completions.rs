@@ -38,6 +38,10 @@ impl<S: Storage> Engine<S> {
                 }
                 Event::Reset { key, result }
             }
+            // Requests may have joined the operation after the deletion was confirmed.
+            Conclusion::Saved { outcome, .. } if replica.lifetimes.is_deleted(&outcome.record) => {
+                Event::NotFound { key }
+            }
             Conclusion::Saved { outcome, is_own } => {
                 let content = match &outcome.record.body {
                     Body::Inline(content) => Some(content),
@@ -88,7 +92,9 @@ impl<S: Storage> Engine<S> {
         }
         for (consumer, record) in download.consumers {
             match consumer {
-                Consumer::Operation if is_complete => {
+                Consumer::Operation
+                    if is_complete && !self.acceptor.replica.lifetimes.is_deleted(&record) =>
+                {
                     let content = Bytes::from(std::mem::take(&mut download.content));
                     let outcome = Outcome::from_parts(record.header.kind, content);
                     self.end_operation(key, Event::Saved { key, outcome });

@@ -8,6 +8,7 @@ use super::downloads::{Consumer, read_segments};
 use crate::database::StorageResult;
 use crate::message::{
     ClaimMessage, Gap, GapMessage, HolderStatus, Message, Request, SegmentMessage, StepMessage,
+    Vote,
 };
 use crate::outcome::SegmentedBody;
 use crate::{Event, Notice, Storage};
@@ -90,7 +91,15 @@ impl<S: Storage> Engine<S> {
         );
         match message {
             ClaimMessage::Request(request) => self.dispatch_request(sender.node, key, request)?,
-            ClaimMessage::Reply(reply) => coordinator.handle_reply(shared, sender, key, reply),
+            ClaimMessage::Reply(mut reply) => {
+                // The replica had not applied a deletion that this node has.
+                if let Vote::Committed(record) | Vote::Outcome { record, .. } = &reply.vote
+                    && replica.lifetimes.is_deleted(record)
+                {
+                    reply.vote = Vote::Abstained;
+                }
+                coordinator.handle_reply(shared, sender, key, reply)
+            }
             ClaimMessage::ThirdCopy(request) => {
                 _ = replica.handle_request(&mut shared.topology, key, &request)?
             }
@@ -173,10 +182,12 @@ impl<S: Storage> Engine<S> {
                     .handle_reassertions(shared, sender.node, step, claims)?
             }
             StepMessage::QueryGaps(member, shards) => {
-                let history = self
-                    .acceptor
-                    .gap_reports
-                    .get_history(shared.now, member, &shards);
+                let history = self.acceptor.gap_reports.report_history(
+                    shared.now,
+                    step.number,
+                    member,
+                    &shards,
+                );
                 shared.links.send(
                     sender.node,
                     Message::Step(step, StepMessage::GapHistory(history)),

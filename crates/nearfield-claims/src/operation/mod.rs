@@ -227,10 +227,12 @@ impl Operation {
             Vote::Outdated(configuration) => context
                 .topology
                 .learn_configuration(self.key.get_shard(), configuration.clone()),
+            // A replica that has no quorum left may have marked its records as in doubt already.
             Vote::Accepted
                 if self
                     .held_claim
                     .is_some_and(|claim| claim.ballot == reply.ballot)
+                    && reply.voters.is_quorum()
                     && !self.grantors.contains(&sender) =>
             {
                 self.grantors.push(sender)

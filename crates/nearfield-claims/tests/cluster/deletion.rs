@@ -142,3 +142,38 @@ fn changed_retention_applies_to_saved_results() {
     wait_for_entry_count(&mut cluster, Table::Outcomes, 0);
     wait_for_entry_count(&mut cluster, Table::Expiry, 0);
 }
+
+/// A request that joins the operation after the deletion would see the old bytes, and then new ones.
+#[test]
+fn outcome_that_is_deleted_while_its_store_is_delayed_is_not_reported() {
+    for result_bytes in [64, 200_000] {
+        let mut cluster = Cluster::start(4);
+        cluster.function.result_bytes = Some(result_bytes);
+        let executor = cluster.find_non_replica(0);
+        cluster.start_execution(executor, 0, 1);
+        let links = (0..4).map(|node| (executor, node));
+        cluster.network.blocked_links.extend(links);
+        cluster.run_for_millis(1100);
+        delete_outcomes(&mut cluster, select_all());
+        cluster.network.blocked_links.clear();
+        let key = compute_key(0);
+        assert_eq!(cluster.finish_call(executor, 0), Event::NotFound { key });
+        cluster.history.forget_request(0);
+        let outcome = cluster.expect_outcome(Call::Claim, executor, 0);
+        assert_eq!(cluster.expect_outcome(Call::Lookup, 0, 0), outcome);
+    }
+}
+
+#[test]
+fn node_that_knows_of_a_deletion_ignores_a_replica_that_does_not() {
+    let mut cluster = Cluster::start(4);
+    let reader = cluster.find_non_replica(0);
+    cluster.expect_outcome(Call::Claim, reader, 0);
+    cluster.run_for_millis(100);
+    let lagging_replica = cluster.get_replicas(0)[0];
+    cluster.nodes[lagging_replica].is_isolated = true;
+    delete_outcomes(&mut cluster, select_all());
+    expect_absent(&mut cluster, reader, 0..1);
+    let outcome = cluster.expect_outcome(Call::Claim, reader, 0);
+    assert_eq!(cluster.expect_outcome(Call::Lookup, reader, 0), outcome);
+}

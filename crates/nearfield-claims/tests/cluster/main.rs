@@ -7,6 +7,7 @@ mod committed_results;
 mod deletion;
 mod harness;
 mod history;
+mod lagging_maps;
 mod large_outcomes;
 mod network;
 mod node;

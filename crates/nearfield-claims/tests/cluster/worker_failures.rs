@@ -153,3 +153,25 @@ fn cancellation_ends_the_attached_operations_and_no_later_one() {
     );
     cluster.expect_outcome(Call::Claim, 2, 0);
 }
+
+#[test]
+fn saved_result_ends_a_transient_error_that_one_replica_still_repeats() {
+    let mut cluster = Cluster::start(4);
+    let (executor, replicas) = (cluster.find_non_replica(0), cluster.get_replicas(0));
+    cluster.start_execution(executor, 0, 60);
+    let late_link = (executor, replicas[0]);
+    cluster.network.blocked_links.insert(late_link);
+    let notice = Notice::TransientError {
+        message: "no database".into(),
+        retry_after: Duration::from_secs(1),
+    };
+    release_claim(&mut cluster, executor, notice);
+    cluster.run_for_millis(1100);
+    let outcome = cluster.expect_outcome(Call::Claim, executor, 0);
+    cluster.network.blocked_links.clear();
+    cluster.run_for_millis(100);
+    // Only the replica that has received the notice late answers.
+    let links = replicas[1..].iter().map(|node| (*node, executor));
+    cluster.network.blocked_links.extend(links);
+    assert_eq!(cluster.expect_outcome(Call::Lookup, executor, 0), outcome);
+}

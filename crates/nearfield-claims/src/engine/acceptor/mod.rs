@@ -93,7 +93,9 @@ impl<S: Storage> Acceptor<S> {
         key: Key,
         request: Request,
     ) -> StorageResult<Option<LocatedOutcome>> {
-        if let Some(notice) = self.transient_errors.find_notice(shared.now, key, &request) {
+        if let Some(notice) = self.transient_errors.find_notice(shared.now, key, &request)
+            && (self.replica.read_live_outcome(key)?).is_none_or(|record| record.is_tombstone())
+        {
             shared.links.send(sender, Message::Notice(key, notice));
             return Ok(None);
         }
@@ -141,6 +143,9 @@ impl<S: Storage> Acceptor<S> {
         gap: Gap,
         number: u64,
     ) -> StorageResult {
+        if !self.gap_reports.accepts_report(&shared.topology.map, gap) {
+            return Ok(());
+        }
         self.gap_reports
             .record_report(shared.now, gap, number, &mut self.replica.database)?;
         self.send_when_durable(

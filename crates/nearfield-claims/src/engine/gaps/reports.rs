@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nearfield_control::{ClusterMap, Incarnation};
+use nearfield_control::{ClusterMap, Incarnation, QUORUM};
 use nearfield_wire::{Shard, Time};
 
 use crate::database::{Database, MetadataTag, StorageResult};
@@ -35,6 +35,8 @@ pub(in crate::engine) struct Reports {
     start_time: Time,
     /// The number and arrival time of each gap's latest report.
     reports: BTreeMap<Gap, (u64, Time)>,
+    /// The map version that began the latest recovery to which this node has given its history.
+    recovery_version: u64,
 }
 
 impl Reports {
@@ -48,11 +50,22 @@ impl Reports {
         )?;
         Ok(Self {
             start_time: now,
+            recovery_version: 0,
             reports: entries
                 .into_iter()
                 .map(|(_, (gap, number))| (gap, (number, now)))
                 .collect(),
         })
+    }
+
+    /// Returns whether a report of `gap` can still reach every survivor's check. A coordinator whose
+    /// map lags may get votes from replicas that are dead in `map`, after that check has passed.
+    pub fn accepts_report(&self, map: &ClusterMap, gap: Gap) -> bool {
+        map.get_version() >= self.recovery_version
+            && gap.iter_copysets(map).all(|copyset| {
+                let members = copyset.current.members.iter();
+                members.filter(|member| !map.is_dead(**member)).count() >= QUORUM
+            })
     }
 
     pub fn record_report(
@@ -93,13 +106,16 @@ impl Reports {
             .map(|(gap, (number, _))| (*gap, *number))
     }
 
-    /// Returns what this node has observed about `replica` in `shards`.
-    pub fn get_history(
-        &self,
+    /// Returns what this node has observed about `replica` in `shards`, for the recovery that map
+    /// `recovery_version` has begun.
+    pub fn report_history(
+        &mut self,
         now: Time,
+        recovery_version: u64,
         replica: Incarnation,
         shards: &Range<Shard>,
     ) -> GapHistory {
+        self.recovery_version = self.recovery_version.max(recovery_version);
         let reports = self
             .reports
             .iter()
