@@ -74,3 +74,31 @@ and the ordinary reserve takes over. Leaving the last slot to unmeasured functio
 A batch's runtime depends on its size, so its members claim 25 ms before the predicted end. The first grant of a burst would
 take the last idle worker alone, and leave the others to wait a whole run. That worker therefore waits one claim latency for
 claims that are already in flight. A lone request has none beside it, and is not delayed.
+
+The first version predicted a batch by the median of recent runs, whatever their size. That suits an accelerator. With a real
+OCR model on a CPU, where 32 crops cost more than 32 single runs, 1.5 times the capacity made the batches grow past every
+prediction: 44 results/s, and 493 of 1,079 requests missed their deadline. A line fitted to the last 16 sizes and durations
+gave 81 results/s and 58 of 1,887. Both were single runs on a loaded host.
+
+## How long a first try may wait
+
+A router first asks for a slot that is free now. The node accepted if it predicted a wait of up to 10 ms, because a refusal
+sends the image again. Accepting only a wait that hides behind the claim is better. Image requests at 2,400/s on six nodes with
+eight workers each, on one quiet eight-core machine, in four alternating runs:
+
+| Longest accepted wait | First-seen p99, ms | p99.9, ms | Compute nodes' CPU per distinct request, µs |
+|---|---|---|---|
+| 10 ms | 27.3, 25.6, 26.0, 27.4 | 30.4, 30.2, 30.0, 30.5 | 1,226, 1,234, 1,110, 1,240 |
+| The claim's lead | 24.3, 23.4, 23.6, 23.7 | 25.6, 24.4, 24.5, 24.9 | 1,334, 1,277, 1,213, 1,258 |
+
+An earlier series of three runs, with noisier medians, showed no clear difference: 30.8, 27.6 and 27.0 ms against 30.1, 24.5
+and 28.4 ms.
+
+## CPU time
+
+At 4,000 image requests/s a compute node's event loop took 1,069 µs per distinct request. The kernel had 443 of them, SHA-256 54,
+and the executor's own functions 31. Attachments are hashed only after the grant, so a duplicate in another zone hashes nothing.
+Two further changes gained nothing measurable (1,374, 1,353 and 1,410 µs before; 1,399, 1,345 and 1,308 after): not caching
+attached blobs, and skipping the functions while no job waits. They stay because the first leaves the blob cache to pulled
+inputs, and the second makes an idle event independent of the number of functions. Avoiding the copy of attachments out of the
+frame could save about 1%, and was not built.

@@ -31,15 +31,8 @@ impl<S: Storage> Executor<S> {
         if !self.review_queued_job(now, key, out) {
             return;
         }
-        if self
-            .jobs
-            .get_job_mut(key)
-            .lookup_started_at
-            .take()
-            .is_some()
-        {
-            self.engine.cancel_operation(now, key);
-        }
+        self.engine.cancel_operation(now, key);
+        self.jobs.get_job_mut(key).lookup_started_at = None;
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
         self.scheduler

@@ -9,6 +9,7 @@ mod execution;
 mod handoff;
 mod phases;
 mod queries;
+mod queueing;
 mod routers;
 mod sweep;
 mod uploads;

@@ -7,4 +7,5 @@ mod programs;
 mod recovery;
 mod retention;
 mod sandbox;
+mod scheduling;
 mod workers;

@@ -1,0 +1,177 @@
+//! Takes jobs from the head of their queue through a claim and a grant to a run.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use nearfield_wire::{Key, Time};
+use smallvec::SmallVec;
+
+use super::function::{FunctionState, Grant, Run};
+use super::queue::{Flow, Precedence, Ticket};
+use super::sharing::STALL_TIMEOUT;
+use super::{MAX_GRANT_WAIT, RunId, Scheduler};
+
+/// A slower claim shows a fault, and says nothing about the next one.
+const MAX_CLAIM_SAMPLE: Duration = Duration::from_millis(15);
+
+impl Scheduler {
+    /// Selects the queued job that should claim now: by rank, and then from the function that has
+    /// the fewest slots and has had the least worker time.
+    pub fn select_job_to_claim(&self, now: Time) -> Option<Key> {
+        let lead = self.get_claim_lead();
+        let candidates = self
+            .iter_functions_if_waiting()
+            .filter_map(|(_, function)| {
+                let (ticket, key) = function.queue.get_head()?;
+                let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
+                let own_count = function.predict_used_slots(now, precedence, lead);
+                // Callers compete only within a function.
+                let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+                    true => own_count,
+                    false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
+                };
+                let joins_batch = !(function.count_claimed_jobs(precedence))
+                    .is_multiple_of(function.batch_size)
+                    && own_count <= function.get_slot_limit();
+                let share = self.get_share(now, function);
+                (joins_batch || share.count_available_slots(rank, count_used) > 0).then(|| {
+                    let load = (function.estimator.get_load(now) * 1e6) as u64;
+                    ((Reverse(rank), own_count, load), *key)
+                })
+            });
+        candidates.min().map(|(_, key)| key)
+    }
+
+    pub fn begin_claim(&mut self, index: usize, ticket: &Ticket) {
+        self.get_function_mut(index)
+            .claims
+            .push(ticket.get_precedence());
+    }
+
+    pub fn end_claim(&mut self, index: usize, ticket: &Ticket) {
+        let claims = &mut self.get_function_mut(index).claims;
+        let position = claims
+            .iter()
+            .position(|claim| *claim == ticket.get_precedence());
+        claims.swap_remove(position.expect("the job has a claim"));
+    }
+
+    /// The job must start in time for `deadline`, unless a worker is free at once.
+    pub fn add_grant(
+        &mut self,
+        now: Time,
+        index: usize,
+        key: Key,
+        ticket: &Ticket,
+        deadline: Time,
+        runs_alone: bool,
+    ) {
+        let remaining_time = self.predict_next_service_time(index) - self.get_claim_lead();
+        let grant = Grant {
+            key,
+            precedence: ticket.get_precedence(),
+            granted_at: now,
+            expires_at: (now + MAX_GRANT_WAIT).min(deadline - remaining_time),
+            runs_alone,
+        };
+        self.waiting_count += 1;
+        self.get_function_mut(index).grants.push_back(grant);
+    }
+
+    pub fn record_claim_latency(&mut self, latency: Duration) {
+        self.claim_latency = (self.claim_latency * 7 + latency.min(MAX_CLAIM_SAMPLE)) / 8;
+    }
+
+    pub fn remove_grant(&mut self, index: usize, key: Key) {
+        self.waiting_count -= 1;
+        let grants = &mut self.get_function_mut(index).grants;
+        let position = grants.iter().position(|grant| grant.key == key);
+        grants.remove(position.expect("the job has a grant"));
+    }
+
+    pub fn find_expired_grant(&self, now: Time) -> Option<Key> {
+        let mut grants = self
+            .iter_functions_if_waiting()
+            .flat_map(|(_, state)| &state.grants);
+        Some(grants.find(|grant| grant.expires_at <= now)?.key)
+    }
+
+    /// Takes a slot for granted jobs if one is free. The caller removes the members' grants.
+    pub fn start_run(&mut self, now: Time) -> Option<(RunId, SmallVec<[Key; 1]>)> {
+        let lead = self.get_claim_lead();
+        let candidates = self
+            .iter_functions_if_waiting()
+            .filter_map(|(index, function)| {
+                let start_time = function.get_batch_start_time(lead)?;
+                let rank = function
+                    .grants
+                    .iter()
+                    .map(|grant| grant.precedence.rank)
+                    .max()?;
+                (start_time <= now && self.get_share(now, function).may_start_run(rank))
+                    .then_some((Reverse(rank), start_time, *index))
+            });
+        let (_, _, index) = candidates.min()?;
+        self.last_run_id += 1;
+        let id = RunId(self.last_run_id);
+        let function = self.get_function_mut(index);
+        let members = function.list_batch_members();
+        function.runs.push(Run {
+            id,
+            started_at: now,
+            member_count: members.len(),
+            unfinished_count: members.len(),
+        });
+        let class = function.class;
+        self.pools[class as usize].last_changed_at = now;
+        Some((id, members))
+    }
+
+    /// Ends one member of a run, and frees the slot with the last. `completed_flow` is present if
+    /// the function has finished the member, so that its duration is a runtime.
+    pub fn end_execution(
+        &mut self,
+        now: Time,
+        index: usize,
+        id: RunId,
+        completed_flow: Option<Flow>,
+    ) {
+        let function = self.get_function_mut(index);
+        let expected_cost = function.get_job_cost();
+        let position = function.runs.iter().position(|run| run.id == id);
+        let position = position.expect("the run has an unfinished member");
+        let run = &mut function.runs[position];
+        let duration = now - run.started_at;
+        if let Some(flow) = completed_flow {
+            let cost = duration / run.member_count as u32;
+            function.queue.correct_charge(flow, expected_cost, cost);
+        }
+        run.unfinished_count -= 1;
+        if run.unfinished_count == 0 {
+            let member_count = function.runs.swap_remove(position).member_count;
+            if completed_flow.is_some() {
+                function.estimator.record_run(now, duration, member_count);
+            }
+            let class = function.class;
+            self.pools[class as usize].last_changed_at = now;
+        }
+    }
+
+    /// Returns the first time after `now` at which a job may claim, start or lose its grant.
+    pub fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let lead = self.get_claim_lead();
+        let times = self.iter_functions_if_waiting().flat_map(|(_, function)| {
+            let stall_time = self.pools[function.class as usize].last_changed_at + STALL_TIMEOUT;
+            let has_queue = function.queue.count_jobs() > 0;
+            [
+                has_queue
+                    .then(|| function.find_next_claim_time(now, lead))
+                    .flatten(),
+                (has_queue && function.runs.is_empty()).then_some(stall_time),
+                function.get_batch_start_time(lead),
+                function.grants.iter().map(|grant| grant.expires_at).min(),
+            ]
+        });
+        times.flatten().filter(|time| *time > now).min()
+    }
+}

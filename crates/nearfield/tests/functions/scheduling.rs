@@ -1,0 +1,109 @@
+//! Batches, nested calls and handoffs on a running cluster whose nodes have one slot each.
+
+use std::fs;
+use std::thread;
+
+use anyhow::Result;
+use nearfield_local::harness::{LocalCluster, wait_until};
+use tempfile::TempDir;
+
+use crate::fixture::{TIMEOUT, build_worker_script};
+
+/// Blocks a request whose parameters mention `blocked` until the file `released` exists.
+const BLOCK: &str = "case $request in *blocked*) until [ -e released ]; do sleep 0.01; done; esac;";
+
+/// Starts three nodes with a worker for each name, script and further keys in `functions`.
+fn start_cluster(functions: &[(&str, &str, &str)]) -> Result<(LocalCluster, TempDir)> {
+    let directory = TempDir::new()?;
+    let mut declarations = String::new();
+    for (name, script, keys) in functions {
+        fs::write(directory.path().join(name), script)?;
+        declarations += &format!(
+            "[[function]]\nname = '/{name}'\nkind = 'worker'\ncommand = ['sh', '{name}']\n{keys}\n"
+        );
+    }
+    let path = directory.path().join("functions.toml");
+    fs::write(&path, declarations)?;
+    let path = path.to_str().unwrap();
+    let arguments = ["--compute-nodes", "3", "--slots", "1", "--functions", path];
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &arguments)?;
+    Ok((cluster, directory))
+}
+
+fn wait_for_total(cluster: &LocalCluster, metric: &str, expected: u32) -> Result<()> {
+    wait_until(metric, TIMEOUT, || {
+        let values = (0..3).map(|index| cluster.get_metric(&format!("compute-{index}"), metric));
+        Ok(values.sum::<Result<f64>>()? == f64::from(expected))
+    })
+}
+
+#[test]
+fn a_freed_worker_receives_the_waiting_requests_as_one_batch() -> Result<()> {
+    let script = build_worker_script("", &format!(r#"{BLOCK} send_result "$request""#))
+        .replace(r#""protocol":1"#, r#""protocol":1,"batch":true"#);
+    let keys = "max_batch_size = 4\nnodes = ['compute-0']";
+    let (cluster, directory) = start_cluster(&[("batched", &script, keys)])?;
+    let call = |params: String| cluster.call("edge-0", "/batched", &params)?.parse_json();
+    thread::scope(|scope| {
+        scope.spawn(|| call(r#"{"blocked":0}"#.into()));
+        wait_for_total(&cluster, "nearfield_short_slots_used", 1)?;
+        let calls =
+            [1, 2, 3, 4].map(|index| scope.spawn(move || call(format!(r#"{{"index":{index}}}"#))));
+        wait_for_total(&cluster, "nearfield_short_queue_length", 4)?;
+        fs::write(directory.path().join("released"), "")?;
+        let mut largest_size = 0;
+        for (index, call) in (1..).zip(calls) {
+            let request = call.join().unwrap()?;
+            assert_eq!(request["params"]["index"], index);
+            largest_size = largest_size.max(request["batch_size"].as_u64().unwrap_or(1));
+        }
+        // A slow sync can split the four grants.
+        assert!(largest_size > 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_child_runs_although_its_parent_holds_the_only_slot() -> Result<()> {
+    let binary = env!("CARGO_BIN_EXE_nearfield");
+    let call =
+        format!("{binary} call /child --params {{}} --edge ${{NEARFIELD_EDGES%%,*}} < /dev/null");
+    let parent = build_worker_script("", &format!(r#"send_result "$({call})""#));
+    let child = build_worker_script("", "send_result child");
+    let keys = "nodes = ['compute-0']";
+    let (cluster, _directory) =
+        start_cluster(&[("parent", &parent, keys), ("child", &child, keys)])?;
+    assert_eq!(cluster.call("edge-0", "/parent", "{}")?.get_text(), "child");
+    Ok(())
+}
+
+#[test]
+fn a_queued_request_moves_to_the_first_worker_that_becomes_idle() -> Result<()> {
+    let block = BLOCK.replace("released", "released-$NEARFIELD_NODE");
+    let script = build_worker_script("", &format!("{block} send_result $NEARFIELD_NODE"));
+    let (cluster, directory) = start_cluster(&[("work", &script, "")])?;
+    let call = |params: String| {
+        Ok::<_, anyhow::Error>(cluster.call("edge-0", "/work", &params)?.get_text())
+    };
+    let release_node = |index| {
+        fs::write(
+            directory.path().join(format!("released-compute-{index}")),
+            "",
+        )
+    };
+    thread::scope(|scope| {
+        for count in 1..=3 {
+            scope.spawn(move || call(format!(r#"{{"blocked":{count}}}"#)));
+            wait_for_total(&cluster, "nearfield_short_slots_used", count)?;
+        }
+        let queued = scope.spawn(|| call("{}".into()));
+        wait_for_total(&cluster, "nearfield_short_queue_length", 1)?;
+        let has_queue = cluster.get_metric("compute-2", "nearfield_short_queue_length")? > 0.0;
+        let idle_index = if has_queue { 1 } else { 2 };
+        release_node(idle_index)?;
+        let node = queued.join().unwrap();
+        (0..3).try_for_each(release_node)?;
+        assert_eq!(node?, format!("compute-{idle_index}"));
+        Ok(())
+    })
+}
