@@ -549,4 +549,31 @@ fn small_blobs_are_attached_once_and_offered_after_that_or_after_busy() {
     assert_eq!(harness.take_reply(), None);
     harness.send_nack(face, &offer, ErrorCode::Busy);
     assert_eq!(list_lengths(&submit_blob(&mut harness, 4, 2000)), [0]);
+
+    let (mut harness, face) = Harness::start();
+    let request = build_request()
+        .with_blob(Blob::new("image").unwrap())
+        .unwrap();
+    harness.submit(1, request.with_upload_on_demand(true));
+    assert_eq!(list_lengths(&harness.take_interest(face)), [0]);
+}
+
+#[test]
+fn upload_behind_a_lasting_backlog_is_refused_on_the_device() {
+    let (mut harness, face) = Harness::start();
+    let build_upload = |byte| {
+        let blob = Blob::new(vec![byte; 200_000]).unwrap();
+        build_request()
+            .with_deadline(Duration::from_secs(2))
+            .with_blob(blob)
+            .unwrap()
+    };
+    // The first upload stays in the send queue, so the second is only offered.
+    harness.submit(1, build_upload(1));
+    harness.submit(2, build_upload(2));
+    let (_, offer) = harness.out.frames.pop().unwrap();
+    assert!(offer.len() < 1000);
+    harness.advance_responsively_to(face, 600);
+    harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Busy));
 }

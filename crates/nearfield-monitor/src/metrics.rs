@@ -95,6 +95,8 @@ impl MetricWriter<'_> {
         self.write_counter("failovers", "Pending entries moved to another next hop.", counters.failovers)?;
         self.write_counter("slow_next_hops", "Times that a next hop was avoided for late results.", counters.slow_next_hops)?;
         self.write_gauge("pit_entries", "Pending entries.", router.pit_entries)?;
+        self.write_counter("shed", "Requests that could not start work because routers or nodes were overloaded.", counters.shed)?;
+        self.write_gauge("blob_store_bytes", "Size of the recent blobs.", router.blob_store_bytes)?;
         self.write_gauge("content_store_bytes", "Size of the content store.", router.content_store_bytes)?;
         self.write_gauge("next_hops", "Connected next hops.", router.next_hops)
     }

@@ -37,6 +37,7 @@ pub enum RoleStatus {
 pub struct RouterStatus {
     pub pit_entries: u64,
     pub content_store_bytes: u64,
+    pub blob_store_bytes: u64,
     pub device_connections: u64,
     /// Connected neighbours that requests can be forwarded to.
     pub next_hops: u64,
@@ -63,6 +64,7 @@ pub struct RouterCounters {
     pub identity_mismatches: u64,
     pub failovers: u64,
     pub slow_next_hops: u64,
+    pub shed: u64,
     /// Failures that the failure log lost to its rate limit, or to a slow or full disk.
     pub unlogged_failures: u64,
 }

@@ -84,6 +84,7 @@ impl Router {
             let mut status = RouterStatus {
                 pit_entries: statistics.pit_entries,
                 content_store_bytes: statistics.content_store_bytes,
+                blob_store_bytes: statistics.blob_store_bytes,
                 device_connections: statistics.device_faces,
                 next_hops: statistics.next_hops,
                 functions: forwarder.list_functions(),
@@ -97,6 +98,7 @@ impl Router {
                     identity_mismatches: statistics.identity_mismatches,
                     failovers: statistics.failovers,
                     slow_next_hops: statistics.slow_next_hops,
+                    shed: statistics.shed,
                     ..RouterCounters::default()
                 },
                 ..RouterStatus::default()
