@@ -67,7 +67,7 @@ fn encode_event(event: Event, function: &FunctionName) -> Option<Vec<u8>> {
             OutgoingInterest {
                 token,
                 flags,
-options: Default::default(),
+                options: Default::default(),
                 identity,
                 digest,
                 lifetime_ms,
@@ -87,7 +87,7 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
         class: FunctionClass::Short,
         cost: Some(0),
         retention: None,
-other_versions: Vec::new(),
+        other_versions: Vec::new(),
     };
     let mut frame = Vec::new();
     LinkMessage::Announcement(Announcement {
