@@ -55,3 +55,5 @@ Figures marked * are from the busy development host.
 - **Indexing three million keys per step after a start** would have held up a waiting flush for over a second. It is now one table.
 
 Compaction is still the largest cost of a large store: loading 20 million results took 13 µs of CPU each.
+
+[store-threads.md](store-threads.md) later replaced the index, the second lock, the rollback, the yielding and the detection of tmpfs.

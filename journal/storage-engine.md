@@ -135,3 +135,5 @@ Moving reads of stored keys off the event loop would protect other requests, but
 That run preceded the change to recovery above, so its restart times include a flush.
 
 [outcome-index.md](outcome-index.md) later replaced the `BTreeMap` and this lookup path.
+
+[store-threads.md](store-threads.md) later replaced the index, the second lock, the rollback, the yielding and the detection of tmpfs.

@@ -5,8 +5,6 @@ use serde::{Deserialize, Serialize};
 use crate::{InvalidKey, require};
 
 const MEBIBYTE: u64 = 1 << 20;
-/// Covers 21 million outcomes, and keeps the store under 512 MB.
-const DEFAULT_INDEX_BYTES: u64 = 288 * MEBIBYTE;
 
 /// The limits of each compute node's store. The defaults let 150 stores share one host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,16 +16,10 @@ pub struct StoreSettings {
     pub max_bytes: Option<u64>,
     /// The capacity of the cache of tree blocks and values.
     pub cache_bytes: u64,
-    /// The limit of the in-memory index of outcomes, which takes 14 bytes for each.
-    // Release 0.1.0 rejects this key, so generated files omit its default.
-    #[serde(skip_serializing_if = "is_default_index_bytes")]
+    /// The limit of the in-memory filter of outcomes, which needs 1.6 bytes for each.
     pub index_bytes: u64,
     /// The size of each of the two log files, which also sets the size of a write buffer.
     pub log_segment_bytes: u64,
-}
-
-fn is_default_index_bytes(index_bytes: &u64) -> bool {
-    *index_bytes == DEFAULT_INDEX_BYTES
 }
 
 impl Default for StoreSettings {
@@ -36,7 +28,7 @@ impl Default for StoreSettings {
             free_space_floor_bytes: 512 * MEBIBYTE,
             max_bytes: None,
             cache_bytes: 32 * MEBIBYTE,
-            index_bytes: DEFAULT_INDEX_BYTES,
+            index_bytes: 288 * MEBIBYTE,
             log_segment_bytes: 8 * MEBIBYTE,
         }
     }
