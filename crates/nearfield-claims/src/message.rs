@@ -187,6 +187,8 @@ pub(crate) struct Reply {
     pub voters: VoterSet,
     /// The latest deletion that the replica has applied.
     pub deletion_number: u64,
+    /// Whether the replica may not know of an earlier attempt.
+    pub has_missing_disks: bool,
     pub vote: Vote,
 }
 
@@ -197,13 +199,16 @@ pub(crate) enum Vote {
     /// A lookup or a successful prepare found no outcome.
     Empty {
         dead_attempt: u8,
+        /// The highest ballot of a dead holder.
+        dead_ballot: Option<Ballot>,
     },
     /// The replica's synced outcome. In reply to a prepare it is also a promise.
     Outcome {
         record: Arc<OutcomeRecord>,
         has_higher_promise: bool,
-        /// The attempts of dead holders under higher ballots.
+        /// The attempts of dead holders under higher ballots, and the highest of those.
         dead_attempt: u8,
+        dead_ballot: Option<Ballot>,
     },
     /// A result that has been reported as saved. This vote alone decides a round.
     Committed(Arc<OutcomeRecord>),

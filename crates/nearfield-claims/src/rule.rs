@@ -71,6 +71,8 @@ pub enum Rule {
     HolderPassesLowerGrants,
     /// An outcome counts as later than every deletion that its grantors had applied.
     RerunOutlivesDeletion,
+    /// The retry of a reset leaves the attempts and errors that follow its own tombstone.
+    ResetClearsOnce,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -33,7 +33,7 @@ impl<S: Storage> Engine<S> {
 
     /// Clears a saved error or exhausted attempts.
     pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        self.start_operation(now, key, identity, Goal::Reset { has_cleared: false })
+        self.start_operation(now, key, identity, Goal::RESET)
     }
 
     /// Saves the outcome of the execution that [`Granted`](crate::Event::Granted) allowed, retrying until it is

@@ -22,7 +22,7 @@ const SECOND_LONG_CLAIM: Goal = Goal::Claim {
     attempt: 2,
     is_long: true,
 };
-const RESET: Goal = Goal::Reset { has_cleared: false };
+const RESET: Goal = Goal::RESET;
 const REPLACE_REPLICA: [Decision; 2] =
     [Decision::Seal(Recovery::Quorum, [0, 3, 2]), Decision::Open];
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::interface::ResetStore;
 use super::round::{Decision, Round};
 use super::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Phase, Timer};
 use crate::message::{ClaimMessage, HeldClaim, Request, Vote};
@@ -47,7 +48,7 @@ impl Operation {
             // An executor keeps its outcome until it can be saved.
             (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
             (Some(Decision::Granted), &mut Goal::Claim { attempt, is_long }) => {
-                self.may_follow_unknown_attempt = !is_long && round.request.is_tracked_claim();
+                self.may_follow_unknown_attempt &= !is_long;
                 let grantors = round
                     .iter_members()
                     .filter(|(_, vote)| *vote == Some(&Vote::Accepted));
@@ -170,7 +171,15 @@ impl Operation {
     ) {
         let local = context.topology.local.node;
         let highest_header = highest.as_ref().map(|outcome| outcome.record.header);
+        let mut keeps_attempts = Rule::TombstoneKeepsAttempts.is_enforced();
         let proposal = match &mut self.goal {
+            Goal::Reset {
+                store: Some(store), ..
+            } if highest_header.is_some_and(|header| store.precedes(header))
+                && Rule::ResetClearsOnce.is_enforced() =>
+            {
+                highest
+            }
             Goal::Save(own)
                 if highest_header.is_none_or(|header| header.ballot <= own.header.ballot) =>
             {
@@ -179,11 +188,16 @@ impl Operation {
                     source: local,
                 })
             }
-            Goal::Reset { has_cleared }
+            Goal::Reset { has_cleared, store }
                 if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
             {
                 *has_cleared |=
                     dead_attempt > 0 || highest_header.is_some_and(OutcomeHeader::is_failure);
+                *store = Some(Box::new(ResetStore {
+                    ballot,
+                    replaced: highest_header,
+                }));
+                keeps_attempts = false;
                 let stamp = Stamp {
                     map_version: context.topology.map.get_version(),
                     ..Stamp::default()
@@ -207,10 +221,7 @@ impl Operation {
         let header = &mut Arc::make_mut(&mut record).header;
         header.ballot = ballot;
         // Storing a tombstone again discards the grants below it, so it takes over their count.
-        if header.kind == OutcomeKind::Tombstone
-            && !matches!(self.goal, Goal::Reset { .. })
-            && Rule::TombstoneKeepsAttempts.is_enforced()
-        {
+        if header.kind == OutcomeKind::Tombstone && keeps_attempts {
             header.attempt = header.attempt.max(dead_attempt);
         }
         self.broadcast_request(context, Request::Store { record, source });
@@ -221,10 +232,12 @@ impl Operation {
             _ if outcome.record.identity != self.identity => {
                 Conclusion::Failed(FailureReason::IdentityMismatch)
             }
-            (Goal::Reset { .. }, false) => Conclusion::Reset(ResetResult::HasResult),
-            (Goal::Reset { has_cleared: true }, true) => Conclusion::Reset(ResetResult::Cleared),
-            (Goal::Reset { has_cleared: false }, true) => {
-                Conclusion::Reset(ResetResult::NothingToClear)
+            (Goal::Reset { has_cleared, .. }, _) => {
+                Conclusion::Reset(match outcome.record.header.kind {
+                    OutcomeKind::Result => ResetResult::HasResult,
+                    _ if *has_cleared => ResetResult::Cleared,
+                    _ => ResetResult::NothingToClear,
+                })
             }
             (Goal::Claim { .. }, true) => return self.start_round(context),
             (_, true) => Conclusion::NotFound,

@@ -7,9 +7,9 @@ use nearfield_control::{Incarnation, NodeId};
 use super::LocatedOutcome;
 use crate::ballot::BallotClock;
 use crate::message::ClaimMessage;
-use crate::outcome::OutcomeRecord;
+use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::topology::Topology;
-use crate::{FailureReason, ResetResult};
+use crate::{Ballot, FailureReason, ResetResult};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Goal {
@@ -24,7 +24,34 @@ pub(crate) enum Goal {
     /// `has_cleared` is set once a round has found an error or a dead attempt.
     Reset {
         has_cleared: bool,
+        /// Set once a tombstone is sent. A retry must not clear the runs that it has allowed.
+        store: Option<Box<ResetStore>>,
     },
+}
+
+impl Goal {
+    pub const RESET: Self = Self::Reset {
+        has_cleared: false,
+        store: None,
+    };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ResetStore {
+    pub ballot: Ballot,
+    pub replaced: Option<OutcomeHeader>,
+}
+
+impl ResetStore {
+    /// Returns whether `header` is this reset's tombstone or follows it, rather than being the
+    /// replaced outcome, which a reader may have stored again.
+    pub fn precedes(&self, header: OutcomeHeader) -> bool {
+        let is_replaced = self.replaced.is_some_and(|replaced| {
+            (replaced.kind, replaced.stamp) == (header.kind, header.stamp)
+                && replaced.attempt <= header.attempt
+        });
+        header.ballot == self.ballot || (header.ballot > self.ballot && !is_replaced)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

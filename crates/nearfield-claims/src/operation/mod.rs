@@ -218,6 +218,7 @@ impl Operation {
         if self.held_claim.is_none() && Rule::RerunOutlivesDeletion.is_enforced() {
             self.deletion_number = self.deletion_number.max(reply.deletion_number);
         }
+        self.may_follow_unknown_attempt |= self.held_claim.is_none() && reply.has_missing_disks;
         match &reply.vote {
             Vote::Refused {
                 promise: ballot, ..

@@ -32,7 +32,7 @@ pub(super) enum Decision {
     /// A quorum has promised. `highest` is the outcome with the highest ballot among them.
     Prepared {
         highest: Option<LocatedOutcome>,
-        /// The highest attempt of a dead holder among them.
+        /// The highest attempt of a dead holder with a ballot above that outcome's.
         dead_attempt: u8,
     },
     /// An outcome exists that is not known to be saved.
@@ -154,7 +154,8 @@ impl Round {
             matches!(
                 vote,
                 Vote::Empty {
-                    dead_attempt: MAX_ATTEMPTS..
+                    dead_attempt: MAX_ATTEMPTS..,
+                    ..
                 }
             )
         };
@@ -198,7 +199,7 @@ impl Round {
         for (_, vote) in votes {
             match vote {
                 Vote::Accepted => dead_attempts.push(0),
-                Vote::Empty { dead_attempt } | Vote::Refused { dead_attempt, .. } => {
+                Vote::Empty { dead_attempt, .. } | Vote::Refused { dead_attempt, .. } => {
                     dead_attempts.push(*dead_attempt)
                 }
                 Vote::Outcome { .. } => outcome_count += 1,
@@ -280,16 +281,22 @@ fn decide_prepare(votes: &Votes, is_complete: bool) -> Option<Decision> {
     let highest = iter_outcomes(votes)
         .map(|(outcome, _)| outcome)
         .max_by_key(|outcome| outcome.record.header.ballot);
+    let highest_ballot = highest.as_ref().map(|outcome| outcome.record.header.ballot);
+    let dead_attempts = votes.iter().filter_map(|(_, vote)| match vote {
+        Vote::Empty {
+            dead_attempt,
+            dead_ballot,
+        }
+        | Vote::Outcome {
+            dead_attempt,
+            dead_ballot,
+            ..
+        } => (*dead_ballot > highest_ballot).then_some(*dead_attempt),
+        _ => None,
+    });
     // The outcome that has caused the prepare may be on the slowest replica only.
     (promise_count >= QUORUM && (highest.is_some() || is_complete)).then(|| Decision::Prepared {
         highest,
-        dead_attempt: votes
-            .iter()
-            .map(|(_, vote)| match vote {
-                Vote::Empty { dead_attempt } | Vote::Outcome { dead_attempt, .. } => *dead_attempt,
-                _ => 0,
-            })
-            .max()
-            .unwrap_or(0),
+        dead_attempt: dead_attempts.max().unwrap_or(0),
     })
 }

@@ -78,6 +78,13 @@ impl ClaimRecord {
             .filter(|ballot| !map.is_dead(ballot.owner))
     }
 
+    pub fn find_dead_ballot(&self, map: &ClusterMap) -> Option<Ballot> {
+        self.iter_grants()
+            .map(|grant| grant.ballot)
+            .filter(|ballot| map.is_dead(ballot.owner))
+            .max()
+    }
+
     /// Returns the number of attempts that dead holders and the worker of `crashed_claim` have used.
     ///
     /// A configuration that continues from a survivor may grant a first attempt that the lost

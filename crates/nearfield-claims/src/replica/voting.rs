@@ -37,8 +37,10 @@ impl<S: Storage> Replica<S> {
             .get_deletions()
             .last()
             .map_or(0, |deletion| deletion.number);
+        let has_missing_disks = topology.has_missing_disks(shard);
         let create_reply = |voters, vote| Reply {
             deletion_number,
+            has_missing_disks,
             ballot,
             is_store: request.is_store(),
             voters,
@@ -51,7 +53,7 @@ impl<S: Storage> Replica<S> {
         let cast_vote = |entry: &mut Entry, expiries: Expiries| {
             let conditions = Conditions {
                 map: &topology.map,
-                has_missing_disks: topology.has_missing_disks(shard),
+                has_missing_disks,
                 has_deferred_copy: topology.has_deferred_copy(shard),
                 is_full,
                 expiries,
@@ -121,7 +123,10 @@ impl Entry {
             return Some(vote);
         }
         Some(match request {
-            Request::Lookup(_) => Vote::Empty { dead_attempt },
+            Request::Lookup(_) => Vote::Empty {
+                dead_attempt,
+                dead_ballot: self.record.find_dead_ballot(conditions.map),
+            },
             Request::Claim { .. } if conditions.is_full => Vote::DiskFull,
             Request::Claim { attempt, .. }
                 if is_below_promise
@@ -146,8 +151,10 @@ impl Entry {
             Request::Prepare { .. } if is_below_promise => refusal,
             Request::Prepare { .. } => {
                 self.record.raise_promise(ballot);
-                self.report_outcome(conditions.map)
-                    .unwrap_or(Vote::Empty { dead_attempt })
+                self.report_outcome(conditions.map).unwrap_or(Vote::Empty {
+                    dead_attempt,
+                    dead_ballot: self.record.find_dead_ballot(conditions.map),
+                })
             }
             // The reserve below the free-space floor is for rounds that this replica has joined.
             Request::Store { .. }
@@ -238,15 +245,10 @@ impl Entry {
 
     fn report_outcome(&self, map: &ClusterMap) -> Option<Vote> {
         let record = self.outcome.clone()?;
-        // The count of a tombstone alone is void if another replica has a later one.
-        let has_dead_grant = self.record.get_dead_attempt(map, None) > 0;
         Some(Vote::Outcome {
             has_higher_promise: self.record.get_promise() > record.header.ballot,
-            dead_attempt: if has_dead_grant {
-                self.get_dead_attempt(map)
-            } else {
-                0
-            },
+            dead_attempt: self.get_dead_attempt(map),
+            dead_ballot: self.record.find_dead_ballot(map),
             record,
         })
     }

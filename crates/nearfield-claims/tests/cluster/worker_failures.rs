@@ -66,6 +66,62 @@ fn two_worker_crashes_exhaust_an_identity_until_it_is_reset() {
 }
 
 #[test]
+fn reset_whose_acknowledgements_are_lost_clears_only_once() {
+    let mut cluster = Cluster::start(4);
+    let (executor, operator_node) = (cluster.get_replicas(0)[0], cluster.find_non_replica(0));
+    for _ in 0..2 {
+        cluster.start_execution(executor, 0, 60);
+        crash_worker(&mut cluster, executor);
+    }
+    cluster.start_call(Call::Reset, operator_node, 0);
+    cluster.wait_until(1, |cluster| {
+        cluster
+            .get_engine(executor)
+            .inspect_key(compute_key(0))
+            .unwrap()
+            .outcome
+            .unwrap()
+            .attempt
+            == 0
+    });
+    cluster
+        .network
+        .blocked_links
+        .extend((0..4).map(|node| (node, operator_node)));
+    cluster.history.forget_request(0);
+    cluster.start_execution(executor, 0, 60);
+    crash_worker(&mut cluster, executor);
+    cluster.network.close_connections(operator_node);
+    cluster.network.blocked_links.clear();
+    let (key, result) = (compute_key(0), ResetResult::Cleared);
+    assert_eq!(
+        cluster.finish_call(operator_node, 0),
+        Event::Reset { key, result }
+    );
+    cluster.start_execution(executor, 0, 60);
+    assert_eq!(
+        cluster.events[&(executor, 0)],
+        [Event::Granted { key, attempt: 2 }]
+    );
+}
+
+#[test]
+fn worker_crash_on_a_node_with_an_old_map_uses_one_attempt() {
+    let mut cluster = Cluster::start(4);
+    let executor = cluster.find_non_replica(0);
+    // This cuts the node off from the controller only.
+    cluster.nodes[executor].is_isolated = true;
+    let number = cluster.get_copyset(0).current.number;
+    cluster.restart_node(cluster.get_replicas(0)[0]);
+    cluster.wait_until(2, |cluster| cluster.get_copyset(0).current.number > number);
+    cluster.function.runtime = Duration::from_millis(900);
+    cluster.start_call(Call::Claim, executor, 0);
+    cluster.wait_until(1, |cluster| cluster.history.count_executions(0) == 1);
+    crash_worker(&mut cluster, executor);
+    cluster.expect_outcome(Call::Claim, cluster.get_replicas(0)[1], 0);
+}
+
+#[test]
 fn crashes_of_a_worker_and_of_a_node_count_together() {
     let mut cluster = Cluster::start(3);
     cluster.start_execution(0, 0, 60);
