@@ -79,6 +79,8 @@ pub struct ComputeStatus {
     pub counters: ComputeCounters,
     /// Size of the store on disk.
     pub store_bytes: u64,
+    /// Reads for which the event loop has waited, because nothing had prefetched them.
+    pub blocking_reads: u64,
     /// Bytes that the store can still write before the node refuses claims.
     pub disk_available_bytes: u64,
     /// When the disk will be full at the store's recent rate of growth, or `None` if it has not grown.

@@ -53,6 +53,9 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             pending_identities: statistics.job_count as u64,
             counters: statistics.counters,
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
+            blocking_reads: node
+                .get_storage()
+                .map_or(0, DiskStorage::get_blocking_read_count),
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             disk_seconds_left: disk_usage
                 .and_then(|usage| driver.disk_growth.predict_seconds_left(usage)),
