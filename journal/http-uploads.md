@@ -122,3 +122,18 @@ The hashing thread and the forwarder now both read the buffer while it grows, wh
 | The same, 3 cores | 328, 433, 462; 0.8, 1.7, 2.2 | 430, 389, 383; 1.3, 3.2, 1.7 |
 
 The overlap removes no work, so it gains nothing on three cores, which it keeps about 80% busy.
+
+## Removed: the streaming parser and early forwarding
+
+The port's images are tens of kilobytes, and nothing in it uploads 64 MiB over HTTP against a clock. The parser, `AppendBuffer` with its
+`unsafe`, and the PIT entry without a waiter were about 800 lines with their tests. The router now reads the body and gives it to
+multer in one piece, which also avoids multer's trouble with a split preamble. By the table above, a 64 MiB upload should fall from
+about 770 to about 480 MB/s or less; that was not measured again. multer reads `name=` only in lower case, and misreads a part that has
+no body at all. Both get `invalid-params`.
+
+## Slow downloads
+
+Sixty callers that read one 64 MiB result slowly took an edge router to 3.9 GB. The result was too large for the content store, so each
+call fetched its own copy, and a copy was no longer counted once hyper held it. Readers now share one copy by digest, counted until the
+last has gone, and hyper gets 48 KiB at a time so that an eviction frees it. The same run peaks at 176 MiB. Unread replies on NDN
+connections had the same fault, with a limit per connection and none in total.
