@@ -23,7 +23,7 @@ impl Agent {
         };
 
         let controller_silence = now - *self.unanswered_since.get_or_insert(now);
-        if controller_silence >= RETRY_INTERVAL {
+        if std::mem::take(&mut self.has_new_controller) || controller_silence >= RETRY_INTERVAL {
             self.leader_index = None;
         }
         if controller_silence >= DRAIN_CONTROLLER_TIMEOUT && !self.is_being_removed() {

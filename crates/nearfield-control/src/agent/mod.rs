@@ -79,6 +79,8 @@ pub struct Agent {
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
     leader_index: Option<usize>,
+    /// A controller has connected since the last heartbeat, so the next one goes to all of them.
+    has_new_controller: bool,
     /// The send time of the first heartbeat that no controller has answered.
     unanswered_since: Option<Time>,
     last_heartbeat_at: Time,
@@ -109,6 +111,7 @@ impl Agent {
             is_drained: false,
             has_exited: false,
             leader_index: None,
+            has_new_controller: false,
             unanswered_since: None,
             last_heartbeat_at: now,
             next_heartbeat_at: now,
@@ -227,7 +230,7 @@ impl Agent {
         // Every controller checks its map against this node's, so that it is ready to lead.
         if self.find_controller(name).is_some() {
             self.connected_controllers.insert(name.to_owned());
-            self.leader_index = None;
+            self.has_new_controller = true;
             self.next_heartbeat_at = now;
         }
     }

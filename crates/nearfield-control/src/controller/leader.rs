@@ -11,6 +11,7 @@ use super::proposals::Proposals;
 use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
 use super::registrations::Registrations;
+use super::verification::Verification;
 use super::{Actions, Command, ControllerAction, Operation, incarnations, witnesses};
 use crate::lease::Grantor;
 use crate::map::Draft;
@@ -214,7 +215,7 @@ impl Leader {
         now: Time,
         map: &ClusterMap,
         settings: &ControlSettings,
-        find_problem: impl FnOnce() -> Option<MapProblem>,
+        verification: &Verification,
         out: &mut Actions,
     ) {
         if now >= self.get_confirmation_deadline() {
@@ -228,8 +229,8 @@ impl Leader {
         if now >= self.get_plan_deadline() {
             self.next_plan_at = now + TICK_INTERVAL;
             let mut draft = Draft::new(map);
-            match find_problem() {
-                None => self.plan_changes(now, settings, &mut draft),
+            match verification.find_problem(Some(map)) {
+                None => self.plan_changes(now, settings, verification, &mut draft),
                 // The nodes may not know this controller's address yet, or be lost for good.
                 Some(MapProblem::Unconfirmed { .. }) => self.apply_operations(&mut draft),
                 Some(_) => self.operations.clear(),
@@ -276,7 +277,13 @@ impl Leader {
     }
 
     /// Computes the next version of the map.
-    fn plan_changes(&mut self, now: Time, settings: &ControlSettings, draft: &mut Draft) {
+    fn plan_changes(
+        &mut self,
+        now: Time,
+        settings: &ControlSettings,
+        verification: &Verification,
+        draft: &mut Draft,
+    ) {
         let map = draft.get_base();
         if self.registrations.plan_incarnations(now, draft) {
             self.schedule_plan(self.registrations.get_next_batch_time());
@@ -306,6 +313,7 @@ impl Leader {
                 now,
                 settings,
                 observations: &self.observations,
+                verification,
             },
             draft,
         );

@@ -273,8 +273,13 @@ impl Controller {
 
     pub fn handle_timeout(&mut self, now: Time) {
         if let (Some(leader), Some(map)) = (&mut self.leader, &self.map) {
-            let find_problem = || self.verification.find_problem(Some(map));
-            leader.handle_timeout(now, map, &self.settings, find_problem, &mut self.actions);
+            leader.handle_timeout(
+                now,
+                map,
+                &self.settings,
+                &self.verification,
+                &mut self.actions,
+            );
         }
     }
 

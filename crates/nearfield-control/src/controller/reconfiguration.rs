@@ -99,6 +99,13 @@ impl Reconfigurator {
 
     fn advance_reconfiguration(&mut self, context: &Context, copyset: &Copyset, draft: &mut Draft) {
         let Some(next) = &copyset.next else { return };
+        // A lost version of the map may have opened it, and only the receivers have its outcomes.
+        let may_have_newer_map = |receiver: &Incarnation| {
+            (context.verification).may_have_newer_map(&draft[receiver.node])
+        };
+        if copyset.is_sealed() && next.receivers.iter().any(may_have_newer_map) {
+            return;
+        }
         let now = context.now;
         let progress = self.get_progress(copyset.id, next.configuration.number);
         let seal_timeout = INITIAL_SEAL_TIMEOUT

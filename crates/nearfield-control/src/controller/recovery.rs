@@ -6,6 +6,7 @@ use std::time::Duration;
 use nearfield_wire::Time;
 
 use super::observations::Observations;
+use super::verification::Verification;
 use crate::ControlSettings;
 use crate::map::*;
 use crate::rules::Rule;
@@ -22,6 +23,7 @@ pub(super) struct Context<'a> {
     pub now: Time,
     pub settings: &'a ControlSettings,
     pub observations: &'a Observations,
+    pub verification: &'a Verification,
 }
 
 impl Context<'_> {
@@ -161,6 +163,11 @@ pub(super) fn plan_recovery(
     let copies = voters.filter(has_copy);
     if !has_complete_survivor && !Rule::ProveTwoDisks.is_enforced() {
         return (is_overdue && copies.count() >= required_copy_count).then_some(plan);
+    }
+    // In lost versions of the map, the missing members may have served without any gap report.
+    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
+    if has_complete_survivor && missing_nodes.iter().any(may_have_newer_map) {
+        return None;
     }
     // Identities that were running are then in doubt, so the third disk gets time to return.
     let has_two_disks = is_overdue

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::rules::Rule;
-use crate::{ClusterMap, MapPosition, NodeState};
+use crate::{ClusterMap, MapPosition, Node, NodeState};
 
 /// Why a controller renews no lease and changes no map.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +46,14 @@ impl Verification {
             Some(recorded) => *recorded = position,
             None => _ = self.positions.insert(name.to_owned(), position),
         }
+    }
+
+    /// Returns whether `node` may have acted on map versions that every controller has lost: it has
+    /// not reported to this process, and no operator has given it up.
+    pub fn may_have_newer_map(&self, node: &Node) -> bool {
+        node.state != NodeState::ForceRemoved
+            && !self.positions.contains_key(&node.name)
+            && Rule::CheckMapLineage.is_enforced()
     }
 
     /// A few nodes of another cluster are no evidence either way: their registrations are refused.

@@ -10,6 +10,8 @@ enum Cause {
     UnprovenDeath,
     /// The shards have no quorum, and need the nodes' disks.
     LostQuorum,
+    /// The shards stay sealed, because the nodes may have acted on a lost version of the map.
+    UnconfirmedSeal,
     /// The shards serve, except for identities that are in doubt.
     MissingDisks,
 }
@@ -42,6 +44,9 @@ impl ClusterMap {
                 Cause::LostQuorum => format!(
                     "{shard_count} shards wait for a missing disk, because no running node has shown that it has every delivered result. {give_up}"
                 ),
+                Cause::UnconfirmedSeal => format!(
+                    "{shard_count} shards cannot finish a move that began before the leading controller started. {give_up}"
+                ),
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
                 ),
@@ -57,7 +62,15 @@ impl ClusterMap {
         let missing_disks = copyset.missing_disks.iter().copied();
         let lost_voters = copyset.iter_voters().filter(|voter| !self.is_live(*voter));
         let evicting_voters = lost_voters.clone().filter(|voter| !self.is_dead(*voter));
-        let (cause, nodes): (_, Vec<_>) = if self.count_live_members(copyset) >= QUORUM {
+        let sealed = copyset.next.iter().filter(|_| copyset.is_sealed());
+        let receivers = sealed.flat_map(|next| &next.receivers);
+        let lost_receivers: Vec<_> = receivers
+            .map(|receiver| receiver.node)
+            .filter(is_down)
+            .collect();
+        let (cause, nodes) = if !lost_receivers.is_empty() {
+            (Cause::UnconfirmedSeal, lost_receivers)
+        } else if self.count_live_members(copyset) >= QUORUM {
             (Cause::MissingDisks, missing_disks.filter(is_down).collect())
         } else if evicting_voters.clone().next().is_some() {
             (

@@ -1,6 +1,7 @@
 //! Controllers that start with an old, forked or empty disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use nearfield_control::*;
 
@@ -210,4 +211,32 @@ fn a_cluster_that_was_bootstrapped_by_mistake_is_replaced() {
     cluster.run_until_healthy(seconds(5));
     assert_eq!(cluster.get_map().get_cluster_id(), ClusterId(7));
     assert_eq!(cluster.count_claiming_hosts(), 6);
+}
+
+/// The new member may be the only node that knew of the opening, and has results of its own.
+#[test]
+fn a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.add_host(0);
+    cluster.hosts[6].stalled_step = Some(StepKind::Merged);
+    let count_sealed_shards = |cluster: &Cluster| {
+        (cluster.get_map())
+            .count_shards(|copyset| copyset.is_sealed() && copyset.depends_on(NodeId(6)))
+    };
+    cluster.run_until(seconds(5), |cluster| count_sealed_shards(cluster) > 0);
+    let sealed_count = count_sealed_shards(&cluster);
+    cluster.stop_hosts(&[6]);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.restart_controller(copy_map(&cluster));
+    cluster.run_for(seconds(90));
+    assert_eq!(count_sealed_shards(&cluster), sealed_count);
+    let waits = cluster.get_map().describe_shard_waits();
+    assert!(
+        waits[0].contains("`nearfield node remove --force 6`"),
+        "{waits:?}"
+    );
+
+    cluster.hosts[6].stalled_step = None;
+    cluster.restart_host(6);
+    cluster.run_until_healthy(seconds(5));
 }

@@ -16,8 +16,8 @@ use nearfield_control::{
     OperationError, VersionState,
 };
 use nearfield_wire::Time;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::history::History;
 use crate::network::Network;
@@ -187,6 +187,14 @@ impl Cluster {
         self.network.blocked_links = links
             .filter(|(sender, receiver)| nodes[*sender].is_isolated || nodes[*receiver].is_isolated)
             .collect();
+    }
+
+    /// Replaces the controller with a new process whose disk holds `map`.
+    pub fn restart_controller(&mut self, map: ClusterMap) {
+        self.controller = Controller::new(ControlSettings::default(), self.random.random());
+        self.controller
+            .handle_snapshot(self.now, Some(Arc::new(map)));
+        self.controller.handle_leadership(self.now, true);
     }
 
     pub fn submit_operation(&mut self, operation: Operation) -> Result<(), OperationError> {
