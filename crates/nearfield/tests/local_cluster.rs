@@ -1,7 +1,7 @@
 //! The `up`, `fault`, `add-node` and `demo` commands.
 
 use std::io::ErrorKind;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 
@@ -81,6 +81,13 @@ fn no_node_outlives_up_and_the_same_directory_resumes() -> Result<()> {
     wait_until("every node has exited", TIMEOUT, || {
         Ok(count_processes(&cluster)? == 0)
     })?;
+    // A killed process loses its command line first, and its sockets when its last thread exits.
+    wait_until("every listener has closed", TIMEOUT, || {
+        let mut addresses = nodes
+            .iter()
+            .flat_map(|node| [&node.ndn_address, &node.http_address]);
+        Ok(addresses.all(|address| TcpListener::bind(address).is_ok()))
+    })?;
     assert!(
         get_error(&cluster, &["fault", "kill", "edge-0"]).contains("no local cluster is running")
     );
@@ -89,7 +96,7 @@ fn no_node_outlives_up_and_the_same_directory_resumes() -> Result<()> {
         get_error(&cluster, &["up", "--slots=0"]).contains("compute.slots: must be at least 1")
     );
 
-    let _occupied_port = std::net::TcpListener::bind(moved_node.ndn_address)?;
+    let _occupied_port = TcpListener::bind(moved_node.ndn_address)?;
     cluster.resume(&[])?;
     assert_eq!(cluster.load_config()?.compute.slots, 3);
     for (before, after) in nodes.iter().zip(cluster.load_inventory()?.nodes) {
@@ -108,10 +115,14 @@ fn no_node_outlives_up_and_the_same_directory_resumes() -> Result<()> {
 
 #[test]
 fn isolation_is_silent_survives_a_restart_and_spares_other_clusters() -> Result<()> {
-    let cluster = LocalCluster::start(BINARY, SMALL_CLUSTER)?;
-    let other_cluster = cluster.start_beside(SMALL_CLUSTER)?;
-    // The zone router only accepts connections, and the edge router only dials.
-    for node in ["zone-router-0", "edge-0"] {
+    let other_cluster = LocalCluster::start(BINARY, SMALL_CLUSTER)?;
+    // The zone router only accepts connections, and the edge router only dials. Requests depend on
+    // the zone router only if the edge router has no direct links to the compute nodes.
+    for (node, settings) in [
+        ("zone-router-0", &["--set=router.max_direct_links=0"][..]),
+        ("edge-0", &[]),
+    ] {
+        let cluster = other_cluster.start_beside(&[SMALL_CLUSTER, settings].concat())?;
         cluster.run_command(&["fault", "isolate", node])?;
         assert!(is_silent(&cluster.get_node(node)?)?);
         assert_eq!(call_edge(&other_cluster, "edge-0")?, None);
