@@ -36,6 +36,13 @@ supervisor loads the credentials before it starts the node. Routers and controll
 whose address or DNS was late at boot would have stayed down. A revoked certificate and a refused data directory now exit with 77, and only
 that prevents a restart. Tests check the exit codes and the unit's text; this was not run under systemd.
 
+## The stop timeout of deployed functions
+
+`init` derives `TimeoutStopSec` from the functions file, so it cannot cover a function that is deployed later. `TimeoutStopSec=infinity`
+would let a hung node block a reboot. Instead, the node sends `EXTEND_TIMEOUT_USEC` once when its drain starts, with the longest
+`max_runtime` that it runs plus ten minutes. The node is a child of the unit's main process, so the unit needs `NotifyAccess=all`, and
+functions do not inherit `NOTIFY_SOCKET`. A test receives the message on its own socket; this was not run under systemd.
+
 ## Rolling upgrade under load
 
 Emulation is too slow for load, so this ran as plain processes: 23 nodes with TLS on eight shared cores, restarted in the

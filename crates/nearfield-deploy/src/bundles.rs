@@ -114,6 +114,11 @@ fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
         name = node.name,
         command = command,
         stop_timeout = stop_timeout,
+        notify_access = if node.role == Role::Compute {
+            "all"
+        } else {
+            "none"
+        },
         dependencies = format_dependencies(node, config),
         data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),
     )

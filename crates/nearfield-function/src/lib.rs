@@ -11,6 +11,7 @@ mod runner;
 mod stand_in;
 
 pub use event::{Ending, Event, FunctionCounters, StartError, WorkerStatus};
+pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
 pub use process::sandbox::{Sandbox, SandboxMechanism};
 pub use runner::{Execution, Runner, RunnerError, RunnerOptions, StartCheck};

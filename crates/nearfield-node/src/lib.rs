@@ -15,6 +15,7 @@ mod process;
 mod status;
 mod store;
 mod supervisor;
+mod systemd;
 
 use std::process::ExitCode;
 

@@ -22,6 +22,7 @@ use crate::function_host::create_runner_options;
 use crate::functions::{FunctionHost, FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, open_store};
+use crate::systemd::extend_stop_timeout;
 
 /// How often the node reads the wall clock, which it needs only for retention.
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
@@ -106,6 +107,7 @@ pub(crate) async fn run_process(
 
     termination.await;
     tracing::info!("draining");
+    extend_stop_timeout(reactor.inspect(|driver| driver.functions.find_max_runtime()));
     reactor.with(|driver, now, links| driver.node.start_drain(now, links));
     std::future::pending().await
 }

@@ -21,6 +21,8 @@ use crate::runner::{FunctionContext, RunnerContext};
 const FUNCTION_VARIABLE: &str = "NEARFIELD_FUNCTION";
 /// The node may have inherited an operator's token.
 const TOKEN_VARIABLE: &str = "NEARFIELD_TOKEN";
+/// Names systemd's socket, through which a function could change the state of its node's unit.
+pub const NOTIFY_SOCKET_VARIABLE: &str = "NOTIFY_SOCKET";
 /// OpenMP, OpenBLAS, MKL and PyTorch read this variable.
 const THREAD_COUNT_VARIABLE: &str = "OMP_NUM_THREADS";
 /// Their libraries ignore [`THREAD_COUNT_VARIABLE`].
@@ -57,6 +59,7 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .current_dir(&config.directory)
         .env_remove(TOKEN_VARIABLE)
         .env_remove(SANDBOX_VARIABLE)
+        .env_remove(NOTIFY_SOCKET_VARIABLE)
         .envs(list_thread_counts(config, options.slot_count))
         .envs(options.environment.iter().cloned())
         .env(FUNCTION_VARIABLE, config.name.to_string())

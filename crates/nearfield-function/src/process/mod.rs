@@ -5,7 +5,7 @@ mod batch;
 mod diagnostics;
 mod groups;
 mod health;
-mod launch;
+pub(crate) mod launch;
 mod pool;
 mod program;
 mod protocol;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
+use std::time::Duration;
 
 use nearfield_compute::ComputeNode;
 use nearfield_config::FunctionKind;
@@ -20,6 +21,7 @@ pub(super) struct Entry {
     /// Set once the runner has the function.
     pub function_index: Option<usize>,
     pub is_offered: bool,
+    max_runtime: Duration,
     pub reply_check: Option<Rc<ReplyCheck>>,
     /// The package that holds the version's files, if it does not run in place.
     pub package: Option<Sha256Digest>,
@@ -46,6 +48,12 @@ impl FunctionTable {
         if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
             self.changed.notify_one();
         }
+    }
+
+    /// Returns the longest `max_runtime` among the node's versions, installed or deployed.
+    pub fn find_max_runtime(&self) -> Duration {
+        let runtimes = self.entries.values().map(|entry| entry.max_runtime);
+        runtimes.max().unwrap_or_default()
     }
 
     pub fn record_start(&mut self, now: Time, execution_id: u64, function_index: usize) {
@@ -176,6 +184,7 @@ impl FunctionTable {
             status,
             function_index: None,
             is_offered: false,
+            max_runtime: config.max_runtime,
             reply_check: None,
             package,
         };

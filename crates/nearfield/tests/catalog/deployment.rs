@@ -1,12 +1,15 @@
 //! `function deploy`, `activate`, `retire` and `list`.
 
-use std::process::Stdio;
+use std::os::unix::net::UnixDatagram;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_local::harness::{LocalCluster, compute_params_sha256, send_post, wait_until};
 use nearfield_wire::Role;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rand::RngCore;
 
 use crate::support::*;
@@ -262,5 +265,38 @@ fn a_deployment_outlasts_a_restart_of_the_controllers_and_of_a_node() -> Result<
     })?;
     cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
     assert_answers(&cluster, 0..6, "2", "new");
+    Ok(())
+}
+
+#[test]
+fn a_draining_node_extends_its_stop_timeout_by_the_deployed_max_runtime() -> Result<()> {
+    let project = Project::new(&format!(
+        "max_runtime = '2h'\nconcurrency = 1\n{WORKER_KEYS}"
+    ))?;
+    let cluster = start_cluster(&[])?;
+    let socket_path = project.get_path("notify");
+    let socket = UnixDatagram::bind(&socket_path)?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    let mut supervisor = Command::new(env!("CARGO_BIN_EXE_nearfield"))
+        .args(["compute", "--node=compute-0", "--config"])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .env("NOTIFY_SOCKET", &socket_path)
+        .stderr(Stdio::null())
+        .spawn()?;
+    let mut message = [0; 64];
+    let length = (|| {
+        cluster.run_command(&["status", "--wait=60s"])?;
+        project.deploy(&cluster)?;
+        wait_for_ready_workers(&cluster, 3)?;
+        kill(
+            Pid::from_raw(supervisor.id().cast_signed()),
+            Signal::SIGTERM,
+        )?;
+        anyhow::Ok(socket.recv(&mut message)?)
+    })();
+    supervisor.kill()?;
+    supervisor.wait()?;
+    assert_eq!(&message[..length?], b"EXTEND_TIMEOUT_USEC=7800000000");
     Ok(())
 }

@@ -229,6 +229,7 @@ fn units_leave_a_draining_node_its_dependencies_and_its_drain_timeout() -> Resul
         ),
         ("edge-0", "target nearfield-zone-router-0.service\n"),
         ("edge-0", "TimeoutStopSec=660\n"),
+        ("compute-0", "\nNotifyAccess=all\n"),
         (
             "compute-0",
             &format!("\nRestartPreventExitStatus={REFUSED_EXIT_CODE}\n"),
