@@ -50,7 +50,16 @@ impl<'a> Share<'a> {
         let own_count = count_used(self.function);
         let (mut used_count, mut reserved_count) = (own_count, 0);
         for other in self.iter_other_functions() {
-            let other_count = count_used(other);
+            let mut other_count = count_used(other);
+            if other_count > other.runs.len() {
+                // Its claims cannot start in the slots that it must leave to this function.
+                let other_share = Share {
+                    function: other,
+                    ..*self
+                };
+                let limit = self.get_pool().size - other_share.compute_reserve(self.function);
+                other_count = other_count.min(limit).max(other.runs.len());
+            }
             used_count += other_count;
             reserved_count += self.compute_reserve(other).saturating_sub(other_count);
         }
