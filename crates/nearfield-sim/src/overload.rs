@@ -7,8 +7,9 @@ use nearfield_checker::{
     RequestRecord, check_fairness, check_goodput, check_refusals, compute_p99_us,
 };
 use nearfield_wire::{Priority, Role, Time};
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use strum::VariantArray;
 
 use crate::function::{
     LONG_FUNCTION_INDEX, OTHER_FUNCTION_INDEX, SHORT_FUNCTION_INDEX, build_plain_request,
@@ -17,7 +18,7 @@ use crate::host::HostId;
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
 use crate::trace::trace;
-use crate::workload::Call;
+use crate::workload::{Call, LONG_DEADLINE};
 
 /// The share of the capacity that the protected caller uses.
 const PROTECTED_LOAD: f64 = 0.1;
@@ -35,6 +36,8 @@ pub enum Overload {
     SlowFunction,
     /// Low-priority requests offer three times the capacity.
     LowPriority,
+    /// Five plans of 90 s arrive at once for every two slots, with deadlines of 120 s.
+    PlanBurst,
 }
 
 /// An open-loop stream of distinct requests.
@@ -67,20 +70,21 @@ pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
 }
 
 impl Simulation {
-    pub fn run_overload(&mut self) {
+    /// Consecutive seeds take the kinds of overload in turn.
+    pub fn run_overload(&mut self, seed: u64) {
         self.start_cluster();
         self.wait_until("the cluster starts", Self::check_membership);
         self.run_for(Duration::from_secs(1));
 
-        let overload = choose_value(
-            &mut self.timeline.rng,
-            <Overload as strum::VariantArray>::VARIANTS,
-        );
+        let overload = Overload::VARIANTS[seed as usize % Overload::VARIANTS.len()];
+        // The load does not depend on how many random numbers the cluster has drawn.
+        let rng = &mut SmallRng::seed_from_u64(!seed);
         let runtimes_ms: &[u64] = match overload {
             Overload::Uniform => &[5, 20, 300, 3_000, 90_000],
+            Overload::PlanBurst => &[90_000],
             _ => &[5, 20, 300],
         };
-        let runtime = Duration::from_millis(choose_value(&mut self.timeline.rng, runtimes_ms));
+        let runtime = Duration::from_millis(choose_value(rng, runtimes_ms));
         let flow = Flow {
             devices: self.list_hosts(Role::Device),
             function: if runtime.as_secs() > 0 {
@@ -91,7 +95,7 @@ impl Simulation {
             priority: Priority::Normal,
             runtime,
             deadline: (4 * runtime).max(Duration::from_millis(100)),
-            load: choose_value(&mut self.timeline.rng, &[1.1, 3.0, 10.0]),
+            load: choose_value(rng, &[1.1, 3.0, 10.0]),
         };
         trace!(
             self,
@@ -102,6 +106,7 @@ impl Simulation {
             .increment("overload", overload.into());
         let result = match overload {
             Overload::Uniform => self.run_uniform_overload(&flow),
+            Overload::PlanBurst => self.run_plan_burst(&flow),
             _ => self.run_contention(overload, &flow),
         };
         self.wait_for_recovery();
@@ -133,6 +138,24 @@ impl Simulation {
         check_goodput(&self.recorder.history.requests, window_us, capacity)
             .and_then(|()| check_refusals(&requests))
             .map_err(|violation| format!("at {} times the capacity, {violation}", flow.load))
+    }
+
+    /// The first burst fits, and lets the nodes measure the runtime.
+    fn run_plan_burst(&mut self, flow: &Flow) -> Result<(), String> {
+        let flow = Flow {
+            deadline: LONG_DEADLINE,
+            ..flow.clone()
+        };
+        let slot_count = self.count_slots();
+        let start = self.timeline.now + flow.deadline;
+        for call_count in [slot_count, 5 * slot_count / 2] {
+            (0..call_count).for_each(|_| self.start_flow_call(&flow));
+            self.run_for(flow.deadline);
+        }
+        let requests = self.list_requests(&flow.devices, flow.function, start);
+        check_goodput(&requests, 0..u64::MAX, slot_count)
+            .and_then(|()| check_refusals(&requests))
+            .map_err(|violation| violation.to_string())
     }
 
     /// Measures one device's requests on an idle cluster, and then beside the overload.
@@ -213,11 +236,7 @@ impl Simulation {
         requests.cloned().collect()
     }
 
-    /// Makes one call, and schedules the next one until `end`.
-    fn start_flow(&mut self, flow: Flow, end: Time) {
-        if self.timeline.now >= end {
-            return;
-        }
+    fn start_flow_call(&mut self, flow: &Flow) {
         let request = build_plain_request(
             flow.function,
             self.workload.subjects.len(),
@@ -231,6 +250,14 @@ impl Simulation {
             ..Call::new(self.add_subject(request, flow.function))
         };
         self.schedule_call(call, Duration::ZERO);
+    }
+
+    /// Makes one call, and schedules the next one until `end`.
+    fn start_flow(&mut self, flow: Flow, end: Time) {
+        if self.timeline.now >= end {
+            return;
+        }
+        self.start_flow_call(&flow);
         let max_interval = 2 * self.get_mean_interval(&flow);
         let interval = self
             .timeline

@@ -111,7 +111,7 @@ pub fn run_mutated_seed(
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();
         }
-        Suite::Overload => simulation.run_overload(),
+        Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
     };
     let failure = with_removed_rule(mutation, || catch_unwind(AssertUnwindSafe(run_suite)))

@@ -1,4 +1,4 @@
-//! Fixed seeds of the suites with operator actions. `nearfield-sim replay SEED --suite SUITE` prints
+//! Fixed seeds of the suites with operator actions or overload. `nearfield-sim replay SEED --suite SUITE` prints
 //! the events of a failing one.
 
 use nearfield_sim::{Coverage, Suite, run_suite_seed};
@@ -33,5 +33,19 @@ fn no_call_gets_the_previous_version_after_an_activation() {
     let coverage = run_seeds(Suite::Versions, 60);
     for name in ["checked result", "on every router", "with a silent router"] {
         assert!(coverage.get_count("activation", name) > 0, "{coverage}");
+    }
+}
+
+#[test]
+fn overload_keeps_goodput_and_fairness() {
+    let coverage = run_seeds(Suite::Overload, 10);
+    for name in [
+        "uniform",
+        "flooding-device",
+        "slow-function",
+        "low-priority",
+        "plan-burst",
+    ] {
+        assert_eq!(coverage.get_count("overload", name), 2, "{coverage}");
     }
 }
