@@ -83,4 +83,4 @@ showed the removal, refused its registration, which is fatal. A disk whose gener
 as abandoned.
 
 All 100,000 then passed. Repeating running claims changed the schedules, and two other seeds fail; docs/testing.md lists
-them. A clean sweep is therefore weak evidence against faults this rare. Both are open.
+them. A clean sweep is therefore weak evidence against faults this rare. `simulated-interleavings.md` continues from here.

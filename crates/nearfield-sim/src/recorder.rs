@@ -208,6 +208,8 @@ impl Simulation {
             ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
             ErrorCode::Unavailable => {
                 !is_healthy || self.may_be_in_doubt(subject.key) || subject.attempts.was_refused
+ // A cancellation must be repeated while a worker's crash is being recorded.
+ || call.method == Method::Cancel && subject.attempts.worker_crash_count > 0
             }
             // A holder that is evicted behind a partition has used its attempt before it exits.
             ErrorCode::AttemptsExhausted => {
