@@ -37,8 +37,7 @@ also understated its store by 71 bytes per result. It now sums the files.
 ## Returning space
 
 Only a full store compacted without new writes. Now any store does, under the rules in [storage.md](../docs/storage.md#disk-space).
-After 405 MiB of results expired on a cluster with light traffic, 1 MiB remained at the first check after the deletions were
-flushed, within 45 s of the start.
+After 405 MiB of results expired on a cluster with light traffic, 1 MiB remained within 45 s of the start.
 
 - **A threshold alone** either never fires for a small deletion in a large store, or rewrites the tables all day under a steady
   retention. We use a time budget of 2%, which lets a single deletion go ahead at once, and a threshold that bounds the garbage.
@@ -46,3 +45,6 @@ flushed, within 45 s of the start.
   all of them at once, which is thousands of descriptors after a shard has moved. That share is fixed when the engine opens, so the
   store reopens it with a share that fits the descriptor limit and the free space.
 - **A segment with a deletion ends after 30 s.** At 10 s, a quiet node with a retention would make 8,640 value files a day.
+- **The first policy never finished at ten million results.** Deletions arrived during a pass, so the stale bytes grew, the pass
+  ended, and it recorded them as unfreeable. The budget would have delayed the next pass by half an hour anyway. Stale bytes now count
+  as unfreeable only after a compaction that leaves them unchanged, and the budget allows a burst. Space then returned after 52 s.

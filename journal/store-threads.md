@@ -18,7 +18,8 @@ one catch-up listing. On tmpfs it also synced, which hid two wake-ups per sync f
 
 `get` and `scan` stay synchronous and always right. The engine first asks `prefetch`, and parks the input if the answer is no. A
 site that forgets to ask is slow, not wrong, and the model check needs no new state. In 300 s of load on three nodes, the only
-reads on the event loop were three scans per node at startup.
+reads on the event loop were three scans per node at startup. Another run added 1 MB results, expiry, the repair of an empty disk,
+stored reads and a deletion, and made none.
 
 The store still knows the names of the engine's directories, the checksum in `current`, and for
 [salvage](failed-syncs-and-salvage.md) the layout of a value record.
@@ -77,8 +78,19 @@ Each request has four syncs, and each sync woke the sync thread and then the eve
 wait for another replica's vote, whose arrival wakes the loop anyway. So the loop polls for completed syncs in every batch, and asks
 for a wake-up only if a reply waits for nothing else.
 
-On a saturated host (load average 130 to 180) the loop rarely sleeps, and three simultaneous pairs showed little: 466, 493 and 483 µs
-of event-loop CPU per execution before, and 424, 491 and 469 µs after.
+We hoped for two of about fifteen wake-ups per request, at 100 µs each. It gave less. Three simultaneous pairs of clusters with six
+compute nodes, on one real disk, under `nearfield bench --rate 2400`, at a load average of 40 to 55:
+
+| Per execution | Always wake | Wake on request |
+|---|---|---|
+| Sleeps of the event loops | 6.8, 5.5, 3.1 | 6.0, 5.2, 2.8 |
+| CPU of the event loops, µs | 697, 605, 431 | 672, 600, 411 |
+| CPU of the sync threads, which should not change, µs | 358, 297, 209 | 334, 293, 201 |
+
+So it saves a tenth of the sleeps, and no CPU that we can tell from noise. On tmpfs, on an idle 8-core machine with the image request,
+three alternating runs showed nothing: 1,360, 1,160 and 1,149 µs before, and 1,288, 1,244 and 1,325 after, while the unchanged routers
+moved in proportion. Our guess is that such a sync ends before the loop has gone to sleep. In those runs the sync threads took 110 to
+135 µs per request, and 315 µs in one run on a real disk.
 
 `io_uring` could remove the other hand-off, but a buffered synchronous write goes to a kernel worker thread, and some container
 runtimes forbid it. We did not try it.
