@@ -187,6 +187,8 @@ pub(crate) struct Reply {
     pub voters: VoterSet,
     /// The latest deletion that the replica has applied.
     pub deletion_number: u64,
+    /// A coordinator with an older map than this may have other observers than the replica.
+    pub observers_version: u64,
     /// Whether the replica may not know of an earlier attempt.
     pub has_missing_disks: bool,
     pub vote: Vote,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Configuration, ConfigurationNumber, Copyset, Incarnation, Phase, QUORUM,
+    ClusterMap, Configuration, ConfigurationNumber, Copyset, Incarnation, NodeId, Phase, QUORUM,
     REPLICA_COUNT, Reconfiguration, Recovery,
 };
 use nearfield_wire::Shard;
@@ -47,6 +47,8 @@ pub(crate) struct Topology {
     pub local: Incarnation,
     pub map: Arc<ClusterMap>,
     pub index: MapIndex,
+    /// The version of this incarnation's first map with the current observer candidates.
+    pub observers_version: u64,
     newer_configurations: BTreeMap<Shard, Configuration>,
 }
 
@@ -55,6 +57,7 @@ impl Topology {
         Self {
             local,
             index: MapIndex::new(&map),
+            observers_version: map.get_version(),
             map,
             newer_configurations: BTreeMap::new(),
         }
@@ -65,6 +68,9 @@ impl Topology {
         self.newer_configurations
             .retain(|shard, newer| newer.number > map.get_shard_copyset(*shard).current.number);
         self.index = MapIndex::new(&map);
+        if list_observer_candidates(&map) != list_observer_candidates(&self.map) {
+            self.observers_version = map.get_version();
+        }
         std::mem::replace(&mut self.map, map)
     }
 
@@ -187,6 +193,15 @@ impl Topology {
                 .as_ref()
                 .is_some_and(|next| !next.missing_disks.is_empty())
     }
+}
+
+/// Returns the zone of each node that has shards, alive or not. These determine every node's observers.
+pub(crate) fn list_observer_candidates(map: &ClusterMap) -> BTreeMap<NodeId, &str> {
+    map.get_copysets()
+        .iter()
+        .flat_map(|copyset| &copyset.current.members)
+        .map(|member| (member.node, map[member.node].zone.as_str()))
+        .collect()
 }
 
 /// Returns whether the incarnations that satisfy `is_merged` hold all state that `next` needs.

@@ -38,7 +38,9 @@ impl<S: Storage> Replica<S> {
             .last()
             .map_or(0, |deletion| deletion.number);
         let has_missing_disks = topology.has_missing_disks(shard);
+        let observers_version = topology.observers_version;
         let create_reply = |voters, vote| Reply {
+            observers_version,
             deletion_number,
             has_missing_disks,
             ballot,

@@ -140,3 +140,56 @@ fn stale_controller_waits_for_the_replicas_that_it_has_not_heard_from() {
     let waits = cluster.get_map().describe_shard_waits();
     assert!(waits[0].contains("node remove --force"), "{waits:?}");
 }
+
+#[test]
+fn coordinator_that_has_missed_a_join_cannot_bypass_through_former_observers() {
+    report_gap_to_former_observers(false);
+}
+
+#[test]
+fn survivor_asks_its_former_observers_while_its_peers_have_missed_a_join() {
+    report_gap_to_former_observers(true);
+}
+
+/// The write quorum of the former observers need not meet the read quorum of the current ones.
+fn report_gap_to_former_observers(do_replicas_lag: bool) {
+    // Node 12 replaces node 6 among the observers of the survivor.
+    let (coordinator, survivor, continuing_observers) = (1, 10, [0, 2, 3, 5, 11]);
+    let mut cluster = Cluster::start(12);
+    cluster.run_for_millis(2000);
+    // The join does not move the shard of this request.
+    let request = 5;
+    let configuration = cluster.get_copyset(request).current.clone();
+    let mut lost_nodes = cluster.get_replicas(request);
+    lost_nodes.retain(|node| *node != survivor);
+    for node in &lost_nodes {
+        cluster.nodes[*node].is_isolated = do_replicas_lag;
+    }
+    cluster.nodes[coordinator].is_isolated = true;
+    cluster.start_node(12);
+    cluster.run_for_millis(3000);
+    assert_eq!(cluster.get_copyset(request).current, configuration);
+    let mut other_observers = Vec::from(continuing_observers);
+    other_observers.retain(|node| !lost_nodes.contains(node));
+    let (uninformed_observers, slow_observers) = other_observers.split_at(2);
+
+    let blocked_links = &mut cluster.network.blocked_links;
+    blocked_links.insert((coordinator, survivor));
+    blocked_links.extend(uninformed_observers.iter().map(|node| (coordinator, *node)));
+    blocked_links.extend(lost_nodes.iter().map(|node| (*node, survivor)));
+    blocked_links.extend(slow_observers.iter().map(|node| (*node, survivor)));
+    cluster.start_call(Call::Claim, coordinator, request);
+    cluster.run_for_millis(300);
+    assert_eq!(cluster.history.count_executions(request), 1);
+    lost_nodes.iter().for_each(|node| cluster.kill_node(*node));
+    cluster.network.close_connections(coordinator);
+    (0..12).for_each(|node| cluster.nodes[node].is_isolated = false);
+    cluster.run_for_millis(15_000);
+    cluster.network.blocked_links.clear();
+    cluster.run_for_millis(1000);
+    cluster.run_call(Call::Claim, survivor, request);
+    lost_nodes.iter().for_each(|node| cluster.start_node(*node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Claim, survivor, request);
+    assert_eq!(cluster.history.count_executions(request), 1);
+}

@@ -105,13 +105,17 @@ impl Coordinator {
         };
         self.claiming_count -= usize::from(entry.operation.is_claiming());
         let copyset = shared.topology.index.get_copyset_id(key.get_shard());
+        let map_version = shared.topology.map.get_version();
         let mut context = Context {
             topology: &mut shared.topology,
             clock: &mut self.clock,
             may_claim: shared.now < self.claim_deadline,
             spare_node: spare,
             is_suspected: &|node| shared.links.is_suspected(node),
-            may_bypass: &|replica| self.permits.may_bypass(shared.now, replica, copyset),
+            may_bypass: &|replica| {
+                self.permits
+                    .may_bypass(shared.now, map_version, replica, copyset)
+            },
             actions: &mut self.actions,
         };
         drive(&mut entry.operation, &mut context);

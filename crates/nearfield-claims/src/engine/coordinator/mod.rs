@@ -20,7 +20,7 @@ use super::gaps::Permits;
 use super::shared::Shared;
 use crate::ballot::BallotClock;
 use crate::limits::{MAX_INLINE_BYTES, OUTAGE_PROBE_TIMEOUT};
-use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reassertion, Reply};
+use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reassertion, Reply, Vote};
 use crate::operation::{Action, Conclusion, Goal, LocatedOutcome, Operation};
 use crate::outcome::{SegmentedBody, Stamp};
 use crate::{Ballot, Event, KeyMap, OutcomeKind, Settings};
@@ -214,6 +214,9 @@ impl Coordinator {
         reply: Reply,
     ) {
         self.latencies.record_reply(shared.now, sender.node, &reply);
+        if !matches!(reply.vote, Vote::Abstained | Vote::Outdated(_)) {
+            self.permits.require_map_version(reply.observers_version);
+        }
         self.drive_operation(shared, key, |operation, context| {
             operation.handle_reply(context, sender, reply)
         });
@@ -273,6 +276,7 @@ impl Coordinator {
 
     pub fn handle_map_change(&mut self, shared: &mut Shared) {
         let topology = &shared.topology;
+        self.permits.handle_map_change(topology);
         let outages = topology
             .map
             .get_copysets()

@@ -7,6 +7,7 @@ use nearfield_control::{ClusterMap, NodeId, QUORUM};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::OBSERVER_COUNT;
+use crate::topology::list_observer_candidates;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Observers {
@@ -19,21 +20,15 @@ impl Observers {
     /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
     /// on them until a node joins or the shards of one move.
     pub fn select_for_replica(map: &ClusterMap, replica: NodeId) -> Self {
-        let members = map
-            .get_copysets()
-            .iter()
-            .flat_map(|copyset| &copyset.current.members);
-        let candidates: BTreeSet<NodeId> = members
-            .map(|member| member.node)
-            .filter(|node| *node != replica)
-            .collect();
+        let mut candidates = list_observer_candidates(map);
+        candidates.remove(&replica);
         let own_zone = map.get_node(replica).map(|node| &node.zone);
         let mut zone_counts = BTreeMap::<&str, usize>::new();
         let mut ranked_nodes = Vec::new();
         for node in candidates
             .range(replica..)
             .chain(candidates.range(..replica))
-            .map(|id| &map[*id])
+            .map(|(id, _)| &map[*id])
         {
             let count = zone_counts.entry(&node.zone).or_default();
             ranked_nodes.push(((Some(&node.zone) == own_zone, *count), node.id));

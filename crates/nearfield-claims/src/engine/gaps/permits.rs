@@ -39,13 +39,40 @@ struct PendingReport {
 pub(in crate::engine) struct Permits {
     permits: BTreeMap<(Incarnation, CopysetId), Permit>,
     report_count: u64,
+    /// The [`Topology::observers_version`] under which the permits were requested.
+    observers_version: u64,
+    /// The highest one of any replica that has voted. A bypassed replica stops asking its former
+    /// observers once it has polled such a peer.
+    required_map_version: u64,
 }
 
 impl Permits {
-    pub fn may_bypass(&self, now: Time, replica: Incarnation, copyset: CopysetId) -> bool {
-        self.permits
-            .get(&(replica, copyset))
-            .is_some_and(|permit| now < permit.expiry)
+    pub fn require_map_version(&mut self, version: u64) {
+        self.required_map_version = self.required_map_version.max(version);
+    }
+
+    /// Revokes the permits of observers that `topology` may have replaced.
+    pub fn handle_map_change(&mut self, topology: &Topology) {
+        if self.observers_version != topology.observers_version {
+            self.observers_version = topology.observers_version;
+            for permit in self.permits.values_mut() {
+                (permit.expiry, permit.report) = (Time::ZERO, None);
+            }
+        }
+    }
+
+    pub fn may_bypass(
+        &self,
+        now: Time,
+        map_version: u64,
+        replica: Incarnation,
+        copyset: CopysetId,
+    ) -> bool {
+        map_version >= self.required_map_version
+            && self
+                .permits
+                .get(&(replica, copyset))
+                .is_some_and(|permit| now < permit.expiry)
     }
 
     /// Reports a gap of `replica` in the copyset of `shard`, unless half of a permit remains.

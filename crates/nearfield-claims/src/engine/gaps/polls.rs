@@ -45,8 +45,9 @@ pub(in crate::engine) struct Polls {
     pub(super) observers: Observers,
     /// Each earlier set of observers, with the time at which it was replaced.
     former_observers: Vec<(Time, Observers)>,
-    /// The time and map version of the latest join.
-    pub last_join: (Time, u64),
+    /// The time and map version of the latest join or change of observers. A peer with an older
+    /// map may still save outcomes without a report to the current observers.
+    pub last_change: (Time, u64),
     /// A copy of the stored values, by generation.
     pub(super) stored: BTreeMap<u32, PolledShards>,
 }
@@ -68,7 +69,7 @@ impl Polls {
             poll_times: RangeMap::new(),
             observers: Observers::select_for_replica(map, local.node),
             former_observers: Vec::new(),
-            last_join: (now, 0),
+            last_change: (now, 0),
             stored: entries
                 .into_iter()
                 .map(|([_, generation @ ..], polled): ([u8; 5], _)| {
@@ -78,7 +79,7 @@ impl Polls {
         })
     }
 
-    /// Returns whether `map` makes this node a replica of more shards.
+    /// Returns whether `map` gives this node more shards or other observers, which calls for a poll.
     pub fn handle_map_change(
         &mut self,
         now: Time,
@@ -86,11 +87,11 @@ impl Polls {
         map: &ClusterMap,
     ) -> bool {
         let observers = Observers::select_for_replica(map, self.local.node);
-        if observers != self.observers {
+        let mut has_changed = observers != self.observers;
+        if has_changed {
             self.former_observers
                 .push((now, std::mem::replace(&mut self.observers, observers)));
         }
-        let mut has_joined = false;
         for copyset in map
             .get_copysets()
             .iter()
@@ -102,15 +103,17 @@ impl Polls {
                 .get_shard_copyset(copyset.shards.start)
                 .has_member(self.local)
             {
-                self.last_join = (now, map.get_version());
-                has_joined = true;
+                has_changed = true;
             }
         }
-        has_joined
+        if has_changed {
+            self.last_change = (now, map.get_version());
+        }
+        has_changed
     }
 
     /// Records that this node has everything in `shards` that `peer` had at `start_time`, which is
-    /// not before the latest join.
+    /// not before `last_change`.
     pub fn record_poll(
         &mut self,
         map: &ClusterMap,

@@ -126,7 +126,7 @@ impl Repair {
                 _,
             ) => {
                 context.replica.merge_records(&records)?;
-                pull.is_peer_map_current = map_version >= self.polls.last_join.1;
+                pull.is_peer_map_current = map_version >= self.polls.last_change.1;
                 for (key, ballot) in &listing.entries {
                     if !context
                         .replica
@@ -231,7 +231,7 @@ impl Repair {
             }
             match (&pull.request, listing.is_complete) {
                 (ListRequest::Changes { shards, .. }, true)
-                    if pull.is_peer_map_current && pull.start_time >= self.polls.last_join.0 =>
+                    if pull.is_peer_map_current && pull.start_time >= self.polls.last_change.0 =>
                 {
                     let source = peer.source.incarnation;
                     let map = &context.shared.topology.map;
@@ -241,7 +241,7 @@ impl Repair {
                 }
                 // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
                 (ListRequest::Changes { .. }, true)
-                    if context.shared.now < self.polls.last_join.0 + MAINTENANCE_INTERVAL =>
+                    if context.shared.now < self.polls.last_change.0 + MAINTENANCE_INTERVAL =>
                 {
                     let request = peer.source.create_changes_request();
                     peer.pulls[CHANGES] = request.map(|request| {
