@@ -32,7 +32,8 @@ and would reopen shards that the others had since moved. So a controller also wa
   survivors for good. Nodes therefore report to every controller when a link opens.
 - The controller's own address must pass this gate, or a leader at a new address would never hear from anyone. So must a forced removal.
 
-What remains: a version that reached only a minority, all of whom are down. It is noticed when one of them returns.
+What remains: a version that reached only a minority, all of whom are down. It is noticed when one of them returns. Until then it
+could make results run again; [review-of-recovery.md](review-of-recovery.md) has the schedule and the shards that now wait.
 
 ## Recovery
 
