@@ -9,8 +9,9 @@ use sha2::{Digest as _, Sha256};
 use self::background::BackgroundAssembly;
 pub use self::background::WorkSpawner;
 
-/// Shorter content is assembled sooner than another thread would wake and report back.
-const MIN_BACKGROUND_BYTES: usize = 1 << 20;
+/// Shorter content is assembled as it arrives, one read at a time. Another thread would cost a copy,
+/// its wake-ups, and a timer tick before its result is seen.
+const MIN_BACKGROUND_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 pub(crate) struct HashedBuffer {
