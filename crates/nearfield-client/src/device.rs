@@ -1,5 +1,6 @@
 //! The sans-IO core of a device. The async client, the load generator and the simulator all run it.
 
+mod call;
 mod links;
 mod replies;
 mod uploads;
@@ -7,31 +8,22 @@ mod uploads;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 use nearfield_transfer::{Fetcher, WorkSpawner, send_to};
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::{
-    Attachments, Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority,
-    Sha256Digest, Time,
+    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority, Time,
 };
 
+use self::call::Call;
 use self::links::Links;
 use self::replies::Source;
 use self::uploads::UploadPolicy;
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
 
-/// The most by which a device's own `deadline-exceeded` precedes the deadline.
-const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
-
-/// An Interest with more attached bytes is sent at low priority.
-const MAX_URGENT_BYTES: usize = 8 << 10;
-
-/// How long a device waits for a healthy edge's progress timeout, which names the silent node.
-const NOTICE_MARGIN: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
@@ -115,98 +107,6 @@ pub struct Device {
     events: VecDeque<Event>,
     /// The replies to lookups and cancellations that are neither a result nor a failure.
     statuses: VecDeque<(u64, RequestStatus)>,
-}
-
-struct Call {
-    request: Request,
-    deadline: Time,
-    last_progress: Time,
-    fraction: Option<f32>,
-    /// One bit per edge that owes a reply.
-    asked_edges: u64,
-    was_sent: bool,
-    /// The attachments of the next Interest. After a failover the inputs are offered.
-    attachments: Vec<(Sha256Digest, Bytes)>,
-    has_sent_attachments: bool,
-    has_offered_inputs: bool,
-    /// The call has been without a healthy edge, so no router has timed it from its start.
-    is_displaced: bool,
-    /// Zero until the call is overdue.
-    grace: Duration,
-    download: Option<Box<Download>>,
-}
-
-/// A large result that is being pulled.
-struct Download {
-    edge: usize,
-    version: String,
-}
-
-impl Call {
-    fn is_asked(&self, edge: usize) -> bool {
-        self.asked_edges & (1 << edge) != 0
-    }
-
-    fn is_downloading_from(&self, edge: usize) -> bool {
-        self.download
-            .as_ref()
-            .is_some_and(|download| download.edge == edge)
-    }
-
-    fn forget_edge(&mut self, edge: usize) {
-        self.asked_edges &= !(1 << edge);
-    }
-
-    fn get_submit_time(&self) -> Time {
-        self.deadline - self.request.get_deadline()
-    }
-
-    /// Precedes the deadline by half of the edge router's own margin, which leaves time for a late
-    /// timer and still lets the edge's notice arrive first.
-    fn get_reply_time(&self) -> Time {
-        self.deadline - (self.request.get_deadline() / 40).min(MAX_DEADLINE_MARGIN)
-    }
-
-    fn get_expiry(&self) -> Time {
-        if self.is_displaced {
-            self.get_reply_time()
-                .min(self.last_progress + PROGRESS_TIMEOUT)
-        } else {
-            self.get_reply_time()
-                .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
-                + self.grace
-        }
-    }
-
-    /// Sends the Interest to the active edge unless it has it. Returns whether this was a resend.
-    fn send_interest(&mut self, now: Time, id: u64, links: &Links, out: &mut impl Outbox) -> bool {
-        let edge = links.get_active_edge();
-        let Some(face) = links.get_active_face().filter(|_| !self.is_asked(edge)) else {
-            return false;
-        };
-        let offers = self
-            .attachments
-            .iter()
-            .map(|(digest, _)| (*digest, Bytes::new()))
-            .collect();
-        let inputs = std::mem::replace(&mut self.attachments, offers);
-        let attachments = Attachments::new(&inputs).unwrap_or_default();
-        self.has_sent_attachments |= !attachments.is_empty();
-        self.has_offered_inputs |= attachments
-            .iter()
-            .any(|(digest, content)| Attachments::is_offer(digest, content));
-        let encode = |buffer: &mut _| {
-            self.request
-                .encode_interest(id, self.deadline - now, attachments, buffer)
-        };
-        // Probes and small requests overtake uploads.
-        match attachments.count_bytes() {
-            0..=MAX_URGENT_BYTES => out.send(face, encode),
-            _ => out.send_bulk(face, encode),
-        }
-        self.asked_edges |= 1 << edge;
-        std::mem::replace(&mut self.was_sent, true)
-    }
 }
 
 impl Device {

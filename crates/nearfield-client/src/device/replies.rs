@@ -12,7 +12,8 @@ use nearfield_wire::{
     Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, Time,
 };
 
-use super::{Call, Device, Download, Event, NOTICE_MARGIN, ReplyOrigin};
+use super::call::{Call, Download, NOTICE_MARGIN};
+use super::{Device, Event, ReplyOrigin};
 use crate::{CallResult, Progress, RequestStatus};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.

@@ -1,19 +1,20 @@
-//! Authorizes an incoming request and converts it to its canonical identity.
+//! Converts an incoming request to its canonical identity.
 
 use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES};
+use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, FunctionName, Interest, InterestFlags, Method, Outbox, Priority,
-    Role, Time, compute_sha256, format_name,
+    BlobReference, ErrorCode, Interest, InterestFlags, Method, Outbox, Role, Time, compute_sha256,
+    format_name,
 };
 
 use super::Forwarder;
+use super::authorization::apply_options;
 use super::lookup::Arrival;
-use super::refusal::{refuse_unknown_function, refuse_without_routes, send_refusal};
+use super::refusal::send_refusal;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
@@ -211,62 +212,6 @@ impl<O: Observer> Forwarder<O> {
         Ok(())
     }
 
-    /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
-    #[inline]
-    pub(super) fn authorize_request(
-        &mut self,
-        now: Time,
-        face: &Face,
-        function: &[u8],
-        options: CallOptions<'_>,
-    ) -> Result<Rc<Target>, Refusal> {
-        if !face.peer.may_request(function) {
-            return Err((
-                ErrorCode::Forbidden,
-                format!(
-                    "the device's credential does not cover {}",
-                    format_name(function)
-                ),
-            ));
-        }
-        if options.priority == Priority::High && !face.peer.may_use_high_priority {
-            let message = "the device's credential does not allow priority high";
-            return Err((ErrorCode::Forbidden, message.into()));
-        }
-        match (self.fib.find_function(function), options.version) {
-            (Some(entry), None) => Ok(entry.active.clone()),
-            (Some(_), Some(version)) => self
-                .fib
-                .find_deployed_target(function, version)
-                .ok_or_else(|| {
-                    let message = format!(
-                        "{} has no deployed version {version:.MAX_VERSION_BYTES$}",
-                        format_name(function)
-                    );
-                    (ErrorCode::UnknownFunction, message)
-                }),
-            // An entry without a version would continue under the active one.
-            (None, Some(_)) if !self.fib.has_functions() => Err(refuse_without_routes()),
-            (None, _) => self.admit_unlisted_function(now, function),
-        }
-    }
-
-    /// An edge router that knows no function cannot tell whether `function` exists, or its version.
-    #[cold]
-    fn admit_unlisted_function(
-        &mut self,
-        now: Time,
-        function: &[u8],
-    ) -> Result<Rc<Target>, Refusal> {
-        match format_name(function).parse::<FunctionName>() {
-            Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
-                .expects_routes(now)
-                .then(|| Target::without_version(name))
-                .ok_or_else(refuse_without_routes),
-            _ => Err(refuse_unknown_function(function)),
-        }
-    }
-
     #[inline]
     pub(super) fn admit_params(
         &mut self,
@@ -328,23 +273,4 @@ impl<O: Observer> Forwarder<O> {
         let target = canary.as_ref().unwrap_or(target);
         self.look_up_request(now, arrival, Request { target, params }, out);
     }
-}
-
-/// Gives a device's `waiter` its authorized `options`, and the flags that its credential implies.
-pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Waiter {
-    let peer = &waiter.face.peer;
-    let may_cancel_running = options.method == Method::Cancel && peer.may_cancel_running;
-    waiter
-        .flags
-        .set(InterestFlags::MAY_CANCEL_RUNNING, may_cancel_running);
-    waiter.flags.set(
-        InterestFlags::CHILD,
-        peer.is_worker || (options.is_child && peer.may_use_high_priority),
-    );
-    waiter.flags.set(InterestFlags::DETACH, options.is_detached);
-    if options.version.is_some() {
-        waiter.requester = Requester::DeviceWithVersion;
-    }
-    (waiter.method, waiter.priority) = (options.method, options.priority);
-    waiter
 }

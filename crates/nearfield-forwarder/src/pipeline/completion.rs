@@ -1,13 +1,10 @@
 //! Checks the replies of next hops, and ends entries.
 
-use std::time::Duration;
-
 use nearfield_transfer::send_to;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
-use nearfield_wire::link::{FunctionClass, StatusReply, decode_token};
+use nearfield_wire::link::{StatusReply, decode_token};
 use nearfield_wire::{
-    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Source, Stage, Time,
-    Trace,
+    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time, Trace,
 };
 
 use super::Forwarder;
@@ -17,7 +14,7 @@ use crate::replier::{Reply, Request};
 use crate::strategy::Choice;
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
-use crate::table::next_hop::{HopIndex, Locality};
+use crate::table::next_hop::HopIndex;
 use crate::table::pit::EntryId;
 use crate::table::waiter::Requester;
 
@@ -71,44 +68,6 @@ impl<O: Observer> Forwarder<O> {
             Content::Reference(reference) => {
                 self.start_result_fetch(now, id, hop, reference, trace, out)
             }
-        }
-    }
-
-    /// A large result or a failover takes long without any backlog, but the shedder needs a majority.
-    #[inline]
-    fn record_overhead(&mut self, now: Time, id: EntryId, trace: Option<Trace<'_>>) {
-        let entry = self.pit.get(id);
-        if let Some(waiter) = &entry.first_waiter
-            && entry.may_start_work()
-        {
-            let stage_times = trace.unwrap_or_default().stage_times;
-            let executor_time: Duration = [Stage::Upload, Stage::Queue, Stage::Run]
-                .map(|stage| stage_times.get_duration(stage))
-                .iter()
-                .sum();
-            // Only the request that started the execution knows how long its executor held it.
-            let is_measured = trace.is_some_and(|trace| trace.source == Source::Run);
-            self.shedder
-                .record_result(is_measured.then(|| now - (waiter.arrived_at + executor_time)));
-        }
-    }
-
-    /// Only the first attempts of short functions within the zone are comparable.
-    #[inline]
-    fn record_latency(&mut self, now: Time, id: EntryId, hop: HopIndex) {
-        let entry = self.pit.get(id);
-        if let Some(waiter) = &entry.first_waiter
-            && entry.target.class == FunctionClass::Short
-            && entry.get_attempts().is_empty()
-            && matches!(
-                self.fib.get_hop(hop).locality,
-                Locality::Direct | Locality::Parent
-            )
-            && self
-                .fib
-                .record_latency(now, hop, &entry.target, now - waiter.arrived_at)
-        {
-            self.replier.statistics.slow_next_hops += 1;
         }
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use nearfield_wire::{ErrorCode, FunctionName, InterestFlags, Outbox, Peer, Time};
 
 use super::Forwarder;
-use super::admission::apply_options;
+use super::authorization::apply_options;
 use super::lookup::Arrival;
 use crate::params::{Refusal, canonicalize};
 use crate::table::face::Face;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod attachments;
+mod authorization;
 mod blob_relay;
 mod completion;
 mod direct_links;
@@ -12,6 +13,7 @@ mod invalidation;
 mod liveness;
 mod local_faces;
 mod lookup;
+mod measurement;
 mod progress;
 mod refusal;
 mod result_fetch;

@@ -1,0 +1,114 @@
+//! The state and the timeouts of one pending call.
+
+use super::links::Links;
+use crate::Request;
+use bytes::Bytes;
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
+use nearfield_wire::{Attachments, Outbox, Sha256Digest, Time};
+use std::time::Duration;
+
+/// The most by which a device's own `deadline-exceeded` precedes the deadline.
+const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
+/// An Interest with more attached bytes is sent at low priority.
+const MAX_URGENT_BYTES: usize = 8 << 10;
+
+/// How long a device waits for a healthy edge's progress timeout, which names the silent node.
+pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(150);
+
+pub(super) struct Call {
+    pub request: Request,
+    pub deadline: Time,
+    pub last_progress: Time,
+    pub fraction: Option<f32>,
+    /// One bit per edge that owes a reply.
+    pub asked_edges: u64,
+    pub was_sent: bool,
+    /// The attachments of the next Interest. After a failover the inputs are offered.
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
+    pub has_sent_attachments: bool,
+    pub has_offered_inputs: bool,
+    /// The call has been without a healthy edge, so no router has timed it from its start.
+    pub is_displaced: bool,
+    /// Zero until the call is overdue.
+    pub grace: Duration,
+    pub download: Option<Box<Download>>,
+}
+
+/// A large result that is being pulled.
+pub(super) struct Download {
+    pub edge: usize,
+    pub version: String,
+}
+
+impl Call {
+    pub fn is_asked(&self, edge: usize) -> bool {
+        self.asked_edges & (1 << edge) != 0
+    }
+
+    pub fn is_downloading_from(&self, edge: usize) -> bool {
+        self.download
+            .as_ref()
+            .is_some_and(|download| download.edge == edge)
+    }
+
+    pub fn forget_edge(&mut self, edge: usize) {
+        self.asked_edges &= !(1 << edge);
+    }
+
+    pub fn get_submit_time(&self) -> Time {
+        self.deadline - self.request.get_deadline()
+    }
+
+    /// Precedes the deadline by half of the edge router's own margin, which leaves time for a late
+    /// timer and still lets the edge's notice arrive first.
+    pub fn get_reply_time(&self) -> Time {
+        self.deadline - (self.request.get_deadline() / 40).min(MAX_DEADLINE_MARGIN)
+    }
+
+    pub fn get_expiry(&self) -> Time {
+        if self.is_displaced {
+            self.get_reply_time()
+                .min(self.last_progress + PROGRESS_TIMEOUT)
+        } else {
+            self.get_reply_time()
+                .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
+                + self.grace
+        }
+    }
+
+    /// Sends the Interest to the active edge unless it has it. Returns whether this was a resend.
+    pub fn send_interest(
+        &mut self,
+        now: Time,
+        id: u64,
+        links: &Links,
+        out: &mut impl Outbox,
+    ) -> bool {
+        let edge = links.get_active_edge();
+        let Some(face) = links.get_active_face().filter(|_| !self.is_asked(edge)) else {
+            return false;
+        };
+        let offers = self
+            .attachments
+            .iter()
+            .map(|(digest, _)| (*digest, Bytes::new()))
+            .collect();
+        let inputs = std::mem::replace(&mut self.attachments, offers);
+        let attachments = Attachments::new(&inputs).unwrap_or_default();
+        self.has_sent_attachments |= !attachments.is_empty();
+        self.has_offered_inputs |= attachments
+            .iter()
+            .any(|(digest, content)| Attachments::is_offer(digest, content));
+        let encode = |buffer: &mut _| {
+            self.request
+                .encode_interest(id, self.deadline - now, attachments, buffer)
+        };
+        // Probes and small requests overtake uploads.
+        match attachments.count_bytes() {
+            0..=MAX_URGENT_BYTES => out.send(face, encode),
+            _ => out.send_bulk(face, encode),
+        }
+        self.asked_edges |= 1 << edge;
+        std::mem::replace(&mut self.was_sent, true)
+    }
+}

@@ -1,0 +1,89 @@
+//! Checks a device's request against its credential, and finds the version that it names.
+
+use super::Forwarder;
+use super::refusal::{refuse_unknown_function, refuse_without_routes};
+use crate::params::Refusal;
+use crate::table::face::Face;
+use crate::table::target::Target;
+use crate::table::waiter::{Requester, Waiter};
+use crate::{CallOptions, Observer};
+use nearfield_wire::limits::MAX_VERSION_BYTES;
+use nearfield_wire::{ErrorCode, FunctionName, InterestFlags, Method, Priority, Time, format_name};
+use std::rc::Rc;
+
+impl<O: Observer> Forwarder<O> {
+    /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.
+    #[inline]
+    pub(super) fn authorize_request(
+        &mut self,
+        now: Time,
+        face: &Face,
+        function: &[u8],
+        options: CallOptions<'_>,
+    ) -> Result<Rc<Target>, Refusal> {
+        if !face.peer.may_request(function) {
+            return Err((
+                ErrorCode::Forbidden,
+                format!(
+                    "the device's credential does not cover {}",
+                    format_name(function)
+                ),
+            ));
+        }
+        if options.priority == Priority::High && !face.peer.may_use_high_priority {
+            let message = "the device's credential does not allow priority high";
+            return Err((ErrorCode::Forbidden, message.into()));
+        }
+        match (self.fib.find_function(function), options.version) {
+            (Some(entry), None) => Ok(entry.active.clone()),
+            (Some(_), Some(version)) => self
+                .fib
+                .find_deployed_target(function, version)
+                .ok_or_else(|| {
+                    let message = format!(
+                        "{} has no deployed version {version:.MAX_VERSION_BYTES$}",
+                        format_name(function)
+                    );
+                    (ErrorCode::UnknownFunction, message)
+                }),
+            // An entry without a version would continue under the active one.
+            (None, Some(_)) if !self.fib.has_functions() => Err(refuse_without_routes()),
+            (None, _) => self.admit_unlisted_function(now, function),
+        }
+    }
+
+    /// An edge router that knows no function cannot tell whether `function` exists, or its version.
+    #[cold]
+    fn admit_unlisted_function(
+        &mut self,
+        now: Time,
+        function: &[u8],
+    ) -> Result<Rc<Target>, Refusal> {
+        match format_name(function).parse::<FunctionName>() {
+            Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
+                .expects_routes(now)
+                .then(|| Target::without_version(name))
+                .ok_or_else(refuse_without_routes),
+            _ => Err(refuse_unknown_function(function)),
+        }
+    }
+}
+
+/// Gives a device's `waiter` its authorized `options`, and the flags that its credential implies.
+pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Waiter {
+    let peer = &waiter.face.peer;
+    let may_cancel_running = options.method == Method::Cancel && peer.may_cancel_running;
+    waiter
+        .flags
+        .set(InterestFlags::MAY_CANCEL_RUNNING, may_cancel_running);
+    waiter.flags.set(
+        InterestFlags::CHILD,
+        peer.is_worker || (options.is_child && peer.may_use_high_priority),
+    );
+    waiter.flags.set(InterestFlags::DETACH, options.is_detached);
+    if options.version.is_some() {
+        waiter.requester = Requester::DeviceWithVersion;
+    }
+    (waiter.method, waiter.priority) = (options.method, options.priority);
+    waiter
+}
