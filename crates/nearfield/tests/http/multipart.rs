@@ -203,3 +203,22 @@ fn reply_does_not_depend_on_whether_the_first_blob_is_the_named_one() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn further_crops_of_a_frame_need_no_upload() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for byte_count in [60_000, 2_000_000] {
+        let (params, frame) = create_input(byte_count);
+        let first = post_parts(&cluster, &[("params", &params), ("blob", &frame)])?;
+        let timing = first.get_header("Server-Timing").unwrap_or_default();
+        let was_attached = timing.contains("upload;dur=0.000");
+        assert_eq!(was_attached, byte_count == 60_000, "{timing}");
+        // Enough crops to reach compute nodes that have never had the frame.
+        for crop in 0..12 {
+            let params = json!({"blobs": [hex::encode(compute_sha256(&frame))], "crop": crop});
+            let reply = post_parts(&cluster, &[("params", params.to_string().as_bytes())])?;
+            assert!(reply.body == frame, "crop {crop}: status {}", reply.status);
+        }
+    }
+    Ok(())
+}
