@@ -27,6 +27,10 @@ where each link carried two requests a second: a sparse link costs one wake-up, 
 crossover in CPU was found. What grows is the number of links, edges times compute nodes, and the time that an edge needs to judge
 a slow node from its own few results. The default limit of 128 bounds those; it is a judgement, not a measured crossover.
 
+One effect is missing on loopback. Linux restarts slow start after 200 ms of idleness, and a direct link at the port's load carries
+about three images a second. At an MTU of 1,500 an image then needs two more round trips, where a busy link to a zone router needs none.
+That is where the tiered path should win, unless `tcp_slow_start_after_idle` is off. It was not measured.
+
 ## What broke
 
 - **The version lease.** An activation may complete while an edge router is silent, provided that its zone routers are not. An edge

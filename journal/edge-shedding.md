@@ -44,3 +44,7 @@ The first version also reset its count in any period without a result, and a dee
 
 A threshold of 50 ms shed load that larger batches would have absorbed, so it is now 100 ms. The price is paid by short deadlines:
 at 10,000 a second with a 250 ms deadline, 80% were results, 16% busy and 3% late. Release 0.3.0 gave 35% results and no busy.
+
+With the final thresholds, in steps of 5 s: 7,000 offered gave 6,990 results a second, 8,000 gave 5,768, 10,400 gave 5,233 and 24,000
+gave 4,271, with no failure. That is 75% of the highest rate at 1.5 times, and 61% at 3.4 times, short of the goal of 85%. The cores
+were busy throughout: at 10,400 the generator took 2.4 of the eight, and the servers 4.1. A generator on its own machine was not tried.

@@ -39,6 +39,9 @@ With attach and [direct forwarding](direct-forwarding.md), the simulator counts 
   state in which inputs are promised and absent. In one frame, a slow uplink holds nothing anywhere until it has delivered.
 - **The edge asks with `missing-blob`.** The first version had a link message for it. The simulator's check that a healthy
   edge answers every Interest failed, rightly: a device that had given up never resent, so its Interest had no reply.
+- **Offers are tracked per edge router.** With one flag per call, the request of the edge that a call had left consumed it, and the new
+  edge's request then failed the call. A CPU-starved load machine in a full-size run got 258 `missing-blob` in 57,000 requests. This
+  sequence explains them and now has a test; the run was not repeated.
 - **After a failover the client offers.** At first it sent no attachments and let the executor pull. Under overload that turned each
   false suspicion into the most expensive kind of request ([edge-shedding.md](edge-shedding.md)).
 
@@ -51,6 +54,12 @@ Blobs are copied out of their frame. Slices would save a copy, but a tiny new bl
 
 Keeping pulled blobs has a price. With 2 MB frames an edge router uses 3,869 to 4,402 µs per distinct request, against 3,176 to
 3,522 µs in 0.3.0, which also spent 3,239 to 3,563 µs in a zone router.
+
+## Large inputs
+
+The fetcher hashed inputs from 1 MiB on another thread, and polled for it every 200 µs. With tokio's millisecond timers that is a poor
+trade for a 2 MB frame, so the limit is now 4 MiB. At 200 requests/s, three alternating runs: compute CPU 11.3, 11.3 and 12.3 ms per
+distinct request before, and 10.2, 10.1 and 9.9 after; first-seen p99 63, 59 and 58 ms before, and 54, 58 and 47 after.
 
 ## Client threads
 

@@ -159,7 +159,7 @@ impl Device {
             deadline: now + request.get_deadline(),
             attachments: self.upload_policy.select_attachments(now, &request),
             has_sent_attachments: false,
-            has_offered_inputs: false,
+            offered_edges: 0,
             request,
             last_progress: now,
             fraction: None,

@@ -577,3 +577,27 @@ fn upload_behind_a_lasting_backlog_is_refused_on_the_device() {
     harness.send_nack(face, &offer, ErrorCode::MissingBlob);
     assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Busy));
 }
+
+#[test]
+fn each_edge_that_was_offered_a_blob_may_ask_for_it() {
+    let (mut harness, first) = Harness::start();
+    let request = build_request()
+        .with_blob(Blob::new("image").unwrap())
+        .unwrap();
+    harness.submit(1, request.with_upload_on_demand(true));
+    let offer = harness.take_interest(first);
+    harness.advance_to(250);
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+    for face in [first, second] {
+        harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    }
+    assert_eq!(harness.take_reply(), None);
+    let interest = harness.take_interest(second);
+    assert_eq!(
+        parse_interest(&interest).options.attachments.count_bytes(),
+        5
+    );
+    harness.send_nack(second, &interest, ErrorCode::MissingBlob);
+    assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::MissingBlob));
+}

@@ -26,7 +26,8 @@ pub(super) struct Call {
     /// The attachments of the next Interest. After a failover the inputs are offered.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub has_sent_attachments: bool,
-    pub has_offered_inputs: bool,
+    /// One bit per edge whose Interest offered an input, and whose `missing-blob` thus asks for it.
+    pub offered_edges: u64,
     /// The call has been without a healthy edge, so no router has timed it from its start.
     pub is_displaced: bool,
     /// Zero until the call is overdue.
@@ -45,6 +46,10 @@ impl Call {
         self.asked_edges & (1 << edge) != 0
     }
 
+    pub fn has_offered_inputs(&self, edge: usize) -> bool {
+        self.offered_edges & (1 << edge) != 0
+    }
+
     pub fn is_downloading_from(&self, edge: usize) -> bool {
         self.download
             .as_ref()
@@ -53,6 +58,7 @@ impl Call {
 
     pub fn forget_edge(&mut self, edge: usize) {
         self.asked_edges &= !(1 << edge);
+        self.offered_edges &= !(1 << edge);
     }
 
     pub fn get_submit_time(&self) -> Time {
@@ -96,9 +102,10 @@ impl Call {
         let inputs = std::mem::replace(&mut self.attachments, offers);
         let attachments = Attachments::new(&inputs).unwrap_or_default();
         self.has_sent_attachments |= !attachments.is_empty();
-        self.has_offered_inputs |= attachments
+        let has_offer = attachments
             .iter()
             .any(|(digest, content)| Attachments::is_offer(digest, content));
+        self.offered_edges |= u64::from(has_offer) << edge;
         let encode = |buffer: &mut _| {
             self.request
                 .encode_interest(id, self.deadline - now, attachments, buffer)

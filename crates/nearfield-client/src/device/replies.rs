@@ -147,7 +147,7 @@ impl Device {
         }
         if failure.code == ErrorCode::MissingBlob
             && let Some(call) = self.calls.get_mut(&id)
-            && std::mem::take(&mut call.has_offered_inputs)
+            && call.has_offered_inputs(edge)
         {
             call.forget_edge(edge);
             if self.upload_policy.is_uplink_overloaded(now, &call.request) {
