@@ -8,7 +8,7 @@ from pathlib import Path
 
 from audit.administration import Administrator
 from audit.clock import Clock
-from audit.functions import SHORT_FUNCTION, format_functions_file
+from audit.functions import SHORT_FUNCTION, declare_functions, format_functions_file
 from audit.history import load_history
 from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
@@ -17,20 +17,21 @@ from audit.probes import run_probes
 from audit.records import Phase, Recorder
 from audit.replay import run_replay
 from audit.report import report_history
+from audit.scenarios import SCENARIOS, run_scenario
+from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target, parse_tokens
+from audit.upgrade import UPGRADE_CHECKS, UpgradeAudit
 
 
 def build_parser() -> ArgumentParser:
-    history, target, binary, processes, version = (ArgumentParser(add_help=False) for _ in range(5))
+    history, target, binary, processes, config = (ArgumentParser(add_help=False) for _ in range(5))
     history.add_argument("--history", type=Path, required=True, help="directory of the records")
     target.add_argument("--edges", required=True, help="HTTP addresses, as HOST:PORT,HOST:PORT")
     target.add_argument("--authority", type=Path, required=True, help="path of authority.pem")
     target.add_argument("--tokens", type=Path, required=True, help="file of NAME,TOKEN lines")
     binary.add_argument("--binary", default="nearfield", help="the nearfield executable")
     processes.add_argument("--processes", type=int, default=3, help="number of client processes")
-    version.add_argument(
-        "--version", default="1", help=f"active version of {SHORT_FUNCTION}; '' during a switch"
-    )
+    config.add_argument("--config", type=Path, required=True, help="the operator's cluster file")
 
     parser = ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
@@ -39,13 +40,23 @@ def build_parser() -> ArgumentParser:
         return commands.add_parser(name, help=summary, description=summary, parents=parents)
 
     local = add_command("local", "Audit a temporary cluster on this machine", binary)
-    local.add_argument("output_directory", type=Path, help="new directory for data and records")
+    local.add_argument("--rounds", type=int, default=0, help="additional rounds of random faults")
+    local.add_argument("--seed", type=int, default=0, help="selects those faults")
+    upgrade = add_command("upgrade", "Audit an upgrade from release 0.3.0 on this machine", binary)
+    upgrade.add_argument("--old-binary", required=True, help="the executable of release 0.3.0")
+    upgrade.add_argument("--old-python", type=Path, required=True, help="its python/ directory")
+    for command in (local, upgrade):
+        command.add_argument("output_directory", type=Path, help="new directory for all files")
     add_command("functions", "Print the functions file of the audit's worker", history)
     load = add_command("load", "Send load and record it", history, target, processes)
     load.add_argument("--seconds", type=float, default=3600, help="or until HISTORY/stop exists")
     load.add_argument("--rate", type=float, default=100, help="short requests/s per process")
     load.add_argument("--plan-seconds", type=float, default=90, help="runtime of a full plan")
-    mark = add_command("mark", "Record the start of a phase", history, version)
+    mark = add_command("mark", "Record the start of a phase", history)
+    mark.add_argument(
+        "--version", default="1", help=f"active version of {SHORT_FUNCTION}; '' during a switch"
+    )
+    mark.add_argument("--overloaded", action="store_true", help="new work may be refused as busy")
     mark.add_argument("name", help="the phase's name in the report")
     mark.add_argument("--healthy", action="store_true", help="no request may fail or run again")
     mark.add_argument("--stopped-edges", nargs="+", default=(), help="HTTP addresses that may fail")
@@ -59,9 +70,12 @@ def build_parser() -> ArgumentParser:
     links.add_argument("--seconds", type=float, default=60, help="duration of the recording")
     add_command("bulk-plans", "Send six plans of 4 s with 5 MB results", history, target)
     add_command("crash", "Send two requests that kill their executors", history, target)
-    add_command("replay", "Repeat every recorded request", history, target, processes, version)
-    probe = add_command("probe", "Probe the idle cluster; revoke an edge", history, target, binary)
-    probe.add_argument("--config", type=Path, required=True, help="the operator's cluster file")
+    add_command("replay", "Repeat every recorded request", history, target, processes)
+    operator = (history, target, binary, config)
+    scenario = add_command("scenario", "Aim traffic and commands at one mechanism", *operator)
+    scenario.add_argument("name", choices=SCENARIOS)
+    scenario.add_argument("--seconds", type=float, default=30, help="duration")
+    add_command("probe", "Probe the idle cluster; revoke an edge", *operator)
     add_command("check", "Check the records of all machines", history)
     return parser
 
@@ -75,12 +89,19 @@ def run_command(arguments: Namespace) -> bool:
     """Returns False if a check failed."""
     if arguments.command == "local":
         audit = LocalAudit(arguments.binary, arguments.output_directory)
-        audit.record_history()
-        return report_history(load_history(audit.history_directory, is_shared_host=True))
+        audit.record_history(arguments.rounds, arguments.seed)
+        return report_history(load_history(audit.cluster.history_directory, is_shared_host=True))
+    if arguments.command == "upgrade":
+        upgrade = UpgradeAudit(
+            arguments.old_binary, arguments.old_python, arguments.output_directory
+        )
+        upgrade.record_history(arguments.binary)
+        history = load_history(upgrade.cluster.history_directory, is_shared_host=True)
+        return report_history(history, UPGRADE_CHECKS)
     directory = arguments.history
     match arguments.command:
         case "functions":
-            print(format_functions_file(directory), end="")
+            print(format_functions_file(declare_functions(directory)), end="")
         case "load":
             options = LoadOptions(
                 read_target(arguments),
@@ -102,7 +123,13 @@ def run_command(arguments: Namespace) -> bool:
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))
         case "replay":
-            run_replay(read_target(arguments), directory, arguments.version, arguments.processes)
+            run_replay(read_target(arguments), directory, arguments.processes)
+        case "scenario":
+            administrator = Administrator(arguments.binary, arguments.config)
+            target = read_target(arguments)
+            run_scenario(
+                arguments.name, ScenarioOptions(target, directory, administrator, arguments.seconds)
+            )
         case "probe":
             administrator = Administrator(arguments.binary, arguments.config)
             run_probes(read_target(arguments), directory, administrator)

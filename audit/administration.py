@@ -2,13 +2,14 @@
 
 import json
 import subprocess
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from audit.transport import parse_tokens
 
-COMMAND_TIMEOUT = 60
+COMMAND_TIMEOUT = 90
 
 
 @dataclass(frozen=True)
@@ -20,13 +21,26 @@ class Administrator:
         command = self._build_command(*arguments)
         return subprocess.check_output(command, text=True, timeout=COMMAND_TIMEOUT)
 
+    def try_command(self, *arguments: str) -> str:
+        """Returns the error output of a command that fails, and "" for one that succeeds."""
+        command = self._build_command(*arguments)
+        process = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT)
+        return f"status {process.returncode}: {process.stderr}" if process.returncode else ""
+
+    def repeat_command(self, *arguments: str) -> None:
+        """Repeats a command until it succeeds, as an operator would during a fault."""
+        deadline = time.monotonic() + COMMAND_TIMEOUT
+        while error := self.try_command(*arguments):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{arguments} failed for {COMMAND_TIMEOUT} s; {error}")
+            time.sleep(0.2)
+
     def issue_tokens(self, *arguments: str) -> list[str]:
         return parse_tokens(self.run_command("credentials", "issue", *arguments))
 
     def reset_request(self, function: str, params: str) -> None:
         """Ignores a refusal, which is the documented reply for a saved result."""
-        command = self._build_command("reset", function, "--params", params)
-        subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT, check=False)
+        self.try_command("reset", function, "--params", params)
 
     def get_status(self) -> dict[str, Any]:
         return dict(json.loads(self.run_command("status", "--json", "--timeout", "10s")))

@@ -2,13 +2,24 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable, Sequence
 from itertools import takewhile
 from pathlib import Path
 from random import Random
+from typing import Any
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
-from audit.records import DISCONNECTED, MALFORMED, NO_REPLY, NOT_CONNECTED, Call, Recorder
+from audit.records import (
+    ABANDONED,
+    DISCONNECTED,
+    MALFORMED,
+    NO_REPLY,
+    NOT_CONNECTED,
+    Call,
+    Recorder,
+    compute_body_digest,
+)
 from audit.replies import read_reply
 from audit.spelling import spell_params
 from audit.transport import CONNECTION_ERRORS, Connection, Target, open_connection
@@ -20,11 +31,19 @@ LAG_INTERVAL = 0.02
 LAG_WINDOW = 3
 MAX_IDLE_CONNECTIONS = 256
 BOUNDARY = "audit-6f1c0b7e52d94a38"
+# What a faulty device sends instead of the blobs that its parameters name.
+BLOB_DEFECTS: dict[str, Callable[[Sequence[bytes]], Sequence[bytes]]] = {
+    "all omitted": lambda blobs: [],
+    "one omitted": lambda blobs: blobs[:-1],
+    "truncated": lambda blobs: [*blobs[:-1], blobs[-1][:-1]],
+    "corrupt": lambda blobs: [*blobs[:-1], bytes([blobs[-1][0] ^ 1]) + blobs[-1][1:]],
+}
+BLOB_DEFECT_SHARE = 0.25
 
 
-def encode_multipart(parts: dict[str, bytes]) -> bytes:
+def encode_multipart(parts: list[tuple[str, bytes]]) -> bytes:
     body = b""
-    for name, content in parts.items():
+    for name, content in parts:
         head = f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n'
         body += head.encode() + content + b"\r\n"
     return body + f"--{BOUNDARY}--\r\n".encode()
@@ -37,34 +56,40 @@ class Client:
         self.clock = Clock(history_directory)
         self._target = target
         self._context = target.create_tls_context()
-        self._recorder = Recorder(history_directory)
+        self.recorder = Recorder(history_directory)
         self._random = Random()
         self._idle: dict[str, list[tuple[Connection, str]]] = defaultdict(list)
         self._lags: list[tuple[float, float]] = []
         self._lag_task = asyncio.create_task(self._measure_lag())
 
     async def call_with_retries(
-        self, key: str, deadline: float, attempt_count: int, *, replayed: bool = False
-    ) -> None:
-        """Stops at the first result or non-retryable error, changing edge router each time."""
+        self, key: str, deadline: float, attempt_count: int = 1, **options: Any
+    ) -> Call:
+        """Returns the last attempt. `options` are fields of `Call`.
+
+        Stops at the first result or non-retryable error, changing edge router each time.
+        """
         request = build_request(key)
         digest = compute_digest(request.params)
         edges = self._random.sample(self._target.edges, len(self._target.edges))
         for attempt in range(attempt_count):
-            call = Call(key, request.function, digest, edges[attempt % len(edges)], deadline)
-            call.replayed = replayed
-            call.streamed = self._random.random() < 0.5
-            call.omitted_blob = bool(request.blob) and attempt == 0 and self._random.random() < 0.3
+            if attempt:
+                await asyncio.sleep(min(0.125 * 2**attempt, 3) * self._random.uniform(0.5, 1))
+            edge = edges[attempt % len(edges)]
+            call = Call(key, request.function, digest, edge, deadline, **options)
+            call.streamed = call.method == "call" and self._random.random() < 0.5
+            if request.blobs and attempt == 0 and self._random.random() < BLOB_DEFECT_SHARE:
+                call.blob_defect = self._random.choice(list(BLOB_DEFECTS))
             await self._perform_call(request, call)
             call.ended_at = call.ended_at or self.clock.get_time()
             # A lag that has just ended is measured only when its timer has run.
             await asyncio.sleep(0.001)
             call.client_lag = self._sum_lags(call, call.ended_at)
             call.silence_lag = self._sum_lags(call, call.silence_ended_at)
-            self._recorder.append_record(call)
+            self.recorder.append_record(call)
             if call.reply_count and not call.retryable:
-                return
-            await asyncio.sleep(min(0.25 * 2**attempt, 3) * self._random.uniform(0.5, 1))
+                break
+        return call
 
     async def _perform_call(self, request: Request, call: Call) -> None:
         call.sent_at = self.clock.get_time()
@@ -75,10 +100,10 @@ class Client:
             return
         self._send_request(connection, token, request, call)
         try:
-            timeout = call.deadline + LATE_REPLY_TIMEOUT
+            timeout = call.abandon_after or call.deadline + LATE_REPLY_TIMEOUT
             await asyncio.wait_for(read_reply(connection, call, self.clock), timeout)
         except asyncio.TimeoutError:
-            call.code = NO_REPLY
+            call.code = ABANDONED if call.abandon_after else NO_REPLY
         except CONNECTION_ERRORS as error:
             if not call.reply_count:
                 call.code, call.message = DISCONNECTED, repr(error)
@@ -94,13 +119,19 @@ class Client:
         self, connection: Connection, token: str, request: Request, call: Call
     ) -> None:
         headers = {"Authorization": f"Bearer {token}"}
+        call.device = compute_body_digest(token.encode())[:6]
         body = spell_params(request.params, self._random)
         if call.streamed:
             headers["Accept"] = "text/event-stream"
-        if request.blob and not call.omitted_blob:
+        blobs = BLOB_DEFECTS[call.blob_defect](request.blobs) if call.blob_defect else request.blobs
+        if blobs:
+            parts = [("params", body), *(("blob", blob) for blob in blobs)]
+            self._random.shuffle(parts)
             headers["Content-Type"] = f"multipart/form-data; boundary={BOUNDARY}"
-            body = encode_multipart({"params": body, "blob": request.blob})
-        path = f"/v1/call{request.function}?deadline_ms={round(call.deadline * 1000)}"
+            body = encode_multipart(parts)
+        path = f"/v1/{call.method}{request.function}?deadline_ms={round(call.deadline * 1000)}"
+        path += f"&version={call.version}" if call.version else ""
+        path += "&detach=true" if call.detached else ""
         call.sent_at = self.clock.get_time()
         connection.send_request("POST", path, headers, body)
         call.write_delay = self.clock.get_time() - call.sent_at

@@ -6,6 +6,9 @@ import tempfile
 import time
 from pathlib import Path
 
+# The largest assumed difference between two machines' clocks, in seconds.
+CLOCK_TOLERANCE = 0.1
+
 
 class Clock:
     """CLOCK_BOOTTIME plus the wall clock's offset at the first use since boot."""

@@ -1,4 +1,4 @@
-"""The functions file that deploys the audit's worker and program."""
+"""The functions files that deploy the audit's worker and program."""
 
 import json
 from pathlib import Path
@@ -6,42 +6,63 @@ from pathlib import Path
 SHORT_FUNCTION = "/audit/read"
 # Receives the same parameters as SHORT_FUNCTION, so only the name tells their requests apart.
 SIBLING_FUNCTION = "/audit/read-seal"
-BLOB_FUNCTION = "/audit/photo"
+IMAGE_FUNCTION = "/audit/photo"
+BATCH_FUNCTION = "/audit/batch"
 LONG_FUNCTION = "/audit/plan"
+# Has one worker on each node, so that a few requests fill its queues.
+SERIAL_FUNCTION = "/audit/serial"
+# Its outcomes are deleted and reset under load.
+VOLATILE_FUNCTION = "/audit/volatile"
+# Is not in the cluster's functions file, but deployed under load.
+DEPLOYED_FUNCTION = "/audit/deployed"
 PROGRAM_FUNCTION = "/audit/program"
 EXPIRING_FUNCTION = "/audit/expiring"
+EXPIRING_ERROR_FUNCTION = "/audit/expiring-error"
 # In seconds.
 PROGRAM_MAX_RUNTIME = 4
 RETENTION = 3
+REPOSITORY = Path(__file__).resolve().parent.parent
+KEYS_SINCE_0_3 = ("max_batch_size", "max_requests_per_worker", "error_retention")
+
+Declaration = dict[str, object]
 
 
-def format_functions_file(history_directory: Path, concurrency: int = 4) -> str:
-    """`concurrency` is the number of workers per node of the two busiest functions."""
-    declarations: list[dict[str, object]] = [
-        {"name": SHORT_FUNCTION, "version": "1", "concurrency": concurrency},
-        {"name": SHORT_FUNCTION, "version": "2", "concurrency": concurrency // 2},
-        {"name": SIBLING_FUNCTION, "version": "1"},
-        {"name": BLOB_FUNCTION, "version": "1", "blobs": ["image"]},
-        {
-            "name": LONG_FUNCTION,
-            "version": "1",
-            "concurrency": concurrency,
-            "class": "long",
-            "progress": "reported",
-        },
+def declare_worker(
+    history_directory: Path, name: str, version: str = "1", *arguments: str, **keys: object
+) -> Declaration:
+    command = ["python3", "-m", "audit.worker", str(history_directory.resolve()), name, version]
+    declaration = {"name": name, "version": version, "kind": "worker", "directory": str(REPOSITORY)}
+    return declaration | {"command": [*command, *arguments]} | keys
+
+
+def declare_program(name: str, **keys: object) -> Declaration:
+    declaration = {"name": name, "version": "1", "kind": "program", "directory": str(REPOSITORY)}
+    return declaration | {"command": ["python3", "-m", "audit.program"]} | keys
+
+
+def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:
+    """`concurrency` is the number of workers per node of the three busiest functions."""
+    long_keys = {"class": "long", "progress": "reported"}
+    return [
+        declare_worker(history, SHORT_FUNCTION, concurrency=concurrency),
+        declare_worker(history, SHORT_FUNCTION, "2", concurrency=concurrency // 2),
+        declare_worker(history, SIBLING_FUNCTION),
+        declare_worker(history, IMAGE_FUNCTION, concurrency=concurrency, blobs=["chunks"]),
+        declare_worker(history, BATCH_FUNCTION, blobs=["chunks"], max_batch_size=8),
+        declare_worker(history, LONG_FUNCTION, concurrency=concurrency, **long_keys),
+        declare_worker(history, SERIAL_FUNCTION),
+        declare_worker(history, VOLATILE_FUNCTION, max_requests_per_worker=50),
+        declare_program(PROGRAM_FUNCTION, max_runtime=f"{PROGRAM_MAX_RUNTIME}s"),
+        declare_program(EXPIRING_FUNCTION, retention=f"{RETENTION}s"),
+        declare_program(EXPIRING_ERROR_FUNCTION, error_retention=f"{RETENTION}s"),
     ]
-    for declaration in declarations:
-        arguments = [str(history_directory.resolve()), declaration["name"], declaration["version"]]
-        declaration.update(kind="worker", command=["python3", "-m", "audit.worker", *arguments])
-    program = {"version": "1", "kind": "program", "command": ["python3", "-m", "audit.program"]}
-    declarations += [
-        {"name": PROGRAM_FUNCTION, **program, "max_runtime": f"{PROGRAM_MAX_RUNTIME}s"},
-        {"name": EXPIRING_FUNCTION, **program, "retention": f"{RETENTION}s"},
-    ]
+
+
+def format_functions_file(declarations: list[Declaration]) -> str:
+    """A key may be dotted, as `environment.NAME`."""
     lines = []
     for declaration in declarations:
-        table = declaration | {"directory": str(Path(__file__).resolve().parent.parent)}
         lines.append("[[function]]")
-        lines.extend(f"{key} = {json.dumps(value)}" for key, value in table.items())
+        lines.extend(f"{key} = {json.dumps(value)}" for key, value in declaration.items())
         lines.append("")
     return "\n".join(lines)

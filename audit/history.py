@@ -3,21 +3,25 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
+from audit.clock import CLOCK_TOLERANCE
 from audit.network import Network
 from audit.records import (
     Call,
+    Deployment,
     Finish,
     Heartbeat,
     LinkSample,
     Phase,
     Probe,
+    Removal,
     Stall,
     Start,
+    WorkerFault,
     read_records,
 )
 
@@ -41,6 +45,9 @@ class History:
     phases: list[Phase]
     probes: list[Probe]
     link_samples: list[LinkSample]
+    worker_faults: list[WorkerFault] = field(default_factory=list)
+    removals: list[Removal] = field(default_factory=list)
+    deployments: list[Deployment] = field(default_factory=list)
     # The clients and nodes competed for CPU time, so timing checks are coarse or skipped.
     is_shared_host: bool = False
 
@@ -64,21 +71,78 @@ class History:
 
     @cached_property
     def calls_by_key(self) -> dict[str, list[Call]]:
+        """Omits lookups and cancellations, as does `calls_by_request`."""
         calls = sorted(self.calls, key=lambda call: call.sent_at)
-        return group_items(calls, lambda call: call.key)
+        return group_items((call for call in calls if call.method == "call"), lambda call: call.key)
+
+    @cached_property
+    def calls_by_request(self) -> dict[str, list[Call]]:
+        return {calls[0].get_request(): calls for calls in self.calls_by_key.values()}
+
+    @cached_property
+    def cancellations_by_request(self) -> dict[str, list[Call]]:
+        calls = (call for call in self.calls if call.method == "cancel")
+        return group_items(calls, Call.get_request)
 
     @cached_property
     def unavailable_calls(self) -> list[Call]:
         return [call for call in self.calls if call.code == "unavailable"]
 
     @cached_property
-    def first_outcomes(self) -> dict[str, Call]:
-        """Maps an identity to the first call that received its result or function error."""
+    def first_deliveries(self) -> dict[str, Call]:
+        """Maps an execution ID to the first call that received its result or function error."""
         first: dict[str, Call] = {}
         for call in sorted(self.calls, key=lambda call: call.ended_at):
-            if start := self.start_by_id.get(call.execution_id):
+            if call.execution_id in self.start_by_id:
+                first.setdefault(call.execution_id, call)
+        return first
+
+    @cached_property
+    def permanent_outcomes(self) -> dict[str, Call]:
+        """Maps an identity to the first delivery of an outcome that no command can have removed."""
+        first: dict[str, Call] = {}
+        for execution_id, call in self.first_deliveries.items():
+            start = self.start_by_id[execution_id]
+            if not self.find_removals(start):
                 first.setdefault(start.identity, call)
         return first
+
+    def find_removals(self, start: Start) -> list[Removal]:
+        """Returns the commands that may have removed the outcome or the attempt of `start`."""
+        function, _, digest = start.identity.split()
+        finish = self.finish_by_id.get(start.execution_id)
+        return [
+            removal
+            for removal in self._removals_by_function.get(function, [])
+            if removal.digest in ("", digest)
+            and removal.ended_at > start.time - CLOCK_TOLERANCE
+            and (removal.command == "delete" or finish is None or finish.error)
+        ]
+
+    @cached_property
+    def _removals_by_function(self) -> dict[str, list[Removal]]:
+        return group_items(self.removals, lambda removal: removal.function)
+
+    @cached_property
+    def worker_killed_at(self) -> dict[str, float]:
+        return {fault.worker: fault.time for fault in self.worker_faults if not fault.stop_duration}
+
+    @cached_property
+    def worker_alive_at(self) -> dict[str, float]:
+        """Maps a worker to the latest time at which both it and its executor were alive."""
+        return defaultdict(float, {beat.worker: beat.alive_at for beat in self.heartbeats})
+
+    def has_worker_crashed(self, start: Start) -> bool:
+        """Returns whether the audit killed the worker before it must have sent its reply."""
+        finish = self.finish_by_id.get(start.execution_id)
+        killed_at = self.worker_killed_at.get(start.worker)
+        return killed_at is not None and (not finish or killed_at < finish.time + CLOCK_TOLERANCE)
+
+    def get_holder_alive_at(self, start: Start) -> float:
+        """Returns the time until which no crash allows a rerun of `start`."""
+        if self.has_worker_crashed(start):
+            return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
+        return self.executor_alive_at[start.executor]
 
     @cached_property
     def executor_alive_at(self) -> dict[str, float]:
@@ -96,6 +160,9 @@ class History:
     def _timeline(self) -> tuple[list[float], list[Phase]]:
         phases = [Phase("unmarked", 0), *sorted(self.phases, key=lambda phase: phase.time)]
         return [phase.time for phase in phases], phases
+
+    def get_clock_skew(self) -> float:
+        return 0 if self.is_shared_host else CLOCK_TOLERANCE
 
     def get_phases(self, start_time: float, end_time: float) -> list[Phase]:
         """Returns the phases that overlap an interval; there is at least one."""
@@ -119,5 +186,8 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         phases=list(read_records(directory, Phase)),
         probes=list(read_records(directory, Probe)),
         link_samples=list(read_records(directory, LinkSample)),
+        worker_faults=list(read_records(directory, WorkerFault)),
+        removals=list(read_records(directory, Removal)),
+        deployments=list(read_records(directory, Deployment)),
         is_shared_host=is_shared_host,
     )

@@ -1,18 +1,27 @@
-"""Observes what ends a saved outcome (`reset`, `retention`) or an execution (`max_runtime`)."""
+"""Observes what ends a saved outcome (`reset`, retention) or an execution (`max_runtime`)."""
 
 import asyncio
 import json
 import secrets
+import time
 from contextlib import closing
 
 from audit.administration import Administrator
-from audit.functions import EXPIRING_FUNCTION, PROGRAM_FUNCTION, PROGRAM_MAX_RUNTIME, RETENTION
+from audit.functions import (
+    EXPIRING_ERROR_FUNCTION,
+    EXPIRING_FUNCTION,
+    PROGRAM_FUNCTION,
+    PROGRAM_MAX_RUNTIME,
+    RETENTION,
+)
 from audit.records import Probe, Recorder
 from audit.replies import find_execution_id
 from audit.transport import Target, open_connection
 
 # docs/claims.md: a replica deletes an outcome within about two seconds of its expiry.
 EXPIRY_DELAY = 3
+# How long a program fails before it starts to succeed, in seconds.
+FAILURE_DURATION = 5
 
 
 def build_params(**values: object) -> str:
@@ -30,7 +39,16 @@ class LifecycleProber:
 
     async def probe_outcomes(self) -> None:
         await self._probe_reset()
-        await asyncio.gather(self._probe_max_runtime(), self._probe_retention())
+        await asyncio.gather(
+            self._probe_max_runtime(),
+            self._probe_retention("result", EXPIRING_FUNCTION, build_params(), 200, "new"),
+            self._probe_retention("result", EXPIRING_ERROR_FUNCTION, build_params(), 200, "saved"),
+            self._probe_retention(
+                "error", EXPIRING_ERROR_FUNCTION, build_params(error=True), 422, "new"
+            ),
+            self._probe_exit_code("transient error", 75, "503", "200 new", "200 saved"),
+            self._probe_exit_code("crash", 137, "500", "500", "200 new"),
+        )
 
     async def _probe_reset(self) -> None:
         for name, params, status, after_reset in (
@@ -41,11 +59,24 @@ class LifecycleProber:
             self._administrator.reset_request(PROGRAM_FUNCTION, params)
             await self._probe_edges(f"reset {name}", PROGRAM_FUNCTION, params, status, after_reset)
 
-    async def _probe_retention(self) -> None:
-        params = build_params()
-        await self._probe_edges("retained result", EXPIRING_FUNCTION, params, 200, "new")
+    async def _probe_exit_code(self, name: str, exit_code: int, *expected_values: str) -> None:
+        """Calls while the program fails, after it has recovered, and after a reset."""
+        params = build_params(exit_code=exit_code, fail_until=time.time() + FAILURE_DURATION)
+        edge = self._target.edges[0]
+        actual_values = [await self._call_function(edge, PROGRAM_FUNCTION, params)]
+        await asyncio.sleep(FAILURE_DURATION)
+        actual_values.append(await self._call_function(edge, PROGRAM_FUNCTION, params))
+        await asyncio.to_thread(self._administrator.reset_request, PROGRAM_FUNCTION, params)
+        actual_values.append(await self._call_function(edge, PROGRAM_FUNCTION, params))
+        probe = Probe("lifecycle", name, ", ".join(expected_values), ", ".join(actual_values))
+        self._recorder.append_record(probe)
+
+    async def _probe_retention(
+        self, name: str, function: str, params: str, status: int, later_origin: str
+    ) -> None:
+        await self._probe_edges(f"recent {name} of {function}", function, params, status, "new")
         await asyncio.sleep(RETENTION + EXPIRY_DELAY)
-        await self._probe_edges("expired result", EXPIRING_FUNCTION, params, 200, "new")
+        await self._probe_edges(f"old {name} of {function}", function, params, status, later_origin)
 
     async def _probe_max_runtime(self) -> None:
         params = build_params(run_ms=(PROGRAM_MAX_RUNTIME + 2) * 1000)

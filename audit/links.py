@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from audit.clock import Clock
 from audit.records import LinkSample, Recorder
-from audit.worker import Executor
+from audit.worker import Process
 
 SAMPLE_INTERVAL = 0.01
 # The constants and structures of sock_diag(7).
@@ -71,7 +71,7 @@ def find_socket_owners(edges: Sequence[str]) -> dict[int, str]:
         with contextlib.suppress(OSError):
             if not (directory / "exe").readlink().name.startswith("nearfield"):
                 continue
-            process = Executor(int(directory.name)).name
+            process = Process(int(directory.name)).name
             for descriptor in (directory / "fd").iterdir():
                 with contextlib.suppress(OSError, ValueError):
                     owners[int(os.readlink(descriptor).removeprefix("socket:[")[:-1])] = process

@@ -11,11 +11,14 @@ from pathlib import Path
 from random import Random
 
 from audit.client import Client
+from audit.records import Call
 from audit.transport import Target
 from audit.workload import NEAR_IDENTICAL_VALUES
 
 KIND_WEIGHTS = {
-    "read": 85,
+    "read": 35,
+    "image": 35,
+    "batch": 15,
     "sibling": 5,
     "error": 3,
     "blob": 3,
@@ -35,6 +38,7 @@ class LoadOptions:
     duration: float
     rate: float  # Short requests per second and process, without bursts and retries.
     plan_duration: float
+    has_transient_errors: bool = True  # Release 0.3.0 saves every error.
 
 
 class LoadGenerator:
@@ -44,7 +48,7 @@ class LoadGenerator:
         self._get_time = self._client.clock.get_time
         self._start_time = self._get_time()
         self._random = Random()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Call]] = set()
 
     async def generate_load(self) -> None:
         await asyncio.gather(
@@ -52,6 +56,7 @@ class LoadGenerator:
             self._repeat_action(0.5, self._send_burst),
             self._repeat_action(1, self._send_medium_plan),
             self._repeat_action(5, self._send_stall),
+            self._repeat_action(1, self._send_transient_failure),
             self._repeat_action(max(self._options.plan_duration / 10, 3), self._send_full_plan),
         )
         await asyncio.gather(*self._tasks)
@@ -100,6 +105,11 @@ class LoadGenerator:
     def _send_medium_plan(self, tick: int) -> None:
         self._start_call(f"plan/medium-{tick}/{[500, 1000, 2000, 5000][tick % 4]}", 20, 10)
 
+    def _send_transient_failure(self, tick: int) -> None:
+        """The function fails until two seconds after `tick`, which is a time."""
+        if self._options.has_transient_errors:
+            self._start_call(f"transient/{tick}/{tick + 2}", 5, 8)
+
     def _send_stall(self, tick: int) -> None:
         self._start_call(f"stall/{tick}/0", 20, 10)
 
@@ -123,7 +133,7 @@ class LoadGenerator:
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)
 
-    def _discard_task(self, task: asyncio.Task[None]) -> None:
+    def _discard_task(self, task: asyncio.Task[Call]) -> None:
         # A failed task stays, so that `generate_load` raises its exception.
         if task.cancelled() or task.exception() is None:
             self._tasks.discard(task)

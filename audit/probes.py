@@ -37,7 +37,7 @@ class RefusalProber:
         self._administrator = administrator
         self._recorder = recorder
         self._device = f"audit-{secrets.token_hex(4)}"
-        self._body = f'{{"name": "{self._device}", "run_ms": 1}}'.encode()
+        self._body = f'{{"name": "{self._device}", "is_probe": true}}'.encode()
         [self._token] = administrator.issue_tokens(self._device, "--prefix", SHORT_FUNCTION)
 
     async def probe_refusals(self) -> None:

@@ -10,6 +10,8 @@ def execute_request() -> None:
     params = json.loads(sys.stdin.readline())
     time.sleep(params.get("run_ms", 0) / 1000)
     label = f"execution={secrets.token_hex(8)};"
+    if time.time() < params.get("fail_until", 0):
+        sys.exit(params["exit_code"])
     if params.get("error"):
         sys.exit(label)
     print(label)

@@ -21,14 +21,20 @@ class Call:
     deadline: float
     streamed: bool = False
     replayed: bool = False
-    omitted_blob: bool = False
+    method: str = "call"  # Or "lookup" or "cancel".
+    version: str = ""  # The version that the caller named, if any.
+    detached: bool = False
+    blob_defect: str = ""  # One of `client.BLOB_DEFECTS`, if the blobs differ from their digests.
+    abandon_after: float = 0  # If set, the caller disconnects after this many seconds.
+    device: str = ""  # A digest of the token.
+    may_cancel_running: bool = False
     sent_at: float = 0
     write_delay: float = 0  # From `sent_at` until the kernel had the request.
     ended_at: float = 0
     read_delay: float = 0  # How long the reply had been in the kernel at `ended_at`.
     # How long the client's own event loop was blocked in the call's last `client.LAG_WINDOW`.
     client_lag: float = 0
-    # "result", a documented error code, or one of the client's codes below.
+    # "result", a query's state, a documented error code, or one of the client's codes below.
     code: str = ""
     status: int = 0
     reply_count: int = 0
@@ -46,6 +52,13 @@ class Call:
     fraction: float = 0
     advanced_at: float = 0
 
+    def get_request(self) -> str:
+        """Returns the identity without its version, which a failure notice does not state."""
+        return f"{self.function} {self.digest}"
+
+    def has_transient_error(self) -> bool:
+        return self.key.startswith("transient/") and TRANSIENT_LABEL in self.message
+
     def get_latency(self) -> float:
         """Returns the time from the request's write to the reply's arrival in the kernel."""
         return self.ended_at - self.read_delay - self.sent_at - self.write_delay
@@ -55,6 +68,9 @@ NOT_CONNECTED = "not-connected"
 DISCONNECTED = "disconnected"
 NO_REPLY = "no-reply"
 MALFORMED = "malformed-reply"
+ABANDONED = "abandoned"
+# A transient error's message contains this, followed by the execution ID.
+TRANSIENT_LABEL = "transient-failure="
 
 
 @dataclass(slots=True)
@@ -65,6 +81,13 @@ class Start:
     identity: str
     executor: str  # One process of one compute node.
     time: float
+    worker: str = ""  # One process of one function.
+    batch_size: int = 1
+    model: str = ""  # The content of the worker's model file, if it has one.
+
+    def get_request(self) -> str:
+        function, _, digest = self.identity.split()
+        return f"{function} {digest}"
 
 
 @dataclass(slots=True)
@@ -81,6 +104,7 @@ class Finish:
     execution_id: str
     body_digest: str
     time: float
+    error: str = ""  # "saved" or "transient", unless the execution returned a result.
 
 
 @dataclass(slots=True)
@@ -92,6 +116,39 @@ class Heartbeat:
     orphaned_for: float = 0
     spawned_at: float = 0  # When the executor's process started.
     existed_at: float = 0  # When it last had not exited; after `alive_at` if SIGKILL was pending.
+    worker: str = ""
+    function: str = ""
+
+
+@dataclass(slots=True)
+class WorkerFault:
+    """The audit's SIGKILL for a worker, or its SIGSTOP for `stop_duration` seconds."""
+
+    worker: str
+    function: str
+    time: float
+    stop_duration: float = 0
+
+
+@dataclass(slots=True)
+class Removal:
+    """A `delete` or `reset` command, including its repetitions."""
+
+    command: str
+    function: str
+    digest: str  # Empty if the command selects the outcomes of all parameters.
+    started_at: float
+    ended_at: float
+    has_failed: bool = False  # It may have taken effect, but promises nothing.
+
+
+@dataclass(slots=True)
+class Deployment:
+    """The content of the model file with which a version was first deployed."""
+
+    function: str
+    version: str
+    model: str
 
 
 @dataclass(slots=True)
@@ -101,6 +158,7 @@ class Phase:
     name: str
     time: float
     healthy: bool = False  # No fault is active or being recovered from; drains are allowed.
+    overloaded: bool = False  # The load exceeds the capacity, so new work may be refused.
     stopped_edges: Sequence[str] = ()  # The edge routers that stop, each at most once.
     version: str = ""  # The short function's active version, or "" during a switch.
     # The documented effects of the phase's fault. Times are in seconds after `time`.
@@ -135,7 +193,9 @@ class LinkSample:
     window_limited_for: float = 0  # Seconds in which the peer's receive window blocked sending.
 
 
-Record = Call | Start | Stall | Finish | Heartbeat | Phase | Probe | LinkSample
+ExecutionRecord = Start | Stall | Finish | Heartbeat
+OperatorRecord = Phase | WorkerFault | Removal | Deployment
+Record = Call | ExecutionRecord | OperatorRecord | Probe | LinkSample
 RecordType = TypeVar("RecordType", bound=Record)
 
 
@@ -168,7 +228,7 @@ class Recorder:
         path = self._get_path(record)
         path.touch()
         with path.open("r+b", buffering=0) as file:
-            file.write(encode_record(record).ljust(255) + b"\n")
+            file.write(encode_record(record).ljust(511) + b"\n")
 
     def _get_path(self, record: Record) -> Path:
         return self._directory / f"{type(record).__name__.lower()}-{self._suffix}.jsonl"

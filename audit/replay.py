@@ -12,26 +12,31 @@ from audit.records import Call, read_records
 from audit.transport import Target
 
 CONCURRENCY = 32
+ACTIVE_VERSION = "1"
 
 
-def select_keys(history_directory: Path, version: str) -> list[str]:
-    """Returns the keys with an outcome of `version`; for version 1, also those with none."""
+def select_requests(history_directory: Path) -> list[tuple[str, str]]:
+    """Returns each key with each version that answered it, or with "" for the active one."""
     versions: dict[str, set[str]] = {}
     for call in read_records(history_directory, Call):
-        seen = versions.setdefault(call.key, set())
-        if call.identity:
-            seen.add(call.identity.split()[1])
-        elif call.execution_id:
-            seen.update(re.findall(r"version=(\w+);", call.message))
-    return [key for key, seen in versions.items() if version in (seen or {"1"})]
+        if call.method == "call" or call.execution_id:
+            seen = versions.setdefault(call.key, set())
+            seen.update(call.identity.split()[1:2] or re.findall(r"version=(\w+);", call.message))
+    return [
+        (key, "" if version == ACTIVE_VERSION else version)
+        for key, seen in versions.items()
+        for version in seen or {ACTIVE_VERSION}
+    ]
 
 
-def replay_keys(target: Target, history_directory: Path, keys: list[str]) -> None:
-    remaining = iter(keys)
+def replay_requests(
+    target: Target, history_directory: Path, requests: list[tuple[str, str]]
+) -> None:
+    remaining = iter(requests)
 
     async def send_requests(client: Client) -> None:
-        for key in remaining:
-            await client.call_with_retries(key, 120, 8, replayed=True)
+        for key, version in remaining:
+            await client.call_with_retries(key, 120, 8, replayed=True, version=version)
 
     async def run_senders() -> None:
         client = Client(target, history_directory)
@@ -40,10 +45,10 @@ def replay_keys(target: Target, history_directory: Path, keys: list[str]) -> Non
     asyncio.run(run_senders())
 
 
-def run_replay(target: Target, history_directory: Path, version: str, process_count: int) -> None:
-    keys = select_keys(history_directory, version)
+def run_replay(target: Target, history_directory: Path, process_count: int) -> None:
+    requests = select_requests(history_directory)
     # In recorded order, the bulk requests are adjacent and would exceed `max_transfer_bytes`.
-    Random(0).shuffle(keys)
-    partitions = [keys[index::process_count] for index in range(process_count)]
+    Random(0).shuffle(requests)
+    partitions = [requests[index::process_count] for index in range(process_count)]
     with ProcessPoolExecutor(process_count) as pool:
-        list(pool.map(partial(replay_keys, target, history_directory), partitions))
+        list(pool.map(partial(replay_requests, target, history_directory), partitions))

@@ -13,6 +13,9 @@ async def read_reply(connection: Connection, call: Call, clock: Clock) -> None:
     call.status, headers = await connection.read_head()
     if headers.get("content-type", "").startswith("text/event-stream"):
         await read_events(connection, headers, call, clock)
+    elif call.status == 202 or (call.status == 200 and call.method == "cancel"):
+        call.code = json.loads(await connection.read_body(headers))["state"]
+        call.reply_count += 1
     elif call.status == 200:
         identity = [headers[f"nearfield-{key}"] for key in ("function", "version", "params-sha256")]
         set_result(call, identity, await connection.read_body(headers))

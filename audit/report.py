@@ -1,7 +1,7 @@
 """Runs every check, and prints Markdown tables and the evidence of violations."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from audit.checks import CHECKS, TIMED_CHECKS
 from audit.history import History
@@ -27,12 +27,14 @@ def print_phase_table(history: History, violations: Counter[str]) -> None:
     print_table(("Phase", "Requests", "Violations", "Replies"), rows)
 
 
-def report_history(history: History) -> bool:
-    """Returns whether every promise was exercised and held."""
+def report_history(history: History, numbers: Collection[str] = ()) -> bool:
+    """Returns whether every promise was exercised and held. `numbers` selects checks."""
     rows = []
     phase_violations: Counter[str] = Counter()
     for promise, check in CHECKS.items():
         if history.is_shared_host and check in TIMED_CHECKS:
+            continue
+        if numbers and promise.split()[0] not in numbers:
             continue
         checked_count = 0
         violations: Counter[str] = Counter()

@@ -1,4 +1,4 @@
-"""The audited function: `python3 -m audit.worker HISTORY_DIRECTORY FUNCTION VERSION`.
+"""The audited function: `python3 -m audit.worker HISTORY_DIRECTORY FUNCTION VERSION [MODEL_FILE]`.
 
 It implements the worker protocol of docs/functions.md, and records its executions.
 """
@@ -14,11 +14,20 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
-from audit.records import Finish, Heartbeat, Recorder, Stall, Start, compute_body_digest
+from audit.records import (
+    TRANSIENT_LABEL,
+    Finish,
+    Heartbeat,
+    Recorder,
+    Stall,
+    Start,
+    WorkerFault,
+    compute_body_digest,
+)
 
 REPORT_INTERVAL = 0.1
 
@@ -34,8 +43,8 @@ def has_pending_sigkill(status_text: str) -> bool:
     return any(int(mask, 16) & (1 << (signal.SIGKILL - 1)) for mask in masks)
 
 
-class Executor:
-    """A compute node's process."""
+class Process:
+    """A compute node's or a worker's process."""
 
     def __init__(self, pid: int) -> None:
         self.pid = pid
@@ -59,35 +68,64 @@ class Executor:
         return not (has_pending_sigkill(status_text) or self.has_exited())
 
 
+def read_request(reader: BinaryIO) -> dict[str, Any] | None:
+    """Replaces each chunk's digest by that of the received bytes, or by None without any."""
+    if not (line := reader.readline()):
+        return None
+    request: dict[str, Any] = json.loads(line)
+    received = {
+        blob["sha256"]: hashlib.sha256(reader.read(blob["length"])).hexdigest()
+        for blob in request.get("blobs", [])
+    }
+    if chunks := request["params"].get("chunks"):
+        request["params"]["chunks"] = [received.get(digest) for digest in chunks]
+    return request
+
+
 class Worker:
-    def __init__(self, history_directory: Path, function: str, version: str) -> None:
+    def __init__(
+        self, history_directory: str, function: str, version: str, model_file: str = ""
+    ) -> None:
         self._function = function
         self._version = version
-        self._clock = Clock(history_directory)
-        self._recorder = Recorder(history_directory)
+        self._model_file = model_file
+        self._clock = Clock(Path(history_directory))
+        self._recorder = Recorder(Path(history_directory))
+        self._name = Process(os.getpid()).name
         # The compute node is the parent of this worker's reaper.
-        self._executor = Executor(int(read_process_status(os.getppid())[1]))
+        self._executor = Process(int(read_process_status(os.getppid())[1]))
         self._socket = socket.socket(fileno=0)
 
     def serve_requests(self) -> None:
         threading.Thread(target=self._record_heartbeats, daemon=True).start()
-        self._send_message({"type": "ready", "protocol": 1})
+        self._send_message({"type": "ready", "protocol": 1, "batch": True})
         reader = self._socket.makefile("rb")
-        while line := reader.readline():
-            request = json.loads(line)
-            params = request["params"]
-            blobs = [reader.read(blob["length"]) for blob in request.get("blobs", [])]
-            if "image" in params:
-                # A wrong or missing blob therefore changes the recorded identity.
-                params["image"] = hashlib.sha256(b"".join(blobs)).hexdigest()
-            self._execute_request(request["id"], params)
+        while first := read_request(reader):
+            if first["params"].get("is_probe"):
+                # The history has no call for a probe of refusals, so it gets no execution either.
+                self._send_message({"type": "result", "id": first["id"], "length": 0})
+                continue
+            others = [read_request(reader) for _ in range(first.get("batch_size", 1) - 1)]
+            self._execute_batch([first, *filter(None, others)])
 
-    def _execute_request(self, request_id: int, params: dict[str, Any]) -> None:
-        execution_id = secrets.token_hex(8)
+    def _execute_batch(self, requests: list[dict[str, Any]]) -> None:
+        """Answers in reverse order, so that a crash can leave a batch partly answered."""
+        execution_ids = [self._start_execution(item["params"], len(requests)) for item in requests]
+        self._sleep_with_progress(max(item["params"]["run_ms"] for item in requests) / 1000)
+        for request, execution_id in zip(requests[::-1], execution_ids[::-1], strict=True):
+            self._inject_faults(execution_id, request["params"])
+            self._finish_execution(execution_id, request["id"], request["params"])
+
+    def _start_execution(self, params: dict[str, Any], batch_size: int) -> str:
         identity = f"{self._function} {self._version} {compute_digest(params)}"
+        start = Start(secrets.token_hex(8), identity, self._executor.name, self._clock.get_time())
+        start.worker, start.batch_size = self._name, batch_size
+        start.model = Path(self._model_file).read_text() if self._model_file else ""
+        self._recorder.append_record(start)
+        return start.execution_id
+
+    def _inject_faults(self, execution_id: str, params: dict[str, Any]) -> None:
         append_record, get_time = self._recorder.append_record, self._clock.get_time
-        append_record(Start(execution_id, identity, self._executor.name, get_time()))
-        self._sleep_with_progress(params["run_ms"] / 1000)
         if stall := params.get("stall_ms", 0) / 1000:
             append_record(Stall(execution_id, get_time(), stall))
             self._send_message({"type": "progress", "fraction": 1})
@@ -95,11 +133,22 @@ class Worker:
         if params.get("crash"):
             os.kill(self._executor.pid, signal.SIGKILL)
             signal.pause()
+        if params.get("crash_worker"):
+            append_record(WorkerFault(self._name, self._function, get_time()))
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def _finish_execution(self, execution_id: str, request_id: int, params: dict[str, Any]) -> None:
         label = f"execution={execution_id};version={self._version};"
         body = label.encode() + os.urandom(params.get("result_bytes", 0))
-        append_record(Finish(execution_id, compute_body_digest(body), get_time()))
-        if params.get("error"):
-            self._send_message({"type": "error", "id": request_id, "message": label})
+        finish = Finish(execution_id, compute_body_digest(body), self._clock.get_time())
+        if finish.time < params.get("transient_until", 0):
+            finish.error, label = "transient", TRANSIENT_LABEL + execution_id
+        elif params.get("error"):
+            finish.error = "saved"
+        self._recorder.append_record(finish)
+        if finish.error:
+            error = {"type": "error", "id": request_id, "message": label}
+            self._send_message(error | {"transient": finish.error == "transient"})
         else:
             self._send_message({"type": "result", "id": request_id, "length": len(body)}, body)
 
@@ -116,6 +165,7 @@ class Worker:
     def _record_heartbeats(self) -> None:
         spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
         heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
+        heartbeat.worker, heartbeat.function = self._name, self._function
         while True:
             # Reading the time first keeps `alive_at` a lower bound if this process is paused.
             now = self._clock.get_time()
@@ -130,4 +180,4 @@ class Worker:
 
 
 if __name__ == "__main__":
-    Worker(Path(sys.argv[1]), sys.argv[2], sys.argv[3]).serve_requests()
+    Worker(*sys.argv[1:]).serve_requests()

@@ -4,7 +4,16 @@ import hashlib
 from dataclasses import dataclass
 from typing import cast
 
-from audit.functions import BLOB_FUNCTION, LONG_FUNCTION, SHORT_FUNCTION, SIBLING_FUNCTION
+from audit.functions import (
+    BATCH_FUNCTION,
+    DEPLOYED_FUNCTION,
+    IMAGE_FUNCTION,
+    LONG_FUNCTION,
+    SERIAL_FUNCTION,
+    SHORT_FUNCTION,
+    SIBLING_FUNCTION,
+    VOLATILE_FUNCTION,
+)
 
 # Adjacent values are ones that a loose encoding would confuse.
 NEAR_IDENTICAL_VALUES: list[object] = [
@@ -16,14 +25,20 @@ NEAR_IDENTICAL_VALUES: list[object] = [
     *([1, 2], [2, 1], [[1], 2], [1, [2]], ["ab", "c"], ["a", "bc"]),
     *({"a": {"b": 1}}, {"a.b": 1}),
 ]
+CHUNK_BYTES = 16 << 10
+# A request's blobs travel with its Interest up to this size, and are pulled beyond it.
+MAX_ATTACHED_BYTES = 256 << 10
+# A result in one packet, an error, and a result that is pulled.
+VOLATILE_OUTCOMES: list[dict[str, object]] = [{}, {"error": True}, {"result_bytes": 50_000}]
+# The kinds whose ARGUMENT is the runtime in ms.
+TIMED_FUNCTIONS = {"plan": LONG_FUNCTION, "serial": SERIAL_FUNCTION}
 
 
 @dataclass(frozen=True)
 class Request:
-    key: str
     function: str
     params: dict[str, object]
-    blob: bytes = b""
+    blobs: tuple[bytes, ...] = ()
 
     def get_runtime(self) -> float:
         return cast(int, self.params["run_ms"]) / 1000
@@ -33,23 +48,37 @@ def get_kind(key: str) -> str:
     return key.partition("/")[0]
 
 
-def build_blob_request(key: str, blob: bytes) -> Request:
-    digest = hashlib.sha256(blob).hexdigest()
-    return Request(key, BLOB_FUNCTION, {"run_ms": 20, "image": digest}, blob)
+def generate_bytes(seed: str, size: int) -> bytes:
+    return hashlib.shake_128(seed.encode()).digest(size)
+
+
+def build_blob_request(function: str, *blobs: bytes, **params: object) -> Request:
+    chunks = [hashlib.sha256(blob).hexdigest() for blob in blobs]
+    return Request(function, {"run_ms": 20, "chunks": chunks} | params, blobs)
+
+
+def build_image_request(key: str, function: str, **params: object) -> Request:
+    """Requests of one NAME share three of four chunks, and the last differs in one byte."""
+    kind, name, argument = key.split("/")
+    chunks = [generate_bytes(f"{kind}/{name}/{index}", CHUNK_BYTES) for index in range(4)]
+    chunks[-1] = chunks[-1][:-1] + bytes([int(argument)])
+    return build_blob_request(function, *chunks, **params)
 
 
 def build_request(key: str) -> Request:
-    """ARGUMENT is a `plan`'s runtime in ms, a bulk size in bytes, or a near-identical index."""
+    """ARGUMENT is a runtime in ms, a bulk size in bytes, a time, or a near-identical index."""
     kind, name, argument = key.split("/")
-    if kind == "plan":
-        return Request(key, LONG_FUNCTION, {"name": name, "run_ms": int(argument)})
+    if kind in TIMED_FUNCTIONS:
+        return Request(TIMED_FUNCTIONS[kind], {"name": name, "run_ms": int(argument)})
+    if kind == "transient":
+        return build_image_request(
+            f"{kind}/{name}/0", BATCH_FUNCTION, transient_until=int(argument)
+        )
     if kind == "bulk-blob":
-        return build_blob_request(key, hashlib.shake_128(name.encode()).digest(int(argument)))
+        return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, int(argument)))
     if kind in ("bulk-result", "bulk-plan"):
         function, run_ms = (LONG_FUNCTION, 4000) if kind == "bulk-plan" else (SHORT_FUNCTION, 20)
-        return Request(
-            key, function, {"name": name, "run_ms": run_ms, "result_bytes": int(argument)}
-        )
+        return Request(function, {"name": name, "run_ms": run_ms, "result_bytes": int(argument)})
     params: dict[str, object] = {
         "name": name,
         "run_ms": 20,
@@ -59,22 +88,33 @@ def build_request(key: str) -> Request:
     }
     match kind:
         case "read":
-            return Request(key, SHORT_FUNCTION, params)
+            return Request(SHORT_FUNCTION, params)
         case "sibling":
-            return Request(key, SIBLING_FUNCTION, params)
+            return Request(SIBLING_FUNCTION, params)
         case "error":
-            return Request(key, SHORT_FUNCTION, params | {"error": True})
+            return Request(SHORT_FUNCTION, params | {"error": True})
         case "large-params":
-            return Request(key, SHORT_FUNCTION, params | {"manifest": "container " * 2000})
+            return Request(SHORT_FUNCTION, params | {"manifest": "container " * 2000})
         case "large-result":
-            return Request(key, SHORT_FUNCTION, params | {"result_bytes": 150_000})
+            return Request(SHORT_FUNCTION, params | {"result_bytes": 150_000})
         case "blob":
-            blob = hashlib.shake_128(name.encode()).digest(150_000) + argument.encode()
-            return build_blob_request(key, blob)
+            size = MAX_ATTACHED_BYTES + int(argument) - len(NEAR_IDENTICAL_VALUES) // 2
+            return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, size))
+        case "image":
+            return build_image_request(key, IMAGE_FUNCTION)
+        case "batch":
+            return build_image_request(key, BATCH_FUNCTION, error=argument == "1")
+        case "worker-crash":
+            return build_image_request(key, BATCH_FUNCTION, crash_worker=True)
+        case "deployed":
+            return Request(DEPLOYED_FUNCTION, params)
+        case "volatile":
+            outcome = VOLATILE_OUTCOMES[int(argument) % len(VOLATILE_OUTCOMES)]
+            return Request(VOLATILE_FUNCTION, params | outcome)
         case "stall":
-            return Request(key, LONG_FUNCTION, params | {"run_ms": 500, "stall_ms": 5000})
+            return Request(LONG_FUNCTION, params | {"run_ms": 500, "stall_ms": 5000})
         case "crash":
-            return Request(key, LONG_FUNCTION, params | {"crash": True})
+            return Request(LONG_FUNCTION, params | {"crash": True})
         case "short-crash":
-            return Request(key, SHORT_FUNCTION, params | {"crash": True, "run_ms": 0})
+            return Request(SHORT_FUNCTION, params | {"crash": True, "run_ms": 0})
     raise ValueError(f"key {key!r} has the unknown kind {kind!r}")

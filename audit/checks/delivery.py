@@ -2,26 +2,33 @@
 
 from collections.abc import Iterator
 
+from audit.checks.generations import list_generations
 from audit.checks.verdict import (
-    CLOCK_TOLERANCE,
     DELIVERY_TOLERANCE,
     Verdict,
     get_delivery_tolerance,
 )
+from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
-from audit.records import DISCONNECTED, NOT_CONNECTED, Call
+from audit.records import ABANDONED, DISCONNECTED, NOT_CONNECTED, Call
 from audit.workload import get_kind
 
 # The status and `retryable` of each reply that docs/http.md allows for a valid request.
 DOCUMENTED_REPLIES = {
     "result": (200, False),
     "function-error": (422, False),
+    "cancelled": (409, False),
     "missing-blob": (424, True),
     "busy": (429, True),
     "attempts-exhausted": (500, False),
     "unavailable": (503, True),
     "progress-timeout": (504, True),
     "deadline-exceeded": (504, True),
+}
+METHOD_REPLIES = {
+    "call": {},
+    "lookup": {"queued": (202, False), "running": (202, False), "not-found": (404, False)},
+    "cancel": {"cancelled": (200, False), "forbidden": (403, False), "not-found": (404, False)},
 }
 # docs/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
 MAX_DEADLINE_ADVANCE = 0.05
@@ -33,6 +40,8 @@ SHUTDOWN_MESSAGE = "this edge router is shutting down"
 
 def check_one_reply(history: History) -> Iterator[Verdict]:
     for call in history.calls:
+        if call.code == ABANDONED:
+            continue
         if call.code not in (NOT_CONNECTED, DISCONNECTED) or not is_edge_stopped(history, call):
             yield Verdict(call.ended_at, call, find_reply_violation(history, call))
 
@@ -45,9 +54,10 @@ def is_edge_stopped(history: History, call: Call) -> bool:
 def find_reply_violation(history: History, call: Call) -> str:
     if call.reply_count != 1:
         return f"{call.reply_count} replies"
-    if call.code not in DOCUMENTED_REPLIES:
+    replies = DOCUMENTED_REPLIES | METHOD_REPLIES[call.method]
+    if call.code not in replies:
         return f"a valid request got {call.code}"
-    status, retryable = DOCUMENTED_REPLIES[call.code]
+    status, retryable = replies[call.code]
     if call.retryable != retryable or call.status not in (status, 200 if call.streamed else status):
         return f"expected status {status} and retryable={retryable}"
     if call.code == "function-error" and not call.execution_id:
@@ -68,22 +78,26 @@ def check_no_failure_when_healthy(history: History) -> Iterator[Verdict]:
             is_expected = is_expected_when_healthy(history, call)
             violation = "" if is_expected else f"{call.code} without a fault"
             yield Verdict(call.ended_at, call, violation)
-    for first, *reruns in history.starts_by_identity.values():
+    for first, *reruns in list_generations(history):
         if reruns and history.is_healthy(first.time, reruns[0].time + CLOCK_TOLERANCE):
             yield Verdict(reruns[0].time, (first, reruns), "a rerun without a fault")
 
 
 def is_expected_when_healthy(history: History, call: Call) -> bool:
+    has_short_deadline = call.deadline < 2 or (get_kind(call.key) == "plan" and call.deadline <= 4)
     match call.code:
         case "progress-timeout":
             return get_kind(call.key) == "stall"
         case "deadline-exceeded":
-            return call.deadline < 2 or (get_kind(call.key) == "plan" and call.deadline <= 4)
+            return has_short_deadline
         case "missing-blob":
-            return call.omitted_blob
+            return bool(call.blob_defect)
         case "busy":
             # The replay's closed loop and a shared host can exceed the capacity; the load does not.
-            return call.replayed or history.is_shared_host
+            is_overloaded = history.get_phase(call.sent_at).overloaded or history.is_shared_host
+            return call.replayed or is_overloaded or has_short_deadline
+        case "unavailable" if call.has_transient_error():
+            return True
     if call.code in ("unavailable", DISCONNECTED):
         return is_edge_stopped(history, call) and is_refusal(history, call)
     return True

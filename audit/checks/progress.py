@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator
 
-from audit.checks.verdict import CLOCK_TOLERANCE, DELIVERY_TOLERANCE, Verdict, get_host_lag
-from audit.history import History
+from audit.checks.verdict import DELIVERY_TOLERANCE, Verdict, get_host_lag
+from audit.clock import CLOCK_TOLERANCE
+from audit.history import History, group_items
 from audit.network import RouteDelay, find_longest_delay, measure_notice_delay, measure_report_delay
-from audit.records import Call
+from audit.records import Call, Stall
 from audit.workload import build_request
 
 PROGRESS_TIMEOUT = 3
@@ -44,8 +45,8 @@ def check_silence_limit(history: History) -> Iterator[Verdict]:
 
 
 def check_stall_notice(history: History) -> Iterator[Verdict]:
-    """No call waits through more than 3 s of a function's deliberate stall."""
-    stalls = {stall.execution_id: stall for stall in history.stalls}
+    """No call waits through more than 3 s of a function's deliberate stall, or of its stop."""
+    stalls = {stall.execution_id: stall for stall in [*list_stops(history), *history.stalls]}
     for call in history.calls:
         starts = history.starts_by_digest.get(call.digest, [])
         # After a crash, a call may be waiting for the rerun instead.
@@ -70,6 +71,16 @@ def check_stall_notice(history: History) -> Iterator[Verdict]:
                 else:
                     note = f"{call.key}: {message}"
             yield Verdict(call.ended_at, (call, stall), violation, note)
+
+
+def list_stops(history: History) -> Iterator[Stall]:
+    """Yields a stall for each execution whose worker got SIGSTOP."""
+    starts_by_worker = group_items(history.starts, lambda start: start.worker)
+    for fault in history.worker_faults:
+        for start in starts_by_worker.get(fault.worker, []) if fault.stop_duration else []:
+            finish = history.finish_by_id.get(start.execution_id)
+            if finish and start.time < fault.time < finish.time:
+                yield Stall(start.execution_id, fault.time, fault.stop_duration)
 
 
 def measure_network_delays(

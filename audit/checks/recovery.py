@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.checks.verdict import CLOCK_TOLERANCE, Verdict
+from audit.checks.generations import list_generations
+from audit.checks.verdict import Verdict
+from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
 from audit.records import Call, Phase, Start
 from audit.worker import REPORT_INTERVAL
@@ -19,7 +21,7 @@ def get_fatal_phase(history: History, start: Start) -> Phase:
 
 
 def check_no_rerun(history: History) -> Iterator[Verdict]:
-    for first, *reruns in history.starts_by_identity.values():
+    for first, *reruns in list_generations(history):
         finish = history.finish_by_id.get(first.execution_id)
         if finish and not reruns:
             if history.get_phase(finish.time).no_reruns:
@@ -30,17 +32,15 @@ def check_no_rerun(history: History) -> Iterator[Verdict]:
 
 def check_rerun_time(history: History) -> Iterator[Verdict]:
     """No call waits for a rerun beyond the limit of the phase in which the executor died."""
-    keys = {(call.function, call.digest): call.key for call in history.calls}
-    for identity, starts in history.starts_by_identity.items():
+    for starts in list_generations(history):
         for earlier, rerun in pairwise(starts):
             phase = get_fatal_phase(history, earlier)
-            if phase.rerun_within is None:
+            if phase.rerun_within is None or history.has_worker_crashed(earlier):
                 continue
-            function, _, digest = identity.split()
             excess = max(
                 min(call.ended_at, rerun.time)
                 - max(call.sent_at + RERUN_DELAY, phase.time + phase.rerun_within)
-                for call in history.calls_by_key[keys[function, digest]]
+                for call in history.calls_by_request[earlier.get_request()]
             )
             violation = f"the rerun was {excess:.3f} s late" if excess > CLOCK_TOLERANCE else ""
             yield Verdict(phase.time, (phase, earlier, rerun), violation)
@@ -49,8 +49,11 @@ def check_rerun_time(history: History) -> Iterator[Verdict]:
 def check_availability(history: History) -> Iterator[Verdict]:
     for call in history.calls:
         phases = history.get_phases(call.sent_at, call.ended_at + CLOCK_TOLERANCE)
-        if all(requires_availability(history, phase, call) for phase in phases):
-            yield Verdict(call.ended_at, call, call.code if call.code == "unavailable" else "")
+        if call.method == "call" and all(
+            requires_availability(history, phase, call) for phase in phases
+        ):
+            is_unavailable = call.code == "unavailable" and not call.has_transient_error()
+            yield Verdict(call.ended_at, call, call.code if is_unavailable else "")
 
 
 def requires_availability(history: History, phase: Phase, call: Call) -> bool:

@@ -5,8 +5,6 @@ from typing import NamedTuple
 from audit.history import History
 from audit.records import Call
 
-# The largest assumed difference between two machines' clocks, in seconds.
-CLOCK_TOLERANCE = 0.1
 # The kernel's timestamp resolution and the scheduling of an edge router, in seconds.
 DELIVERY_TOLERANCE = 0.02
 SHARED_HOST_DELIVERY_TOLERANCE = 0.2

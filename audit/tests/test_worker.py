@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 from unittest.mock import patch
 
-from audit.worker import Executor
+from audit.worker import Process
 
 SIGKILL_MASK = 0x100
 OTHER_SIGNALS_MASK = (2**64 - 1) ^ SIGKILL_MASK
@@ -23,7 +23,7 @@ def format_status(thread_mask: int, process_mask: int) -> str:
 
 class ExecutorTest(unittest.TestCase):
     def test_frozen_process_is_dead_only_with_sigkill_pending(self) -> None:
-        executor = Executor(os.getpid())
+        executor = Process(os.getpid())
         for status_text, expected_alive in (
             (format_status(0, 0), True),
             (format_status(OTHER_SIGNALS_MASK, OTHER_SIGNALS_MASK), True),
@@ -42,7 +42,7 @@ class ExecutorTest(unittest.TestCase):
     def test_stopped_process_is_alive_until_killed(self) -> None:
         with subprocess.Popen(["sleep", "60"]) as process:
             try:
-                executor = Executor(process.pid)
+                executor = Process(process.pid)
                 process.send_signal(signal.SIGSTOP)
                 os.waitid(os.P_PID, process.pid, os.WSTOPPED)
                 assert executor.is_alive()

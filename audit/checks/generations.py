@@ -1,0 +1,68 @@
+"""Splits an identity's executions where its function or its operator has allowed a new run.
+
+A *generation* is what the promises allow between two such permissions: one execution, and one
+more after a crash. A run that nothing allowed stays in its generation, where the checks find it.
+"""
+
+from collections.abc import Iterator
+
+from audit.clock import CLOCK_TOLERANCE
+from audit.history import History
+from audit.records import Call, Removal, Start
+
+MAX_RUN_COUNT = 2
+# How long a cancellation that got no definite reply may still be on its way, in seconds.
+MAX_CANCELLATION_DELAY = 15
+
+
+def list_generations(history: History) -> Iterator[list[Start]]:
+    for first, *reruns in history.starts_by_identity.values():
+        generation = [first]
+        used_permissions: list[Call | Removal] = []
+        for rerun in reruns:
+            if is_new_generation(history, generation, rerun, used_permissions):
+                yield generation
+                generation = []
+            generation.append(rerun)
+        yield generation
+
+
+def is_new_generation(
+    history: History, generation: list[Start], rerun: Start, used: list[Call | Removal]
+) -> bool:
+    """Each command allows one generation, and is then appended to `used`."""
+    last = generation[-1]
+    finish = history.finish_by_id.get(last.execution_id)
+    if finish and finish.error == "transient":
+        return True
+    is_delivered = last.execution_id in history.first_deliveries
+    has_crashed = history.get_holder_alive_at(last) < rerun.time + CLOCK_TOLERANCE
+    if has_crashed and not is_delivered and len(generation) < MAX_RUN_COUNT:
+        return False
+    latest_time = rerun.time + CLOCK_TOLERANCE
+    removals = history.find_removals(last if is_delivered else generation[0])
+    permissions: list[Call | Removal] = [item for item in removals if item.started_at < latest_time]
+    if not is_delivered:
+        permissions += [
+            call
+            for call in find_cancellations(history, last.get_request(), last.time, rerun.time)
+            if call.may_cancel_running
+        ]
+    unused = [permission for permission in permissions if permission not in used]
+    if unused:
+        used.append(min(unused, key=lambda permission: permission.ended_at))
+    return bool(unused)
+
+
+def find_cancellations(
+    history: History, request: str, start_time: float, end_time: float
+) -> list[Call]:
+    """Returns the cancellations that may have taken effect between the two times."""
+    return [
+        call
+        for call in history.cancellations_by_request.get(request, [])
+        if call.code not in ("forbidden", "not-found")
+        and call.sent_at < end_time + CLOCK_TOLERANCE
+        and start_time - CLOCK_TOLERANCE
+        < call.ended_at + (0 if call.code == "cancelled" else MAX_CANCELLATION_DELAY)
+    ]

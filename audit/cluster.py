@@ -1,0 +1,127 @@
+"""A cluster of `nearfield up --secure`, and the faults that the audit injects into it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from audit.administration import Administrator
+from audit.clock import Clock
+from audit.functions import Declaration, format_functions_file
+from audit.load import STOP_FILE, LoadOptions, run_load
+from audit.records import Phase, Recorder
+from audit.transport import Target
+from audit.worker import Process
+
+RECOVERY_TIMEOUT = 60
+PROCESS_COUNT = 2
+# The workers of all six nodes start at once, on as few as two cores.
+WORKER_CONCURRENCY = 2
+
+
+class LocalCluster:
+    def __init__(self, binary: str, output_directory: Path) -> None:
+        self.binary = binary
+        self.data_directory = output_directory / "cluster"
+        self.history_directory = output_directory / "history"
+        self._functions_file = output_directory / "functions.toml"
+        self._clock = Clock(self.history_directory)
+        self.recorder = Recorder(self.history_directory)
+
+    @property
+    def administrator(self) -> Administrator:
+        return Administrator(self.binary, self.data_directory / "cluster.toml")
+
+    @contextmanager
+    def run_nodes(self, declarations: list[Declaration]) -> Iterator[None]:
+        self._functions_file.write_text(format_functions_file(declarations))
+        command = [self.binary, "up", "--secure", "--data-dir", str(self.data_directory)]
+        command += ["--functions", str(self._functions_file)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                if not any("is ready" in line for line in process.stdout or []):
+                    raise RuntimeError(f"`nearfield up` exited with status {process.wait()}")
+                self.wait_until_recovered()
+                yield
+            finally:
+                process.terminate()
+                process.communicate()
+
+    @contextmanager
+    def send_load(self, options: LoadOptions) -> Iterator[None]:
+        with ThreadPoolExecutor() as pool:
+            load = pool.submit(run_load, options, PROCESS_COUNT)
+            try:
+                yield
+            finally:
+                (self.history_directory / STOP_FILE).touch()
+            load.result()
+
+    def list_nodes(self, *roles: str) -> list[dict[str, Any]]:
+        nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if node["role"] in roles]
+
+    def list_names(self, *roles: str) -> list[str]:
+        return [node["name"] for node in self.list_nodes(*roles)]
+
+    def create_target(self) -> Target:
+        devices = [f"crane-{index}" for index in range(20)]
+        return Target(
+            [node["http_address"] for node in self.list_nodes("edge")],
+            self.data_directory / "credentials/authority.pem",
+            self.administrator.issue_tokens(*devices, "--prefix", "/audit"),
+        )
+
+    def mark_phase(self, name: str, version: str = "1", **expectations: Any) -> None:
+        print(f"Phase: {name}", flush=True)
+        phase = Phase(name, self._clock.get_time(), version=version, **expectations)
+        self.recorder.append_record(phase)
+
+    def inject_fault(self, action: str, *nodes: str) -> None:
+        command = [self.binary, "fault", "--data-dir", str(self.data_directory), action]
+        with ThreadPoolExecutor(len(nodes)) as pool:
+            list(pool.map(subprocess.check_output, ([*command, node] for node in nodes)))
+
+    def restart_gracefully(self, name: str) -> None:
+        [pid] = [node["pid"] for node in self.list_nodes("compute") if node["name"] == name]
+        supervisor = Process(pid)
+        os.kill(pid, signal.SIGTERM)
+        deadline = time.monotonic() + RECOVERY_TIMEOUT
+        while not supervisor.has_exited():
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{name} did not exit within {RECOVERY_TIMEOUT} s of SIGTERM")
+            time.sleep(0.05)
+        self.inject_fault("restart", name)
+
+    def back_up_store(self, node: str) -> None:
+        shutil.copytree(self._get_store_directory(node), self.data_directory / "store-backup")
+
+    def restore_store(self, node: str) -> None:
+        shutil.rmtree(self._get_store_directory(node))
+        (self.data_directory / "store-backup").rename(self._get_store_directory(node))
+
+    def corrupt_store(self, node: str) -> None:
+        for path in (self._get_store_directory(node) / "tree").rglob("*"):
+            if path.is_file():
+                path.write_bytes(os.urandom(path.stat().st_size))
+
+    def _get_store_directory(self, node: str) -> Path:
+        return self.data_directory / "nodes" / node / "store"
+
+    def wait_until_recovered(self) -> None:
+        deadline = time.monotonic() + RECOVERY_TIMEOUT
+        while True:
+            status = self.administrator.get_status()
+            is_ready = all(node["state"] == "ready" for node in status["nodes"])
+            if is_ready and status["under_replicated_shards"] == 0:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no recovery within {RECOVERY_TIMEOUT} s: {status}")
+            time.sleep(0.5)

@@ -1,0 +1,25 @@
+"""Traffic and commands that aim at one mechanism each. They run beside the load and any fault."""
+
+import asyncio
+
+from audit.scenarios.deletion import DeletionScenario
+from audit.scenarios.deployment import DeploymentScenario
+from audit.scenarios.queueing import CancellationScenario, OverloadScenario
+from audit.scenarios.scenario import Scenario, ScenarioOptions
+from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
+
+SCENARIOS: dict[str, type[Scenario]] = {
+    "overload": OverloadScenario,
+    "cancellation": CancellationScenario,
+    "deletion": DeletionScenario,
+    "deployment": DeploymentScenario,
+    "batch-crashes": BatchCrashScenario,
+    "worker-faults": WorkerFaultScenario,
+}
+
+
+def run_scenario(name: str, options: ScenarioOptions) -> None:
+    async def run_steps() -> None:
+        await SCENARIOS[name](options).run_steps()
+
+    asyncio.run(run_steps())

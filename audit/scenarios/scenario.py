@@ -1,0 +1,50 @@
+"""What the scenarios share."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from audit.administration import Administrator
+from audit.client import Client
+from audit.transport import Target
+
+
+@dataclass(frozen=True)
+class ScenarioOptions:
+    target: Target
+    history_directory: Path
+    administrator: Administrator
+    duration: float
+
+
+class Scenario:
+    """Must be created inside a running event loop."""
+
+    def __init__(self, options: ScenarioOptions) -> None:
+        self.options = options
+        self.client = Client(options.target, options.history_directory)
+        self.random = Random()
+        self._end_time = self.client.clock.get_time() + options.duration
+
+    async def run_steps(self) -> None:
+        raise NotImplementedError
+
+    def is_running(self) -> bool:
+        return self.client.clock.get_time() < self._end_time
+
+    async def repeat_step(
+        self, interval: float, run_step: Callable[[int], Coroutine[Any, Any, object]]
+    ) -> None:
+        """Starts a step every `interval` seconds, whether or not the earlier ones have ended."""
+        tasks = []
+        for index in itertools.takewhile(lambda _: self.is_running(), itertools.count()):
+            tasks.append(asyncio.create_task(run_step(index)))
+            await asyncio.sleep(interval)
+        await asyncio.gather(*tasks)
+
+    async def repeat_command(self, *arguments: str) -> None:
+        await asyncio.to_thread(self.options.administrator.repeat_command, *arguments)
