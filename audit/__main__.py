@@ -1,4 +1,4 @@
-"""Checks a Nearfield cluster against its documented promises; see docs/audit.md."""
+"""Checks a Nearfield cluster against its documented promises; see docs/internals/audit.md."""
 
 import asyncio
 import sys

@@ -13,6 +13,8 @@ from audit.transport import Target
 
 CONCURRENCY = 32
 ACTIVE_VERSION = "1"
+# The requests that an overload left without a result overload their function again.
+MAX_BUSY_ROUNDS = 5
 
 
 def select_requests(history_directory: Path) -> list[tuple[str, str]]:
@@ -36,7 +38,10 @@ def replay_requests(
 
     async def send_requests(client: Client) -> None:
         for key, version in remaining:
-            await client.call_with_retries(key, 120, 8, replayed=True, version=version)
+            for _ in range(MAX_BUSY_ROUNDS):
+                call = await client.call_with_retries(key, 120, 8, replayed=True, version=version)
+                if call.code != "busy":
+                    break
 
     async def run_senders() -> None:
         client = Client(target, history_directory)

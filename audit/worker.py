@@ -1,6 +1,6 @@
 """The audited function: `python3 -m audit.worker HISTORY_DIRECTORY FUNCTION VERSION [MODEL_FILE]`.
 
-It implements the worker protocol of docs/functions.md, and records its executions.
+It implements the protocol of docs/internals/worker-protocol.md, and records its executions.
 """
 
 import hashlib

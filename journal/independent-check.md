@@ -1,7 +1,7 @@
 # The independent check
 
 The product's checkers were written with its code, so they can share its mistakes. `audit/` was written from the requirements, the
-README, docs/ and `--help`. docs/audit.md has the last run.
+README, docs/ and `--help`. docs/internals/audit.md describes it.
 
 ## Design
 
@@ -205,3 +205,95 @@ The old check would have found 14 violations in this run, all in the added 60 s.
   8 MiB. In 4 of 12 rounds with a node fault another zone won the election, so none was injected. The three corrupt blobs were never
   pulled to their wrong byte, so the executor's own digest check was not exercised.
 - The 14 SIGKILLs that the run did not send itself were four crashing requests and ten expired leases.
+
+## The full record of the last run before release 0.3.0
+
+One 30-minute run of commit d6e80d0 has 2,676,432 requests, about 1,000 a second during the faults. The cluster has credentials
+and three zones. Nine 2-vCPU virtual machines run the compute nodes, six zone routers and five controllers, and three 4-vCPU ones
+run the clients and six edge routers. Their network is tunnelled, and their speeds vary. Plans take 8 s during the upgrade and the
+rolling restart. Promises 1 to 5 are the README's. Timing checks allow 0.1 s between machines' clocks, and 20 ms after a deadline.
+
+| Promise | Checked | Violations |
+| --- | --- | --- |
+| 1a own result | 2,501,002 | 0 |
+| 1b active version | 2,081,503 | 0 |
+| 2a one reply by the deadline | 2,675,279 | 1 |
+| 2b no failure without a fault | 1,341,417 | 0 |
+| 2c no request stays blocked | 719,207 | 0 |
+| 3a one outcome | 2,501,002 | 0 |
+| 3b no run after a reply | 720,935 | 0 |
+| 3c no outcome lost | 706,441 | 0 |
+| 3d saved outcomes are never busy | 1,547,697 | 0 |
+| 4a one run per live executor | 720,964 | 0 |
+| 4b at most one rerun | 118 | 0 |
+| 4c exhausted only by two crashes | 25 | 0 |
+| 4d no worker outlives its node | 1,029 | 0 |
+| 5a pending while progressing | 19,508 | 0 |
+| 5b notice after 3 s of silence | 1,336,806 | 0 |
+| 5c notice after a 3 s stall | 6,644 | 0 |
+| 6 no state left pending | 4 | 0 |
+| 7 documented refusals | 67 | 0 |
+| 8a no rerun within the lease | 105,861 | 0 |
+| 8b rerun in the documented time | 48 | 0 |
+| 8c available with two replicas | 574,914 | 0 |
+| 9 reset, retention and max_runtime | 13 | 0 |
+
+| Fault | Requests | Violations |
+|---|---|---|
+| None, with two version switches | 37,911 | 0 |
+| Rolling upgrade of all 26 nodes from release 0.2.0 | 126,214 | 1 |
+| Rolling restart | 143,447 | 0 |
+| Drain during a 90 s plan | 92,486 | 0 |
+| 18 kills of a compute process | 67,262 | 0 |
+| Kills of two nodes of each role | 30,085 | 0 |
+| Requests that crash their node | 6,208 | 0 |
+| Clock steps of up to a day, with two kills | 26,523 | 0 |
+| One full disk, then three | 33,809 | 0 |
+| One zone's disks filled during a flush, which fails with `ENOSPC` | 25,897 | 0 |
+| All nine disks filled while results beyond the reserve are computed | 46,473 | 0 |
+| Every controller down for 20 s | 25,514 | 0 |
+| An intact, old, corrupt and empty disk | 41,625 | 0 |
+| A compute node revoked, then given a new certificate | 50,453 | 0 |
+| Pauses of 1.5 to 8 s | 45,488 | 0 |
+| Pauses of 12 s (SIGSTOP) and 18 s (cgroup v1 freezer) | 49,625 | 0 |
+| A zone cut off; one-way partitions of a machine and a zone | 115,069 | 0 |
+| 8% packet loss for 15 s, with reordering and duplication | 25,137 | 0 |
+| The same for 60 s, with an additional stall every second | 97,793 | 0 |
+| Three disks at 10 to 20 operations/s | 40,756 | 0 |
+| 40 MB uploads whose device leaves, stalls or sends wrong bytes, or whose nodes are killed or paused | 164,682 | 0 |
+| Power loss on one compute machine | 30,400 | 0 |
+| Power loss on two | 47,303 | 0 |
+| Power loss on all nine | 53,770 | 0 |
+| One machine destroyed and replaced | 113,038 | 0 |
+| Two at once, with `node remove --force` | 197,961 | 0 |
+| Final repetition of every request | 941,503 | 0 |
+
+The one violation is a `deadline-exceeded` that a client reads 32 ms after a 15 ms deadline, from a draining edge router that still
+runs 0.2.0. The client is blocked for 35 ms of that call, and cannot read the kernel's arrival time once a connection has closed, so
+the reply may have been timely.
+
+An executor counts as dead once it has exited or has SIGKILL pending, as [P4](../docs/guarantees.md#limits) states. In the 18 s pause,
+SIGKILL is pending 2.6 s before the first rerun, but the freezer delays the exit until 5.7 s after it. Requiring the exit would
+give four violations of 4a. One frozen function finishes at the thaw, and no device receives its result.
+
+An injected fault or a drain explains every exit in the node logs, and no node exits on a full disk. With all nine full, 24 retries
+of work that waits for space get `unavailable`. 124 plans of 90 s return results.
+
+| Event | Measured |
+|---|---|
+| Kill of a compute process to a plan's rerun (18 reruns) | 0.50 to 0.65 s |
+| Freeze or revocation of one node to a plan's rerun (8 reruns) | 11.8 to 12.4 s |
+| Loss of two replicas to the last `unavailable` for a new request (two losses) | 12.8 s and about 11 s |
+| `node remove --force` of both nodes; then full replication | 4.6 s; 17 s |
+| One 40 MB blob from three zones at once, to its result (24 blobs, 14 with an interrupted upload) | 1.0 to 3.5 s, with one run each |
+| What all edge routers send upstream meanwhile, other load included (3 blobs without a fault) | 48 to 52 MB |
+
+Three plans requested before the second loss stay `unavailable` until their nodes are removed, as documented.
+
+| Waits of over 2.5 s in 85 stalls under packet loss | Calls | Longest |
+|---|---|---|
+| Within the limit without network delay | 750 | |
+| Consistent with P5 only with the measured delay | 14 | 3.61 s |
+| Inconclusive | 0 | |
+
+Less the measured delay, no wait in the whole run exceeds 3.09 s.
