@@ -63,7 +63,7 @@ fn read_header(storage: &impl Storage) -> Result<Option<DiskHeader>, OpenError> 
 }
 
 impl<S: Storage> Database<S> {
-    /// Checks that `storage` belongs to this node, and appends `incarnation` to its lineage.
+    /// Checks that `storage` belongs to this node, stores `map`, and appends `incarnation` to its lineage.
     pub fn open(storage: S, map: &ClusterMap, incarnation: Incarnation) -> Result<Self, OpenError> {
         let cluster_id = map.get_cluster_id();
         let header = read_header(&storage)?.unwrap_or(DiskHeader {
@@ -108,9 +108,37 @@ impl<S: Storage> Database<S> {
         });
         lineage.drain(..lineage.len().saturating_sub(MAX_LINEAGE_LENGTH));
         database.write(Table::Metadata, &FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
+        // Controllers with an old map would assign the generation again if the disk lacked its map.
+        database.store_map(map, None)?;
         database.write(Table::Metadata, &HEADER_KEY, &database.header.clone())?;
         database.delete_unreferenced_bodies()?;
 
         Ok(database)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::create_initial_map;
+    use crate::{MemoryStorage, read_stored_map};
+
+    #[test]
+    fn no_power_loss_leaves_a_label_without_its_map() {
+        let incarnation = Incarnation::new(NodeId(0), 1);
+        let mut storage = Database::open(MemoryStorage::new(), &create_initial_map(), incarnation)
+            .unwrap()
+            .storage;
+        storage.write_log().unwrap();
+        assert!(read_disk_label(&storage).unwrap().is_some());
+        for surviving_count in 0..=storage.get_unsynced_count() {
+            let mut storage = storage.clone();
+            storage.lose_power(surviving_count);
+            let has_label = read_disk_label(&storage).unwrap().is_some();
+            assert!(
+                !has_label || read_stored_map(&storage).unwrap().is_some(),
+                "{surviving_count} writes survive"
+            );
+        }
     }
 }

@@ -77,8 +77,7 @@ impl<S: Storage> Engine<S> {
         settings: Settings,
         seed: u64,
     ) -> Result<Self, OpenError> {
-        let mut database = Database::open(storage, &map, incarnation)?;
-        database.store_map(&map, None)?;
+        let database = Database::open(storage, &map, incarnation)?;
         let mut random = SmallRng::seed_from_u64(seed);
         // A random phase keeps the nodes of one host from polling at the same instant.
         let maintenance_time = now + MAINTENANCE_INTERVAL.mul_f64(random.random());

@@ -223,6 +223,11 @@ impl Operation {
         // Storing a tombstone again discards the grants below it, so it takes over their count.
         if header.kind == OutcomeKind::Tombstone && keeps_attempts {
             header.attempt = header.attempt.max(dead_attempt);
+            // A deletion may hide this node's own tombstone, but not the attempts made since.
+            if highest_header.is_none() && dead_attempt > 0 {
+                let map_version = context.topology.map.get_version();
+                header.stamp.map_version = header.stamp.map_version.max(map_version);
+            }
         }
         self.broadcast_request(context, Request::Store { record, source });
     }
