@@ -33,6 +33,9 @@ Counts are for the 20 claim rules of 0.3.0.
 | Two replicas fail when a device sees an outcome that the third lacks | No gain by itself. Only 7 of about 45 such losses led to a survivor recovery. |
 | Three quiet seconds before that loss, and at most three new identities | About half lead to one. `AwaitThirdReplica` went from undetected in 2,000 seeds to seed 144. |
 
+With those steps, worker crashes and resets, 17 of the 20 are detected within 12,000 seeds. The replacement of a reasserted result
+needs six coincidences, and fails 2 of 32,000 seeds. `QueryHolder` was detected in 0.3.0, and now is not.
+
 Wrong guesses:
 
 - More faults per run would find more. Lost claims cause gap reports, a survivor with a gap may not continue, and so the busiest
@@ -49,6 +52,8 @@ Wrong guesses:
 | 1 in 400 | A third run | The slow tombstone of a worker's crash was stored again under a higher ballot, and erased a second attempt. |
 | About 1 in 1,000 | Three outcomes after one deletion | A coordinator with an old map stamped its result with a version before the deletion that had allowed the run. |
 | 1 in 3,000 of `faults` | Three nodes transferred a large result for ever. | It was deleted in flight, so every replica found its content missing after each download. |
+| 2 in 55,000 of `faults` | A node refused its own disk after `bootstrap --recover`. | A power loss kept the disk's label and lost its first map, so the old controllers assigned its generation again. |
+| 1 in 32,000 | Three runs after a deletion | A tombstone from before the deletion was stored late. It erased a later attempt, and was itself deleted. |
 | 2 in 20,000 | One reset allowed three more runs. | The reset was refused, retried, and cleared an attempt that it had allowed itself. |
 | 2 in 100,000 of all suites | One worker crash exhausted an identity. | A coordinator with an old map could not exclude missing disks. |
 

@@ -129,9 +129,9 @@ impl Simulation {
         };
         let attempts = &mut subject.attempts;
         match ending {
-            // The node discards whatever a cancelled execution produces.
-            _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
+            // An outcome that wins the race with a cancellation is saved.
             Ending::Result(_) | Ending::Error(_) => {}
+            _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
             Ending::Crashed(_) => {
                 attempts.worker_crash_count += 1;
                 let worker = ProcessId {
