@@ -75,3 +75,29 @@ function's burst was refused on a node's single reserved slot.
 
 Round trips are counted as time on links of equal latency. Counting causal depth was rejected, because heartbeats raise it.
 The count reproduced the 9 round trips and 53 messages that had been derived from the code of 0.3.0, and 4 for a stored result.
+
+## Detection of removed rules
+
+Of the 20 rules of release 0.3.0, 17 are detected. The figures are from one run of `mutate --seed-count 12000`.
+
+| First failing seed | Rules |
+|---|---|
+| Below 50 | `FreshBallots`, `RefuseBelowPromise`, `SequencedReleases`, `GrantRefusesPrepare`, `NumberedAttempts`, `SealRestrictsQuorum`, `MergeGrants`, `KeepHighestOutcome`, `DoubtShortReruns`, `CountAttemptsPerConfiguration`; and the later `SyncGrants`, `ProveTwoDisks`, `CheckMapLineage`, `CountWorkerCrashes`, `ReadOnlyCommitted`, `TombstoneKeepsAttempts` |
+| Below 250 | `DoubtUnfinishedClaims`, `ReleaseKeepsPromise`, `AwaitThirdReplica`, `AwaitThirdGrant`; `RerunOutlivesDeletion` |
+| Below 5,000 | `SingleConfiguration`, `ReassertClaims`, `MergePromises`; `ReportEvictedReplica`, `DistrustReturnedDisk` |
+| 2 of 32,000 seeds of `interleavings` | `StoreKeepsDoubt` |
+| None | `QueryHolder`, `QuorumCountsAttempts`, `ReadChecksPromise`. The model check covers them. |
+
+## Scale
+
+Means of `nearfield-sim scale`. Rates are frames per second.
+
+| Compute nodes, zones | Compute node: links, idle rate, load rate, memory | Edge router: links, load rate, memory | Zone router: links, load rate |
+|---|---|---|---|
+| 150, 3 | 298, 54, 2,855, 385 KiB | 53, 301, 257 KiB | 188, 542 |
+| 600, 3 | 68, 54, 2,973, 773 KiB | 3, 296, 103 KiB | 738, 79,563 |
+| 600, 12 | 604, 54, 5,422, 964 KiB | 53, 301, 247 KiB | 206, 15,163 |
+
+Links are not bounded in either layout. Three zones keep compute nodes level and load the two zone routers of each; more zones keep direct
+forwarding, and make executors dial every node. Two runs with 1,500 nodes did not finish in 30 CPU minutes. Every node passes over the whole
+map at each version, so a run's cost grows with at least the square of its size.
