@@ -98,7 +98,8 @@ impl<O: Observer> Forwarder<O> {
         let mut pending = pending.filter(|_| waiter.method == Method::Call);
         if pending.is_none() && !self.admit_new_work(now, &waiter, attachments) {
             self.replier.statistics.shed += 1;
-            (scope, uploads, attachments) = (Scope::Shed, Vec::new(), Attachments::default());
+            // The uploads stay, because the request may join a job whose other sources leave.
+            (scope, attachments) = (Scope::Shed, Attachments::default());
             pending = self.pit.find_identity(short_hash, identity, scope);
         }
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
@@ -122,7 +123,7 @@ impl<O: Observer> Forwarder<O> {
         }
 
         let inputs = match pending {
-            None if waiter.method == Method::Call => {
+            None if waiter.method == Method::Call && scope != Scope::Shed => {
                 self.collect_attachments(attachments, &uploads)
             }
             _ => Some(Inputs::new()),

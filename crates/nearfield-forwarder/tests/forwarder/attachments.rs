@@ -106,4 +106,18 @@ fn shed_request_travels_without_its_inputs_and_still_gets_a_saved_result() {
     assert!(last.flags.contains(InterestFlags::NO_NEW_WORK) && last.attachments.is_empty());
     network.send_result(last);
     network.assert_result(zone.devices[0], 499);
+
+    let blob = create_content(200);
+    // A new caller is admitted until it exceeds its share.
+    for id in 500..600 {
+        network.submit_local(
+            zone.edges[0],
+            &encode_params(id),
+            std::slice::from_ref(&blob),
+        );
+    }
+    let job = network.take_jobs(&zone.computes).pop().unwrap();
+    assert!(job.flags.contains(InterestFlags::NO_NEW_WORK) && job.attachments.is_empty());
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+    assert!(download.wait_for_result(&mut network, |_| {}) == Ok(blob));
 }
