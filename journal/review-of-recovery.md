@@ -1,8 +1,8 @@
 # A review of recovery, catch-up, leases and deletion
 
 **Problem.** Directed schedules broke release 0.3.0 where random faults had not. After those fixes, a model that had written none of the
-code read it for more schedules of that kind. Each finding below was first a failing test. All tests are in
-`crates/nearfield-claims/tests/cluster`, except that of finding 5.
+code read it for more schedules of that kind. Each finding below was first a failing test. The tests are in
+`crates/nearfield-claims/tests/cluster` unless a finding names another file.
 
 Findings 1 to 5 share one cause: an argument that holds if every node has the current map. The model check scripts the controllers and
 omits gap reports, and these schedules need a particular node to miss particular versions.
@@ -70,6 +70,9 @@ An executor's store is delayed, the deletion is confirmed, and a new request joi
 request got those of a rerun. The outcome is now checked when it is reported, and after a download. Checking only there would make a
 coordinator spin against a replica that lacks the deletion, so such a vote counts as an abstention.
 
+Two results reach a device after that check: the reply to a hand-off, and a large result that is being hashed. Neither carries a map
+version, so a new deletion makes the node read both again (`crates/nearfield-compute/tests/node/deletion.rs`).
+
 ### 7. A transient error hides a saved result
 
 A replica repeated a transient error in place of its vote for up to a run's duration, even if the notice had arrived late and it held the
@@ -86,7 +89,6 @@ These follow from reading, and have no test.
 - **A changed retention is not confirmed like a deletion.** A cut-off replica keeps serving a result that the others have let expire and
   run again. After a retention is shortened and lengthened, a returning replica can serve an expired result for up to a second while a
   rerun replaces it. A floor on the saved time would need a wall clock in the map, and would still race with the change.
-- **A handed-off job's reply** is relayed without a check for deletions, if it is delayed for the whole `delete` command and under 750 ms.
 - **Observers that a survivor never saw in a map**, which takes two changes of its observers within one partition.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.
 

@@ -89,7 +89,10 @@ pub(crate) enum Phase {
     /// Waits until two replicas have synced the outcome.
     Saving,
     /// Waits for the SHA-256 of a large saved result, under which routers will pull it.
-    Hashing,
+    Hashing {
+        /// A deletion has arrived since the result was read.
+        may_be_deleted: bool,
+    },
     /// Clears a saved failure for an operator.
     Resetting,
 }
@@ -147,7 +150,7 @@ impl Phase {
             Self::Changing
             | Self::Uploading { .. }
             | Self::Saving
-            | Self::Hashing
+            | Self::Hashing { .. }
             | Self::Resetting => None,
         }
     }
@@ -187,7 +190,7 @@ impl Phase {
             }
             Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
             Self::Running(_) | Self::Attached(_) | Self::HandedOff { .. } => Stage::Run,
-            Self::Saving | Self::Crashed { .. } | Self::Hashing => Stage::Store,
+            Self::Saving | Self::Crashed { .. } | Self::Hashing { .. } => Stage::Store,
         })
     }
 }

@@ -81,7 +81,12 @@ impl<S: Storage> Executor<S> {
         }
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);
-        self.set_phase(key, Phase::Hashing);
+        self.set_phase(
+            key,
+            Phase::Hashing {
+                may_be_deleted: false,
+            },
+        );
         self.jobs.get_job_mut(key).record_advance(now, None);
         let kind = TaskKind::HashResult;
         self.start_task(now, Task { key, content, kind }, out);

@@ -108,7 +108,7 @@ impl<S: Storage> Executor<S> {
             Phase::Running(_) => Answer::Started,
             // The caller may repeat the cancellation once the crash has been recorded.
             Phase::Crashed { .. } => Answer::Silent,
-            Phase::Saving | Phase::Hashing => Answer::Finished,
+            Phase::Saving | Phase::Hashing { .. } => Answer::Finished,
             // The node that runs the work answers, and tells this one.
             Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
             Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,

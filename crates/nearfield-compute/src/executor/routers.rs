@@ -9,6 +9,7 @@ use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
 use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
 
 use super::Executor;
+use crate::job::Phase;
 
 impl<S: Storage> Executor<S> {
     pub fn get_routes(&self) -> &[FunctionRoute] {
@@ -32,7 +33,11 @@ impl<S: Storage> Executor<S> {
         map: &Arc<ClusterMap>,
         out: &mut impl Outbox,
     ) {
+        let previous_version = self.engine.get_map_version();
         self.engine.set_map(now, map.clone());
+        if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
+            self.discard_pending_results(now, out);
+        }
         let copysets = map
             .get_copysets()
             .iter()
@@ -44,6 +49,17 @@ impl<S: Storage> Executor<S> {
         if self.update_routes(map.get_version()) || shards != self.announcement.shards {
             self.announcement.shards = shards;
             self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// Reads again the results that bypass the claims engine's check for deletions.
+    fn discard_pending_results(&mut self, now: Time, out: &mut impl Outbox) {
+        for key in self.jobs.list_keys(|_| true) {
+            match &mut self.jobs.get_job_mut(key).phase {
+                Phase::HandedOff { .. } => self.look_up_handoff(now, key, out),
+                Phase::Hashing { may_be_deleted } => *may_be_deleted = true,
+                _ => {}
+            }
         }
     }
 

@@ -35,7 +35,12 @@ impl<S: Storage> Executor<S> {
             TaskValue::BlobDigests(digests) => digests,
             TaskValue::HashedResult(reference, content) => {
                 self.replier.end_hashing(&content);
-                return self.finish_job(now, key, Reply::LargeResult(reference, content), out);
+                return match self.jobs.get_job(key).phase {
+                    Phase::Hashing {
+                        may_be_deleted: true,
+                    } => self.readmit_job(now, key, out),
+                    _ => self.finish_job(now, key, Reply::LargeResult(reference, content), out),
+                };
             }
         };
         // The job may have been cancelled meanwhile. A later one has the same parameters.

@@ -3,6 +3,7 @@
 mod admission;
 mod attachments;
 mod cluster;
+mod deletion;
 mod endings;
 mod handoffs;
 mod host;
