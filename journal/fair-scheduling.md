@@ -17,9 +17,15 @@ cancellations then each needed one variant or none.
 ## Claiming ahead
 
 A claim cannot wait in a queue, because a grant blocks every other node. It cannot wait for a free worker either, because the
-worker then idles for a round trip and a sync. So a job claims one and a half measured claim latencies before a run's predicted
+worker then idles for a round trip and a sync. So a job claims shortly before a run's predicted
 end, which is the median of the last 16 runtimes. A grant without a worker after 50 ms is released. A run that is 25 ms overdue
 stops attracting claims, so a wrong prediction costs one wasted claim and not a loop.
+
+The lead was first one and a half measured claim latencies plus 1 ms. Workers of 20 ms were then 94% busy on a quiet machine,
+because timers and claims are sometimes late. Twice that lead plus 2 ms gave 89%, 97% and 97% against 73%, 86% and 95%, in
+alternating runs on a loaded host. Workers of 5 ms showed no clear difference: 81%, 91% and 88% against 78%, 87% and 92%. The rest
+is the time from a worker's reply to its next request. Writing that request in advance would close the gap, but would bind it
+to one worker early, and was not built.
 
 ## Admission: four versions
 
@@ -89,7 +95,7 @@ eight workers each, on one quiet eight-core machine, in four alternating runs:
 | Longest accepted wait | First-seen p99, ms | p99.9, ms | Compute nodes' CPU per distinct request, µs |
 |---|---|---|---|
 | 10 ms | 27.3, 25.6, 26.0, 27.4 | 30.4, 30.2, 30.0, 30.5 | 1,226, 1,234, 1,110, 1,240 |
-| The claim's lead | 24.3, 23.4, 23.6, 23.7 | 25.6, 24.4, 24.5, 24.9 | 1,334, 1,277, 1,213, 1,258 |
+| 1.5 claim latencies plus 1 ms | 24.3, 23.4, 23.6, 23.7 | 25.6, 24.4, 24.5, 24.9 | 1,334, 1,277, 1,213, 1,258 |
 
 An earlier series of three runs, with noisier medians, showed no clear difference: 30.8, 27.6 and 27.0 ms against 30.1, 24.5
 and 28.4 ms.

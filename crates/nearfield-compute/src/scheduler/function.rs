@@ -17,6 +17,9 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(25);
 /// A faster function is limited by its claims and its messages rather than by its workers.
 const MIN_RUN_COST: Duration = Duration::from_millis(1);
 
+/// Added to the lead of a queued job's claim, for a late timer.
+const EARLY_CLAIM_MARGIN: Duration = Duration::from_millis(2);
+
 /// A batch's runtime depends on its size, so its members claim this long before the predicted end.
 const BATCH_CLAIM_LEAD: Duration = Duration::from_millis(25);
 
@@ -137,12 +140,18 @@ impl FunctionState {
         self.count_waiting_jobs() + self.runs.len() > 0
     }
 
-    /// Returns how long before a worker is free its next job should claim.
+    /// Returns how long a job can wait for a worker at no cost, because it claims meanwhile.
     pub fn get_claim_lead(&self, claim_lead: Duration) -> Duration {
         match self.batch_size {
             1 => claim_lead,
             _ => BATCH_CLAIM_LEAD,
         }
+    }
+
+    /// A late claim idles a worker, while an early one costs little. So a queued job claims early
+    /// enough for a slow claim and a late timer.
+    fn get_early_claim_lead(&self, claim_lead: Duration) -> Duration {
+        (2 * self.get_claim_lead(claim_lead) + EARLY_CLAIM_MARGIN).min(BATCH_CLAIM_LEAD)
     }
 
     /// Like [`Self::count_committed_slots`], at the time when a claim that starts now is granted.
@@ -156,7 +165,7 @@ impl FunctionState {
         let Some(runtime) = self.estimator.get_runtime() else {
             return committed_count;
         };
-        let lead = self.get_claim_lead(claim_lead);
+        let lead = self.get_early_claim_lead(claim_lead);
         let (mut ending_count, mut punctual_count) = (0, 0);
         for end in self.runs.iter().filter_map(|run| self.predict_end(run)) {
             if now < end + OVERDUE_MARGIN {
@@ -174,7 +183,7 @@ impl FunctionState {
 
     /// Returns the next time after `now` at which a run is about to end.
     pub fn find_next_claim_time(&self, now: Time, claim_lead: Duration) -> Option<Time> {
-        let lead = self.get_claim_lead(claim_lead);
+        let lead = self.get_early_claim_lead(claim_lead);
         let times = self
             .runs
             .iter()
