@@ -90,7 +90,7 @@ The other's delays were 275 ms apart, the period of the claim's retransmission.
 A gap report needs four of six observers. Observers are consecutive nodes of a zone, and so are the five nodes of a machine, so one lost
 machine can take three of them. One paused node cannot, which explains the failed reproduction. Commit b5136d0 sends the third copy. Run 4
 lost the same machine as run 1, and the same filter found no case. The logs do not record gap reports, so that one run is the only
-evidence on these machines. [claims.md](../docs/claims.md) lists the observers' placement as a limit.
+evidence on these machines. [claims.md](../docs/internals/claims.md) lists the observers' placement as a limit.
 
 Four results that the lost machine had computed took 829 to 1,435 ms in runs 1 and 3. They had probably reached one surviving replica
 only, and waited for the other's poll. That was not confirmed.

@@ -82,5 +82,5 @@ Seed 17,307 failed. A node was removed by force, rejoined with an empty disk and
 showed the removal, refused its registration, which is fatal. A disk whose generation is newer than the map no longer counts
 as abandoned.
 
-All 100,000 then passed. Repeating running claims changed the schedules, and two other seeds fail; docs/testing.md lists
+All 100,000 then passed. Repeating running claims changed the schedules, and two other seeds fail; docs/internals/testing.md lists
 them. A clean sweep is therefore weak evidence against faults this rare. `simulated-interleavings.md` continues from here.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scenarios of docs/scheduling.md, each on a new local cluster with Python workers.
+"""Measures the rules of docs/scheduling.md, each on a new local cluster with Python workers.
 
 Each measurement is one line of JSON. Unless a scenario says otherwise, the cluster has the default
 settings: six compute nodes, each with eight short and four long slots.
@@ -69,7 +69,7 @@ def measure_overload(arguments: argparse.Namespace) -> Iterator[Figures]:
 
 
 def measure_utilization(arguments: argparse.Namespace) -> Iterator[Figures]:
-    """Saturates 48 workers of 20 ms. docs/scheduling.md shows how to add a network delay."""
+    """Saturates 48 workers of 20 ms."""
     with start_cluster(arguments.binary, declare_function("/work", concurrency=8)) as edges:
         (replies,) = run_flows(edges, Flow("/work", 20, 2000, rate=2640, duration_s=12))
         yield measure_throughput(replies, 4, 12, 48)

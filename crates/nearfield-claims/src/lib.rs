@@ -2,7 +2,7 @@
 //!
 //! Per identity this is Paxos with a lock on running the function. A compute node embeds one
 //! [`Engine`], which coordinates the node's own operations and is a replica of the shards that the
-//! cluster map assigns to the node. `docs/claims.md` describes the protocol.
+//! cluster map assigns to the node. `docs/internals/claims.md` describes the protocol.
 //!
 //! This crate is sans-IO. It reads no clock, opens no socket, reaches the disk only through
 //! [`Storage`], and may depend only on `nearfield-wire` and `nearfield-control`.

@@ -1,4 +1,5 @@
-//! The worker protocol: lines of JSON, some followed by raw bytes. `docs/functions.md` specifies it.
+//! The worker protocol: lines of JSON, some followed by raw bytes.
+//! `docs/internals/worker-protocol.md` specifies it.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice, IoSliceMut, Write};
