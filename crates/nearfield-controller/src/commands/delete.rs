@@ -124,6 +124,10 @@ impl ControllerClient {
     }
 
     /// Asks each tier after the one that could refill its caches.
+    ///
+    /// Zone routers are asked twice. One that has been cleared can still merge a request into an
+    /// older entry of one that has not, and then cache the deleted result. After the first round
+    /// no such entry accepts a request.
     async fn list_unconfirmed_nodes(&self, selector: &Selector, map: &ClusterMap) -> Vec<String> {
         let unlisted_nodes = map
             .get_nodes()
@@ -131,7 +135,7 @@ impl ControllerClient {
             .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
         let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
         let body = serde_json::json!({"function": selector.function});
-        for role in [Role::Compute, Role::ZoneRouter, Role::Edge] {
+        for role in [Role::Compute, Role::ZoneRouter, Role::ZoneRouter, Role::Edge] {
             let checks = self.config.list_nodes(role).map(async |node| {
                 let has_confirmed = if role == Role::Compute {
                     // A node that is merely dead in the map may be running behind a partition.
@@ -154,6 +158,8 @@ impl ControllerClient {
             });
             names.extend(join_all(checks).await.into_iter().flatten());
         }
+        names.sort();
+        names.dedup();
         names
     }
 

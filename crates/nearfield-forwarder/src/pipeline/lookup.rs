@@ -68,7 +68,10 @@ impl<O: Observer> Forwarder<O> {
         let identity = request.get_identity();
         let short_hash = short_hash.unwrap_or_else(|| self.compute_short_hash(identity));
         debug_assert_eq!(short_hash, self.compute_short_hash(identity));
-        if self.fib.has_version_lease(now)
+        // Zone routers that answered each other from their content stores could refill one that a
+        // deletion has just cleared.
+        if !matches!(scope, Scope::CrossedForSlot | Scope::CrossedForQueue)
+            && self.fib.has_version_lease(now)
             && waiter.method != Method::Cancel
             && let Some((content, node)) = self.content_store.find(now, short_hash, identity)
         {

@@ -96,6 +96,16 @@ fn zones_that_spill_one_identity_to_each_other_do_not_wait_in_a_cycle() {
 }
 
 #[test]
+fn cleared_router_is_not_refilled_from_the_cache_of_another_zone() {
+    let (mut network, [quay, yard], _) = create_two_zones(1);
+    let deleted_job = network.start_job(&yard, &Call::new(1));
+    network.send_result(&deleted_job);
+    let job = network.start_job(&quay, &Call::new(1));
+    network.send_failure(&job, ErrorCode::Busy);
+    expect_one(network.take_jobs(&yard.computes));
+}
+
+#[test]
 fn zone_without_responsive_compute_nodes_uses_another_zone() {
     let (mut network, [quay, yard], _) = create_two_zones(1);
     network.set_paused(quay.computes[0], true);
