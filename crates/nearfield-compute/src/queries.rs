@@ -24,16 +24,27 @@ const MAX_QUERY_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     Lookup,
-    Cancel { caller: u64, is_privileged: bool },
+    /// Precedes a cancellation without the privilege, and changes nothing. Several nodes may have
+    /// queued the work for different devices, and a refusal by one must leave all of them alone.
+    MayCancel {
+        caller: u64,
+    },
+    Cancel {
+        caller: u64,
+        is_privileged: bool,
+    },
 }
 
 impl Question {
     pub fn new(waiter: &Waiter) -> Self {
+        let caller = waiter.caller;
+        let is_privileged = waiter.flags.contains(InterestFlags::MAY_CANCEL_RUNNING);
         match waiter.method {
-            Method::Cancel => Self::Cancel {
-                caller: waiter.caller,
-                is_privileged: waiter.flags.contains(InterestFlags::MAY_CANCEL_RUNNING),
+            Method::Cancel if is_privileged || waiter.has_asked_peers => Self::Cancel {
+                caller,
+                is_privileged,
             },
+            Method::Cancel => Self::MayCancel { caller },
             _ => Self::Lookup,
         }
     }
@@ -49,9 +60,10 @@ pub(crate) enum Answer {
     Running {
         fraction: Option<f32>,
     },
-    Cancelled,
     /// Other devices have requested the queued work too.
     Shared,
+    /// Outranks `Shared`, which can then only be due to a request that came after `MayCancel`.
+    Cancelled,
     /// The work runs, and the caller may cancel only queued work.
     Started,
     /// The outcome is being saved.
@@ -106,8 +118,8 @@ impl Queries {
         waiter: Waiter,
         faces: impl Iterator<Item = FaceId>,
     ) -> u64 {
-        let timeout = match waiter.method {
-            Method::Cancel => CANCEL_TIMEOUT,
+        let timeout = match Question::new(&waiter) {
+            Question::Cancel { .. } => CANCEL_TIMEOUT,
             _ => LOOKUP_TIMEOUT,
         };
         let query = Query {

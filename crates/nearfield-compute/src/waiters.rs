@@ -32,6 +32,7 @@ pub(crate) struct Waiter {
     /// The job's last advance that was reported to this waiter.
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
+    /// For a cancellation: no node has objected to it.
     pub has_asked_peers: bool,
 }
 

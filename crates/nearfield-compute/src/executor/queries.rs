@@ -90,13 +90,16 @@ impl<S: Storage> Executor<S> {
         let Some(job) = self.jobs.find_job_mut(key) else {
             return self.send_answer(requester, Answer::Absent, out);
         };
-        let Question::Cancel {
-            caller,
-            is_privileged,
-        } = question
-        else {
-            let answer = Answer::from_state(job.get_request_state(), job.fraction);
-            return self.send_answer(requester, answer, out);
+        let (caller, is_privileged) = match question {
+            Question::Lookup => {
+                let answer = Answer::from_state(job.get_request_state(), job.fraction);
+                return self.send_answer(requester, answer, out);
+            }
+            Question::MayCancel { caller } => (caller, false),
+            Question::Cancel {
+                caller,
+                is_privileged,
+            } => (caller, is_privileged),
         };
         let answer = match &mut job.phase {
             Phase::Running(running) if is_privileged => {
@@ -112,11 +115,12 @@ impl<S: Storage> Executor<S> {
             // The node that runs the work answers, and tells this one.
             Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
             Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,
-            _ if is_privileged || job.waiters.is_requested_only_by(caller) => {
+            _ if !is_privileged && !job.waiters.is_requested_only_by(caller) => Answer::Shared,
+            _ if matches!(question, Question::MayCancel { .. }) => Answer::Queued,
+            _ => {
                 self.abort_job(now, key, Reply::new_cancelled(), out);
                 Answer::Cancelled
             }
-            _ => Answer::Shared,
         };
         self.send_answer(requester, answer, out);
     }
@@ -145,6 +149,10 @@ impl<S: Storage> Executor<S> {
             Answer::Absent | Answer::Silent if waiter.method == Method::Lookup => {
                 waiter.has_asked_peers = true;
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
+            }
+            Answer::Queued if waiter.method == Method::Cancel => {
+                waiter.has_asked_peers = true;
+                return self.start_query(now, identity, waiter, out);
             }
             Answer::Queued => Reply::Status(RequestState::Queued, None),
             Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),

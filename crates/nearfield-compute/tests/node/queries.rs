@@ -113,6 +113,19 @@ fn device_cancels_only_queued_work_that_it_alone_requested() {
 }
 
 #[test]
+fn refused_cancellation_leaves_the_callers_own_copy_queued() {
+    let (mut cluster, tokens) = create_busy_cluster();
+    let other_call = Call {
+        caller: 2,
+        ..Call::new()
+    };
+    cluster.send_call(1, &create_plain_identity(3), other_call);
+    let token = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    assert_eq!(cluster.get_reply(token), Some(FORBIDDEN));
+    assert_eq!(cluster.get_reply(tokens[3]), None);
+}
+
+#[test]
 fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt() {
     let mut cluster = Cluster::new();
     let identity = create_plain_identity(1);
