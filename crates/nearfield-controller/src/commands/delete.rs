@@ -135,7 +135,12 @@ impl ControllerClient {
             .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
         let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
         let body = serde_json::json!({"function": selector.function});
-        for role in [Role::Compute, Role::ZoneRouter, Role::ZoneRouter, Role::Edge] {
+        for role in [
+            Role::Compute,
+            Role::ZoneRouter,
+            Role::ZoneRouter,
+            Role::Edge,
+        ] {
             let checks = self.config.list_nodes(role).map(async |node| {
                 let has_confirmed = if role == Role::Compute {
                     // A node that is merely dead in the map may be running behind a partition.
