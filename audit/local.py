@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from multiprocessing import get_context
+from operator import itemgetter
 from pathlib import Path
 from random import Random
 
@@ -110,21 +111,28 @@ class LocalAudit:
 
     def _run_random_round(self, random: Random) -> None:
         cluster = self.cluster
-        scenarios = random.sample(RANDOM_SCENARIOS, 2)
-        node = random.choice(cluster.list_names("compute"))
-        routers = cluster.list_names("edge", "zone-router")
-        fault = random.choice(["pause", "isolate", "kill", "router", "disks", "planned restart"])
-        cluster.mark_phase(f"{fault} during {' and '.join(sorted(scenarios))}")
+        nodes = cluster.list_nodes("compute")
+        node, zone = itemgetter("name", "zone")(random.choice(nodes))
+        zone_nodes = [other["name"] for other in nodes if other["zone"] == zone]
+        zone_router = random.choice(cluster.list_names("zone-router"))
+        router = random.choice(cluster.list_names("edge", "zone-router"))
+        duration = random.choice([0.3, 1.5, 4, 13])
+        faults = {
+            "pause": lambda: self._hold_fault("pause", duration, node),
+            "isolation": lambda: self._hold_fault("isolate", duration, node),
+            "kill": lambda: self._hold_fault("kill", duration, node),
+            "kill of a zone": lambda: self._hold_fault("kill", duration, *zone_nodes),
+            "kill of all": lambda: self._hold_fault("kill", 0, *cluster.list_names("compute")),
+            "router pause": lambda: self._hold_fault("pause", duration, zone_router),
+            "router isolation": lambda: self._hold_fault("isolate", duration, router),
+            "replaced disks": lambda: self._replace_disks(node),
+            "planned restart": lambda: cluster.restart_gracefully(node),
+        }
+        fault, scenarios = random.choice(list(faults)), sorted(random.sample(RANDOM_SCENARIOS, 2))
+        cluster.mark_phase(f"{fault} during {' and '.join(scenarios)}")
         with self._run_scenarios(8, *scenarios):
             time.sleep(random.uniform(1, 3))
-            if fault == "disks":
-                self._replace_disks(node)
-            elif fault == "planned restart":
-                cluster.restart_gracefully(node)
-            elif fault == "router":
-                self._hold_fault("isolate", random.choice([0.5, 2, 7]), random.choice(routers))
-            else:
-                self._hold_fault(fault, random.choice([0.3, 1.5, 4, 13]), node)
+            faults[fault]()
 
     def _hold_fault(self, action: str, duration: float, *nodes: str) -> None:
         self.cluster.inject_fault(action, *nodes)
