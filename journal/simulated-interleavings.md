@@ -33,8 +33,8 @@ Counts are for the 20 claim rules of 0.3.0.
 | Two replicas fail when a device sees an outcome that the third lacks | No gain by itself. Only 7 of about 45 such losses led to a survivor recovery. |
 | Three quiet seconds before that loss, and at most three new identities | About half lead to one. `AwaitThirdReplica` went from undetected in 2,000 seeds to seed 144. |
 
-With those steps, worker crashes and resets, 17 of the 20 are detected within 12,000 seeds. The replacement of a reasserted result
-needs six coincidences, and fails 2 of 32,000 seeds. `QueryHolder` was detected in 0.3.0, and now is not.
+With those steps, worker crashes and resets, 18 of the 20 are detected within 12,000 seeds. The replacement of a reasserted result
+needs six coincidences, and fails 2 of 32,000 seeds. `QueryHolder` affects only liveness, so it shows in the fault-free seeds of `faults`.
 
 Wrong guesses:
 
@@ -60,6 +60,8 @@ Wrong guesses:
 The simulator's own errors were as frequent: a cancellation and an ending in one batch, 
 a cancelled worker that stopped only at its next progress report, and a lookup that overlapped a deletion.
 
+Three sweeps of 100,000 seeds had 18, 3 and 0 failures. The last was on the code of 43d6e01.
+
 ## Dropped replies
 
 A device's `deadline_grace` shows whether the edge router's reply is late or missing, but it keeps the call alive and so changes
@@ -78,15 +80,17 @@ The count reproduced the 9 round trips and 53 messages that had been derived fro
 
 ## Detection of removed rules
 
-Of the 20 rules of release 0.3.0, 17 are detected. The figures are from one run of `mutate --seed-count 12000`.
+Of the 20 rules of release 0.3.0, 18 are detected. The figures are from one run of `mutate --seed-count 12000` on `interleavings` and
+`attempts`, and one on `faults` for `QueryHolder`. The ten lease rules were not measured again.
 
 | First failing seed | Rules |
 |---|---|
 | Below 50 | `FreshBallots`, `RefuseBelowPromise`, `SequencedReleases`, `GrantRefusesPrepare`, `NumberedAttempts`, `SealRestrictsQuorum`, `MergeGrants`, `KeepHighestOutcome`, `DoubtShortReruns`, `CountAttemptsPerConfiguration`; and the later `SyncGrants`, `ProveTwoDisks`, `CheckMapLineage`, `CountWorkerCrashes`, `ReadOnlyCommitted`, `TombstoneKeepsAttempts` |
-| Below 250 | `DoubtUnfinishedClaims`, `ReleaseKeepsPromise`, `AwaitThirdReplica`, `AwaitThirdGrant`; `RerunOutlivesDeletion` |
+| Below 250 | `QueryHolder`, `DoubtUnfinishedClaims`, `ReleaseKeepsPromise`, `AwaitThirdReplica`, `AwaitThirdGrant`; `RerunOutlivesDeletion` |
 | Below 5,000 | `SingleConfiguration`, `ReassertClaims`, `MergePromises`; `ReportEvictedReplica`, `DistrustReturnedDisk` |
+| Below 10,000 | `SyncGapReports` |
 | 2 of 32,000 seeds of `interleavings` | `StoreKeepsDoubt` |
-| None | `QueryHolder`, `QuorumCountsAttempts`, `ReadChecksPromise`. The model check covers them. |
+| None | `QuorumCountsAttempts`, `ReadChecksPromise`; `HolderPassesDoubt`, `TombstoneKeepsDoubt`. The model check covers them. |
 
 ## Scale
 

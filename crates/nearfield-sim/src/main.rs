@@ -41,7 +41,7 @@ enum Command {
         /// Seeds to try for each rule and suite
         #[arg(long, default_value_t = 10_000)]
         seed_count: u64,
-        #[arg(long = "suite", default_values = ["interleavings", "attempts"])]
+        #[arg(long = "suite", default_values = ["interleavings", "attempts", "faults"])]
         suites: Vec<Suite>,
         /// Count only failures whose message contains this text
         #[arg(long = "expect", default_value = "")]
