@@ -7,6 +7,7 @@ mod driver;
 mod threads;
 
 use std::future::poll_fn;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,8 +20,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::driver::{Instruction, Waiter};
 use crate::{
-    CallResult, DeviceConfig, DeviceCredentials, Edge, MAX_EDGE_COUNT, Progress, Request,
-    RequestStatus, select_edges,
+    CallResult, DeviceConfig, DeviceCredentials, Edge, EdgeLocation, MAX_EDGE_COUNT, Progress,
+    Request, RequestStatus, select_spread_edges,
 };
 
 /// A caller that falls this many progress reports behind loses the later ones.
@@ -51,10 +52,15 @@ impl ClientConfig {
         )
     }
 
-    /// Uses the cluster's edge router number `preferred_edge`, and up to four others for failover.
+    /// Uses the cluster's edge router number `preferred_edge`, and up to four others for failover,
+    /// which [`select_spread_edges`] draws at random from all zones.
     pub fn from_cluster(cluster: &ClusterConfig, preferred_edge: usize) -> Self {
         let nodes: Vec<_> = cluster.list_nodes(Role::Edge).collect();
-        let edges = select_edges(preferred_edge, nodes.len())
+        let locations: Vec<_> = (nodes.iter())
+            .map(|node| EdgeLocation::new(&node.zone, &node.ndn_address))
+            .collect();
+        let seed = RandomState::new().hash_one(preferred_edge);
+        let edges = select_spread_edges(preferred_edge, &locations, seed)
             .into_iter()
             .map(|index| Edge {
                 name: nodes[index].name.clone(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_client::{Device, DeviceConfig, Edge, select_edges};
+use nearfield_client::{Device, DeviceConfig, Edge, EdgeLocation, select_spread_edges};
 use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time};
 use slotmap::SecondaryMap;
 
@@ -49,8 +49,12 @@ impl Fleet {
             ..
         } = assignment;
         let attachment = topology.get_attachment(*device_count);
+        let locations: Vec<_> = (topology.edges.iter())
+            .map(|edge| EdgeLocation::new(&edge.zone, &edge.ndn_address))
+            .collect();
         let build_device = |(position, device)| {
-            let indexes = select_edges(attachment.get_edge(device), topology.edges.len());
+            let indexes =
+                select_spread_edges(attachment.get_edge(device), &locations, device.into());
             let edges = indexes.into_iter().map(|index| Edge {
                 name: format!("{position}/{}", topology.edges[index].name),
                 address: topology.edges[index].ndn_address.clone(),
