@@ -159,13 +159,14 @@ impl Device {
             deadline: now + request.get_deadline(),
             attachments: self.upload_policy.select_attachments(now, &request),
             has_sent_attachments: false,
+            upload_count: 0,
             offered_edges: 0,
             request,
             last_progress: now,
             fraction: None,
             asked_edges: 0,
             was_sent: false,
-            is_displaced: !self.is_routed,
+            is_displaced: !self.is_routed || self.links.is_probe_overdue(),
             grace: Duration::ZERO,
             download: None,
         };
@@ -181,6 +182,7 @@ impl Device {
         let face = self.links.get_active_face();
         let queued_bytes = face.map_or(0, |face| out.get_queued_bytes(face));
         self.upload_policy.record_queue_length(now, queued_bytes);
+        self.links.record_queue_length(now, queued_bytes);
     }
 
     /// Forgets a call without a reply. An execution that has started continues, and its result is
@@ -236,10 +238,7 @@ impl Device {
     fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
         if self.is_routed && !self.links.is_healthy(self.links.get_active_edge()) {
             self.is_routed = false;
-            for call in self.calls.values_mut() {
-                call.is_displaced = true;
-                self.next_expiry = self.next_expiry.min(call.get_expiry());
-            }
+            self.displace_calls();
         }
         if !self.is_routed && self.links.activate_healthy_edge(now) {
             self.is_routed = true;
@@ -251,6 +250,13 @@ impl Device {
         }
         if !self.calls.is_empty() {
             self.links.dial_next_edge(now, out);
+        }
+    }
+
+    fn displace_calls(&mut self) {
+        for call in self.calls.values_mut() {
+            call.is_displaced = true;
+            self.next_expiry = self.next_expiry.min(call.get_expiry());
         }
     }
 
@@ -335,7 +341,11 @@ impl Endpoint for Device {
         if self.calls.is_empty() {
             return;
         }
+        self.observe_send_queue(now, out);
         self.links.handle_timeout(now, out);
+        if self.links.is_probe_overdue() {
+            self.displace_calls();
+        }
         self.route_calls(now, out);
         self.fetcher.handle_timeout(now, &mut send_to(out));
         self.handle_fetch_events(now, out);

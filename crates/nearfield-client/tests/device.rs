@@ -601,3 +601,67 @@ fn each_edge_that_was_offered_a_blob_may_ask_for_it() {
     harness.send_nack(second, &interest, ErrorCode::MissingBlob);
     assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::MissingBlob));
 }
+
+#[test]
+fn late_device_waits_longer_before_it_dials_or_moves() {
+    let (mut harness, _) = Harness::start();
+    harness.submit(1, build_request());
+    // The probe's timer is 60 ms late, which extends its timeout by 240 ms.
+    harness.now = Time::from_millis(160);
+    harness.advance_to(499);
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(500);
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+}
+
+#[test]
+fn false_suspicion_extends_the_timeout_until_a_prompt_reply() {
+    let (mut harness, face) = Harness::start();
+    // Returns the number of dials that a call causes, if its reply takes `latency_ms`.
+    let mut count_dials = |id, latency_ms| {
+        harness.submit(id, build_request());
+        harness.out.dials.clear();
+        let interest = harness.take_interest(face);
+        harness.advance_to(harness.now.as_millis() + latency_ms);
+        harness.send_data(face, build_data(&interest));
+        assert_eq!(harness.take_content(), b"answer");
+        harness.out.dials.len()
+    };
+    assert!(count_dials(1, 400) > 0 && count_dials(2, 400) > 0);
+    assert!((3..10).all(|id| count_dials(id, 400) == 0));
+    assert_eq!((count_dials(10, 30), count_dials(11, 160)), (0, 1));
+}
+
+#[test]
+fn edge_is_not_suspected_while_the_upload_backlog_shrinks() {
+    let (mut harness, _) = Harness::start();
+    for id in 0..30 {
+        let blob = Blob::new(vec![id; 4000]).unwrap();
+        harness.submit(id.into(), build_request().with_blob(blob).unwrap());
+    }
+    for step in 1..=20 {
+        harness.out.frames.remove(0);
+        harness.advance_to(40 * step);
+    }
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(1_100);
+    harness.accept_dial("b");
+}
+
+#[test]
+fn inputs_are_uploaded_at_most_twice() {
+    let (mut harness, mut face) = Harness::start();
+    let blob = Blob::new("image").unwrap();
+    harness.submit(1, build_request().with_blob(blob).unwrap());
+    harness.take_interest(face);
+    let uploaded_bytes = ["b", "c"].map(|name| {
+        harness.close_face(face);
+        face = harness.accept_dial(name);
+        let offer = harness.take_interest(face);
+        harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+        let interest = harness.take_interest(face);
+        parse_interest(&interest).options.attachments.count_bytes()
+    });
+    assert_eq!((uploaded_bytes, harness.take_reply()), ([5, 0], None));
+}

@@ -11,6 +11,8 @@ use std::time::Duration;
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
 /// An Interest with more attached bytes is sent at low priority.
 const MAX_URGENT_BYTES: usize = 8 << 10;
+/// After this many uploads a call's inputs are left to be pulled, which only an executor does.
+const MAX_UPLOAD_COUNT: u8 = 2;
 
 /// How long a device waits for a healthy edge's progress timeout, which names the silent node.
 pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(150);
@@ -26,6 +28,8 @@ pub(super) struct Call {
     /// The attachments of the next Interest. After a failover the inputs are offered.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub has_sent_attachments: bool,
+    /// The Interests so far that carried the content of an input.
+    pub upload_count: u8,
     /// One bit per edge whose Interest offered an input, and whose `missing-blob` thus asks for it.
     pub offered_edges: u64,
     /// The call has been without a healthy edge, so no router has timed it from its start.
@@ -59,6 +63,14 @@ impl Call {
     pub fn forget_edge(&mut self, edge: usize) {
         self.asked_edges &= !(1 << edge);
         self.offered_edges &= !(1 << edge);
+    }
+
+    /// Replaces the offers of the next Interest, after an edge router has asked for the inputs.
+    pub fn attach_inputs(&mut self) {
+        self.attachments = match self.upload_count {
+            ..MAX_UPLOAD_COUNT => self.request.list_inputs(),
+            _ => Vec::new(),
+        };
     }
 
     pub fn get_submit_time(&self) -> Time {
@@ -102,6 +114,7 @@ impl Call {
         let inputs = std::mem::replace(&mut self.attachments, offers);
         let attachments = Attachments::new(&inputs).unwrap_or_default();
         self.has_sent_attachments |= !attachments.is_empty();
+        self.upload_count += u8::from(inputs.iter().any(|(_, content)| !content.is_empty()));
         let has_offer = attachments
             .iter()
             .any(|(digest, content)| Attachments::is_offer(digest, content));

@@ -14,6 +14,12 @@ const FAILBACK_DELAY: Duration = Duration::from_secs(2);
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A timer this late shows that the device, and not its edge router, is behind.
+const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(20);
+/// A probe and its answer wait for the device's event loop up to this many times.
+const LATENESS_FACTOR: u32 = 4;
+/// The limit of [`Links::timeout_extension`]. It leaves a call time to move before a 2 s deadline.
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(1);
 
 pub(super) struct Links {
     /// In order of preference.
@@ -25,6 +31,11 @@ pub(super) struct Links {
     next_dial: Time,
     /// The silence before a probe, and the time allowed for its answer.
     probe_interval: Duration,
+    /// Further time for a probe's answer. It grows with a late timer and with each false suspicion,
+    /// and the next prompt reply resets it. See `journal/zone-loss.md`.
+    timeout_extension: Duration,
+    /// The active connection's unsent bytes at the last observation.
+    queued_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +51,8 @@ struct Connection {
 enum Liveness {
     Responsive,
     Probed,
+    /// The probe is unanswered after `probe_interval`, and the timeout extension is running.
+    Overdue,
     Silent,
 }
 
@@ -57,6 +70,8 @@ impl Links {
             active: 0,
             next_dial: Time::ZERO,
             probe_interval: silence_timeout / 2,
+            timeout_extension: Duration::ZERO,
+            queued_bytes: 0,
         }
     }
 
@@ -83,6 +98,10 @@ impl Links {
 
     pub fn is_healthy(&self, edge: usize) -> bool {
         self.connections[edge].is_some_and(Connection::is_healthy)
+    }
+
+    pub fn is_probe_overdue(&self) -> bool {
+        self.connections[self.active].is_some_and(|open| open.liveness == Liveness::Overdue)
     }
 
     pub fn find_edge(&self, face: FaceId) -> Option<usize> {
@@ -117,8 +136,45 @@ impl Links {
         if let Some(connection) = &mut self.connections[edge]
             && connection.liveness_changed <= time
         {
-            (connection.liveness, connection.liveness_changed) = (Liveness::Responsive, time);
+            let previous = std::mem::replace(&mut connection.liveness, Liveness::Responsive);
+            connection.liveness_changed = time;
+            if previous == Liveness::Silent {
+                self.extend_timeout(2 * self.timeout_extension + self.probe_interval);
+            }
         }
+    }
+
+    /// Records the time from a call's submission to its reply.
+    pub fn record_latency(&mut self, latency: Duration) {
+        if latency < self.probe_interval {
+            self.timeout_extension = Duration::ZERO;
+        }
+    }
+
+    /// Call it before [`Self::record_round_trip`].
+    pub fn record_probe_reply(&mut self, now: Time, edge: usize) {
+        if let Some(connection) = self.connections[edge]
+            && connection.liveness == Liveness::Probed
+        {
+            // Unlike a call, a prompt probe includes no execution time.
+            self.record_latency(2 * (now - connection.liveness_changed));
+        }
+    }
+
+    /// A probe waits behind the uploads in the socket. A backlog that shrinks after the probe shows
+    /// that the edge router acknowledges them.
+    pub fn record_queue_length(&mut self, now: Time, queued_bytes: usize) {
+        let previous = std::mem::replace(&mut self.queued_bytes, queued_bytes);
+        if (1..previous).contains(&queued_bytes)
+            && self.connections[self.active]
+                .is_some_and(|open| matches!(open.liveness, Liveness::Probed | Liveness::Overdue))
+        {
+            self.record_round_trip(now, self.active);
+        }
+    }
+
+    fn extend_timeout(&mut self, extension: Duration) {
+        self.timeout_extension = extension.clamp(self.timeout_extension, MAX_TIMEOUT_EXTENSION);
     }
 
     pub fn set_draining(&mut self, edge: usize, is_draining: bool) {
@@ -156,7 +212,16 @@ impl Links {
 
     /// Probes and suspects the active edge. The device calls it only while it has calls pending.
     pub fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.get_liveness_timeout() <= now
+        let timeout = self.get_liveness_timeout();
+        let lateness = now - timeout;
+        // Lateness during the extension does not prolong it, so a late device still fails over.
+        if lateness > LATE_TIMER_THRESHOLD
+            && self.is_healthy(self.active)
+            && !self.is_probe_overdue()
+        {
+            self.extend_timeout(LATENESS_FACTOR * lateness);
+        }
+        if timeout <= now
             && let Some(connection) = &mut self.connections[self.active]
         {
             connection.liveness_changed = now;
@@ -165,7 +230,10 @@ impl Links {
                     LinkMessage::Probe(0).send(connection.face, out);
                     connection.liveness = Liveness::Probed;
                 }
-                Liveness::Probed => connection.liveness = Liveness::Silent,
+                Liveness::Probed if !self.timeout_extension.is_zero() => {
+                    connection.liveness = Liveness::Overdue
+                }
+                Liveness::Probed | Liveness::Overdue => connection.liveness = Liveness::Silent,
                 Liveness::Silent => out.close(connection.face),
             }
         }
@@ -173,6 +241,7 @@ impl Links {
 
     /// Dials the next edge, if the previous dial has had its time and each edge is unhealthy or has
     /// used half of the time for its probe. The handshake thus overlaps the rest of that time.
+    /// With a timeout extension the dial follows the suspicion, as handshakes add to an overload.
     pub fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
         if self.get_dial_timeout() <= now {
             self.connections.push(None);
@@ -187,6 +256,7 @@ impl Links {
     fn get_liveness_timeout(&self) -> Time {
         self.connections[self.active].map_or(Time::MAX, |connection| match connection.liveness {
             Liveness::Silent => connection.liveness_changed + REDIAL_TIMEOUT,
+            Liveness::Overdue => connection.liveness_changed + self.timeout_extension,
             _ => connection.liveness_changed + self.probe_interval,
         })
     }
@@ -199,7 +269,9 @@ impl Links {
         open_connections
             .filter(|connection| connection.is_healthy())
             .map(|connection| match connection.liveness {
-                Liveness::Probed => connection.liveness_changed + self.probe_interval / 2,
+                Liveness::Probed if self.timeout_extension.is_zero() => {
+                    connection.liveness_changed + self.probe_interval / 2
+                }
                 _ => Time::MAX,
             })
             .fold(self.next_dial, Time::max)

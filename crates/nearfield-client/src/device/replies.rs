@@ -75,6 +75,7 @@ impl Device {
         let submitted = call.get_submit_time();
         self.links
             .record_round_trip(now.min(submitted + MAX_REPLY_EVIDENCE_AGE), source.edge);
+        self.links.record_latency(now - submitted);
         Some(id)
     }
 
@@ -157,7 +158,7 @@ impl Device {
                 );
                 return self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
             }
-            call.attachments = call.request.list_inputs();
+            call.attach_inputs();
             if call.send_interest(now, id, &self.links, out) {
                 self.events.push_back(Event::Resent { id });
             }
@@ -200,6 +201,9 @@ impl Device {
         message: LinkMessage,
         out: &mut impl Outbox,
     ) {
+        if matches!(message, LinkMessage::ProbeReply(_)) {
+            self.links.record_probe_reply(now, source.edge);
+        }
         // A transfer advances only by round trips, and on a slow link a probe queues behind it.
         if matches!(
             message,
