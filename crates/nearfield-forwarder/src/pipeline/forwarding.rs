@@ -160,8 +160,12 @@ impl<O: Observer> Forwarder<O> {
             lifetime_ms: Some(demand.get_lifetime_ms(now)),
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
+        let relayed_bytes = match hop.locality {
+            Locality::Direct => 0,
+            _ => interest.options.attachments.count_bytes(),
+        };
         let hop = self.fib.get_hop_mut(choice.hop);
-        if hop.congestion.record_interest(now) {
+        if hop.congestion.record_interest(now, relayed_bytes) {
             LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
         }
         self.renew_version_lease(now, out);

@@ -11,6 +11,9 @@ use crate::timing::MAX_LINK_DELAY;
 /// A link is measured only while it carries this many Interests per [`MAX_LINK_DELAY`], so a
 /// lightly loaded one sends no additional message.
 const MIN_INTERESTS_PER_PROBE: u32 = 32;
+/// This many attached bytes count as one more Interest. Hundreds of edge routers that each spill a few
+/// images can saturate a zone router. See `journal/zone-loss.md`.
+const BYTES_PER_INTEREST: usize = 1 << 10;
 
 #[derive(Debug, Default)]
 pub struct CongestionDetector {
@@ -25,12 +28,13 @@ pub struct CongestionDetector {
 
 impl CongestionDetector {
     /// Counts an Interest, and returns whether a probe with the value `now` must follow it.
+    /// `relayed_bytes` are the attachments that the next hop will have to forward.
     #[inline]
-    pub fn record_interest(&mut self, now: Time) -> bool {
+    pub fn record_interest(&mut self, now: Time, relayed_bytes: usize) -> bool {
         if self.probe_sent_at.is_some() {
             return false;
         }
-        self.interest_count += 1;
+        self.interest_count += 1 + (relayed_bytes / BYTES_PER_INTEREST) as u32;
         if now < self.period_start + MAX_LINK_DELAY {
             return false;
         }
