@@ -19,7 +19,7 @@ const MAX_DEVICES_PER_PROCESS: u64 = 5_000;
 /// At this rate, with a system call per request, a load process uses well under one core.
 const REQUESTS_PER_SECOND_PER_PROCESS: u64 = 10_000;
 /// The same for the image bytes that a load process encrypts.
-const IMAGE_BYTES_PER_SECOND_PER_PROCESS: u64 = 200_000_000;
+const IMAGE_BYTES_PER_SECOND_PER_PROCESS: u64 = 64_000_000;
 /// The peak memory per request, over the load processes and the coordinator.
 const MEMORY_BYTES_PER_REQUEST: u64 = 400;
 
@@ -125,8 +125,14 @@ impl RunPlan {
         // During a failover, a device holds several connections.
         let devices_per_process = (raise_file_limit()? / 3).clamp(1, MAX_DEVICES_PER_PROCESS);
         let rate = self.estimate_request_count() / (self.summary.duration_us / 1_000_000).max(1);
-        // Past a quarter of the cores, larger batches serve the rate better than more processes.
-        let core_share = std::thread::available_parallelism()?.get() as u64 / 4;
+        // A part has its machine to itself, except for the cores that generate inputs and run TCP.
+        // Beside a cluster, larger batches serve the rate better than over a quarter of the cores.
+        let core_divisor = if self.assignment.share.count > 1 {
+            2
+        } else {
+            4
+        };
+        let core_share = std::thread::available_parallelism()?.get() as u64 / core_divisor;
         let image_bytes =
             (self.assignment.source.get_image_shape()).map_or(0, |shape| shape.get_image_bytes());
         let count_for_rate = rate
