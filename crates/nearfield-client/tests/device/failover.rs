@@ -1,0 +1,190 @@
+//! Probes, suspicion, and moves between edge routers.
+
+use crate::*;
+
+#[test]
+fn leaves_a_closed_edge_at_once_and_returns_when_idle() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
+    harness.advance_to(30);
+    harness.close_face(first);
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    assert_eq!(parse_interest(&interest).lifetime_ms, 1_970);
+    harness.send_data(second, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+
+    let first = harness.accept_dial("a");
+    harness.advance_to(5_000);
+    harness.submit(2, build_request());
+    harness.take_interest(first);
+    assert_eq!(harness.out.dials.last(), Some(&("b".into(), None)));
+}
+
+#[test]
+fn connects_to_a_spare_edge_but_stays_if_the_probe_is_answered() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(first);
+    harness.advance_to(150);
+    let second = harness.accept_dial("b");
+    harness.advance_to(199);
+    harness.advance_responsively_to(first, 1_000);
+    assert!(harness.out.take_frames(second).is_empty());
+    harness.send_data(first, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+    harness.submit(2, build_request());
+    assert_eq!(harness.out.dials.last(), Some(&("b".into(), None)));
+}
+
+#[test]
+fn leaves_two_silent_edges_within_300_ms_and_ignores_a_stale_failure() {
+    let (mut harness, first) = Harness::start();
+    harness.advance_to(10_000);
+    harness.submit(1, build_request());
+    harness.advance_to(10_149);
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(10_200);
+    let third = harness.accept_dial("c");
+    let interest = harness.take_interest(third);
+    harness.send_nack(first, &interest, ErrorCode::ProgressTimeout);
+    assert_eq!(harness.take_events(), [Event::Resent { id: 1 }]);
+    harness.send_data(third, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+}
+
+#[test]
+fn moves_a_call_that_a_draining_edge_refuses() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(first);
+    let announcement = Announcement {
+        draining: true,
+        ..Announcement::default()
+    };
+    harness.send_message(first, LinkMessage::Announcement(announcement));
+    harness.send_nack(first, &interest, ErrorCode::Unavailable);
+    let second = harness.accept_dial("b");
+    assert_eq!(harness.take_interest(second), interest);
+    assert_eq!(harness.take_reply(), None);
+}
+
+#[test]
+fn failover_does_not_reset_the_progress_timeout() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_responsively_to(first, 1_100);
+    let report = ProgressReport {
+        token: 1,
+        age_ms: 100,
+        fraction: None,
+    };
+    harness.send_message(first, LinkMessage::Progress(vec![report]));
+    harness.advance_responsively_to(first, 3_000);
+    harness.close_face(first);
+    let second = harness.accept_dial("b");
+    harness.advance_responsively_to(second, 3_990);
+    assert_eq!(harness.take_reply(), None);
+    harness.advance_to(4_000);
+    assert_eq!(
+        harness.take_reply(),
+        Some((Err(ErrorCode::ProgressTimeout), ReplyOrigin::EdgeLost))
+    );
+}
+
+#[test]
+fn leaves_an_edge_that_sends_progress_but_answers_no_probe() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    for now_ms in [50, 100, 150, 200] {
+        let report = ProgressReport {
+            token: 1,
+            age_ms: 0,
+            fraction: None,
+        };
+        harness.send_message(first, LinkMessage::Progress(vec![report]));
+        harness.advance_to(now_ms);
+    }
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+}
+
+#[test]
+fn asks_again_when_one_edge_times_out_a_call_that_advances_through_another() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_to(200);
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    harness.advance_responsively_to(second, 2_900);
+    let report = ProgressReport {
+        token: 1,
+        age_ms: 0,
+        fraction: None,
+    };
+    harness.send_message(first, LinkMessage::Progress(vec![report]));
+    harness.advance_responsively_to(second, 3_200);
+    harness.send_nack(second, &interest, ErrorCode::ProgressTimeout);
+    assert_eq!(harness.take_reply(), None);
+    harness.take_interest(second);
+}
+
+#[test]
+fn fails_after_3_s_without_any_edge() {
+    let (mut harness, first) = Harness::start();
+    harness.close_face(first);
+    harness.submit(1, build_request());
+    harness.advance_to(3_000);
+    assert_eq!(harness.out.dials.len(), 3);
+    assert_eq!(
+        harness.take_reply(),
+        Some((Err(ErrorCode::Unavailable), ReplyOrigin::EdgeLost))
+    );
+}
+
+#[test]
+fn late_device_waits_longer_before_it_dials_or_moves() {
+    let (mut harness, _) = Harness::start();
+    harness.submit(1, build_request());
+    // The probe's timer is 60 ms late, which extends its timeout by 240 ms.
+    harness.now = Time::from_millis(160);
+    harness.advance_to(499);
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(500);
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+}
+
+#[test]
+fn false_suspicion_extends_the_timeout_until_a_prompt_reply() {
+    let (mut harness, face) = Harness::start();
+    // Returns the number of dials that a call causes, if its reply takes `latency_ms`.
+    let mut count_dials = |id, latency_ms| {
+        harness.submit(id, build_request());
+        harness.out.dials.clear();
+        let interest = harness.take_interest(face);
+        harness.advance_to(harness.now.as_millis() + latency_ms);
+        harness.send_data(face, build_data(&interest));
+        assert_eq!(harness.take_content(), b"answer");
+        harness.out.dials.len()
+    };
+    assert!(count_dials(1, 400) > 0 && count_dials(2, 400) > 0);
+    assert!((3..10).all(|id| count_dials(id, 400) == 0));
+    assert_eq!((count_dials(10, 30), count_dials(11, 160)), (0, 1));
+}
+
+#[test]
+fn edge_is_not_suspected_while_the_upload_backlog_shrinks() {
+    let (mut harness, _) = Harness::start();
+    for id in 0..30 {
+        let blob = Blob::new(vec![id; 4000]).unwrap();
+        harness.submit(id.into(), build_request().with_blob(blob).unwrap());
+    }
+    for step in 1..=20 {
+        harness.out.frames.remove(0);
+        harness.advance_to(40 * step);
+    }
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(1_100);
+    harness.accept_dial("b");
+}

@@ -1,0 +1,184 @@
+//! Drives the device core against scripted edge routers.
+
+mod failover;
+mod replies;
+mod transfers;
+
+use std::time::Duration;
+
+use nearfield_client::{
+    Blob, CallResult, Device, DeviceConfig, Edge, ErrorCode, Event, Failure, ReplyOrigin, Request,
+};
+use nearfield_transfer::{send_to, serve_range};
+use nearfield_wire::link::{
+    Announcement, LinkMessage, ProgressReport, RangeRequest, TransferMessage,
+};
+use nearfield_wire::{
+    BlobReference, Content, Data, Endpoint, FaceId, IdentityRef, Interest, MemoryOutbox, Nack,
+    Packet, Peer, Role, Signature, Time, compute_sha256,
+};
+
+struct Harness {
+    device: Device,
+    out: MemoryOutbox,
+    faces: slotmap::SlotMap<FaceId, ()>,
+    now: Time,
+}
+
+impl Harness {
+    /// Returns a device with three edges, and its connection to the first.
+    fn start() -> (Self, FaceId) {
+        let edges = ["a", "b", "c"].map(|name| Edge {
+            name: name.into(),
+            address: name.into(),
+        });
+        let mut harness = Self {
+            device: Device::new(DeviceConfig::new(edges.into())),
+            out: MemoryOutbox::default(),
+            faces: slotmap::SlotMap::with_key(),
+            now: Time::ZERO,
+        };
+        harness.device.start(harness.now, &mut harness.out);
+        let face = harness.accept_dial("a");
+        (harness, face)
+    }
+
+    fn accept_dial(&mut self, name: &str) -> FaceId {
+        assert!(
+            self.out.dials.contains(&(name.into(), Some(name.into()))),
+            "{name} was not dialed"
+        );
+        let face = self.faces.insert(());
+        self.device.handle_open(
+            self.now,
+            face,
+            &Peer::new_node(name, Role::Edge, ""),
+            &mut self.out,
+        );
+        face
+    }
+
+    fn submit(&mut self, id: u64, request: Request) {
+        self.device.submit(self.now, id, request, &mut self.out);
+    }
+
+    fn close_face(&mut self, face: FaceId) {
+        self.device.handle_close(self.now, face, &mut self.out);
+    }
+
+    fn advance_to(&mut self, millis: u64) {
+        let end = Time::from_millis(millis);
+        while let Some(timeout) = self.device.poll_timeout().filter(|&timeout| timeout <= end) {
+            self.now = self.now.max(timeout);
+            self.device.handle_timeout(self.now, &mut self.out);
+        }
+        self.now = end;
+    }
+
+    /// Advances while `face` shows signs of life.
+    fn advance_responsively_to(&mut self, face: FaceId, millis: u64) {
+        for step in (self.now.as_millis()..millis).step_by(50).chain([millis]) {
+            self.advance_to(step);
+            self.send_message(face, LinkMessage::ProbeReply(0));
+        }
+    }
+
+    fn take_interest(&mut self, face: FaceId) -> Vec<u8> {
+        let mut frames = self.out.take_frames(face);
+        frames.retain(|frame| matches!(Packet::parse(frame), Ok(Packet::Interest(_))));
+        assert_eq!(frames.len(), 1);
+        frames.remove(0)
+    }
+
+    fn send_frame(&mut self, face: FaceId, encode: impl FnOnce(&mut Vec<u8>)) {
+        let mut frame = Vec::new();
+        encode(&mut frame);
+        self.device
+            .handle_frame(self.now, face, &frame, &mut self.out);
+    }
+
+    fn send_message(&mut self, face: FaceId, message: LinkMessage) {
+        self.send_frame(face, |frame| message.encode(frame));
+    }
+
+    fn send_data(&mut self, face: FaceId, data: Data) {
+        self.send_frame(face, |frame| data.encode(frame, Signature::Null));
+    }
+
+    fn send_nack(&mut self, face: FaceId, interest: &[u8], code: ErrorCode) {
+        let Interest { token, name, .. } = parse_interest(interest);
+        let nack = Nack {
+            token,
+            load: None,
+            name,
+            body: &Failure::new(code, "").to_json(),
+        };
+        self.send_frame(face, |frame| nack.encode(frame, Signature::Null));
+    }
+
+    fn take_events(&mut self) -> Vec<Event> {
+        std::iter::from_fn(|| self.device.poll_event()).collect()
+    }
+
+    /// Returns the only reply among the new events, if there is one.
+    fn take_reply(&mut self) -> Option<(Result<CallResult, ErrorCode>, ReplyOrigin)> {
+        let mut replies = self
+            .take_events()
+            .into_iter()
+            .filter_map(|event| match event {
+                Event::Reply { reply, origin, .. } => {
+                    Some((reply.map_err(|failure| failure.code), origin))
+                }
+                _ => None,
+            });
+        replies.next().inspect(|_| assert_eq!(replies.next(), None))
+    }
+
+    fn take_content(&mut self) -> Vec<u8> {
+        self.take_reply().unwrap().0.unwrap().content.into()
+    }
+}
+
+fn build_request() -> Request {
+    Request::new("/port/f", r#"{"v": 1}"#).unwrap()
+}
+
+fn parse_interest(frame: &[u8]) -> Interest<'_> {
+    let Ok(Packet::Interest(interest)) = Packet::parse(frame) else {
+        panic!("expected an Interest")
+    };
+    interest
+}
+
+fn parse_transfer(frame: &[u8]) -> TransferMessage<'_> {
+    let Ok(Packet::Message(_, payload)) = Packet::parse(frame) else {
+        panic!("expected a message")
+    };
+    let Ok(LinkMessage::Transfer(message)) = LinkMessage::decode(payload) else {
+        panic!("expected a transfer")
+    };
+    message
+}
+
+fn build_data(interest: &[u8]) -> Data<'_> {
+    let Interest {
+        token,
+        name,
+        prefix,
+        params,
+        ..
+    } = parse_interest(interest);
+    let identity = IdentityRef {
+        function: prefix,
+        version: b"1",
+        params,
+    };
+    Data {
+        token,
+        load: None,
+        trace: None,
+        name,
+        identity,
+        content: Content::Inline(b"answer"),
+    }
+}

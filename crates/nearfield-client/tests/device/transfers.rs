@@ -1,0 +1,211 @@
+//! Uploads of parameters and blobs, and downloads of large results.
+
+use crate::*;
+
+#[test]
+fn serves_large_parameters_and_blobs_only_for_their_own_call() {
+    let (mut harness, face) = Harness::start();
+    let request = Request::new("/port/f", format!(r#"{{"v": "{}"}}"#, "x".repeat(5000))).unwrap();
+    let params = request.get_canonical_params().to_vec();
+    harness.submit(
+        1,
+        request
+            .with_blob(Blob::new(&b"image"[..]).unwrap())
+            .unwrap(),
+    );
+    let interest = harness.take_interest(face);
+    assert_eq!(
+        parse_interest(&interest).params,
+        BlobReference::from_content(&params).encode()
+    );
+    harness.submit(2, build_request());
+    harness.take_interest(face);
+
+    for (token, content) in [(1, &params[..]), (1, b"image"), (2, b"image")] {
+        let digest = compute_sha256(content);
+        let range = RangeRequest {
+            transfer: 9,
+            token,
+            digest,
+            offset: 0,
+            length: 1 << 16,
+        };
+        harness.send_message(face, LinkMessage::Transfer(TransferMessage::Request(range)));
+        match parse_transfer(&harness.out.take_frames(face)[0]) {
+            TransferMessage::Segment(segment) if token == 1 => assert_eq!(segment.bytes, content),
+            other => assert_eq!(
+                (token, other),
+                (2, TransferMessage::Missing { transfer: 9 })
+            ),
+        }
+    }
+}
+
+/// Answers the range requests on `face`, and checks that the call ends with `result`.
+fn serve_result(harness: &mut Harness, face: FaceId, result: &[u8]) {
+    while harness.device.get_pending_count() > 0 {
+        let mut segments = MemoryOutbox::default();
+        for frame in harness.out.take_frames(face) {
+            if let TransferMessage::Request(range) = parse_transfer(&frame) {
+                serve_range(face, &range, Some(result), &mut send_to(&mut segments));
+            }
+        }
+        assert!(!segments.frames.is_empty(), "the fetch has stalled");
+        for segment in segments.take_frames(face) {
+            harness.send_frame(face, |frame| *frame = segment);
+        }
+    }
+    assert!(harness.take_content() == result);
+}
+
+#[test]
+fn keeps_its_download_when_a_draining_edge_also_replies() {
+    let result = vec![7; 70_000];
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let announcement = Announcement {
+        draining: true,
+        ..Announcement::default()
+    };
+    harness.send_message(first, LinkMessage::Announcement(announcement));
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    for face in [second, first] {
+        let content = Content::Reference(BlobReference::from_content(&result));
+        harness.send_data(
+            face,
+            Data {
+                content,
+                ..build_data(&interest)
+            },
+        );
+    }
+    harness.close_face(first);
+    serve_result(&mut harness, second, &result);
+}
+
+#[test]
+fn fetches_a_large_result_again_after_losing_its_edge() {
+    let result: Vec<u8> = (0..2_000_000_u32)
+        .map(|index| (index % 251) as u8)
+        .collect();
+    let content = Content::Reference(BlobReference::from_content(&result));
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(first);
+    harness.send_data(
+        first,
+        Data {
+            content,
+            ..build_data(&interest)
+        },
+    );
+    harness.close_face(first);
+
+    let second = harness.accept_dial("b");
+    let interest = harness.take_interest(second);
+    harness.send_data(
+        second,
+        Data {
+            content,
+            ..build_data(&interest)
+        },
+    );
+    serve_result(&mut harness, second, &result);
+}
+
+#[test]
+fn small_blobs_are_attached_once_and_offered_after_that_or_after_busy() {
+    let (mut harness, face) = Harness::start();
+    let list_lengths = |interest: &[u8]| {
+        let attachments = parse_interest(interest).options.attachments;
+        Vec::from_iter(attachments.iter().map(|(_, content)| content.len()))
+    };
+    let submit_blob = |harness: &mut Harness, id, length| {
+        harness.submit(
+            id,
+            build_request()
+                .with_blob(Blob::new(vec![7; length]).unwrap())
+                .unwrap(),
+        );
+        harness.take_interest(face)
+    };
+    assert!(list_lengths(&submit_blob(&mut harness, 1, 300_000)).is_empty());
+    assert_eq!(list_lengths(&submit_blob(&mut harness, 2, 1000)), [1000]);
+    let offer = submit_blob(&mut harness, 3, 1000);
+    assert_eq!(list_lengths(&offer), [0]);
+
+    harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    assert_eq!(list_lengths(&harness.take_interest(face)), [1000]);
+    assert_eq!(harness.take_reply(), None);
+    harness.send_nack(face, &offer, ErrorCode::Busy);
+    assert_eq!(list_lengths(&submit_blob(&mut harness, 4, 2000)), [0]);
+
+    let (mut harness, face) = Harness::start();
+    let request = build_request()
+        .with_blob(Blob::new("image").unwrap())
+        .unwrap();
+    harness.submit(1, request.with_upload_on_demand(true));
+    assert_eq!(list_lengths(&harness.take_interest(face)), [0]);
+}
+
+#[test]
+fn upload_behind_a_lasting_backlog_is_refused_on_the_device() {
+    let (mut harness, face) = Harness::start();
+    let build_upload = |byte| {
+        let blob = Blob::new(vec![byte; 200_000]).unwrap();
+        build_request()
+            .with_deadline(Duration::from_secs(2))
+            .with_blob(blob)
+            .unwrap()
+    };
+    // The first upload stays in the send queue, so the second is only offered.
+    harness.submit(1, build_upload(1));
+    harness.submit(2, build_upload(2));
+    let (_, offer) = harness.out.frames.pop().unwrap();
+    assert!(offer.len() < 1000);
+    harness.advance_responsively_to(face, 600);
+    harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Busy));
+}
+
+#[test]
+fn each_edge_that_was_offered_a_blob_may_ask_for_it() {
+    let (mut harness, first) = Harness::start();
+    let request = build_request()
+        .with_blob(Blob::new("image").unwrap())
+        .unwrap();
+    harness.submit(1, request.with_upload_on_demand(true));
+    let offer = harness.take_interest(first);
+    harness.advance_to(250);
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+    for face in [first, second] {
+        harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    }
+    assert_eq!(harness.take_reply(), None);
+    let interest = harness.take_interest(second);
+    assert_eq!(
+        parse_interest(&interest).options.attachments.count_bytes(),
+        5
+    );
+    harness.send_nack(second, &interest, ErrorCode::MissingBlob);
+    assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::MissingBlob));
+}
+
+#[test]
+fn inputs_are_uploaded_at_most_twice() {
+    let (mut harness, mut face) = Harness::start();
+    let blob = Blob::new("image").unwrap();
+    harness.submit(1, build_request().with_blob(blob).unwrap());
+    harness.take_interest(face);
+    let uploaded_bytes = ["b", "c"].map(|name| {
+        harness.close_face(face);
+        face = harness.accept_dial(name);
+        let offer = harness.take_interest(face);
+        harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+        let interest = harness.take_interest(face);
+        parse_interest(&interest).options.attachments.count_bytes()
+    });
+    assert_eq!((uploaded_bytes, harness.take_reply()), ([5, 0], None));
+}
