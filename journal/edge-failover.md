@@ -50,6 +50,20 @@ The simulator found all four. Each has a test in `crates/nearfield-client/tests/
 Random faults on real processes found one more: the device's own `deadline-exceeded` was due 0.5 ms before the
 deadline, and under load its timer fired up to 1.1 ms after it. The margin is now 2.5%, at most 25 ms.
 
+## A NAT that drops an idle connection
+
+A device with one edge router cannot fail over, and it closed a silent connection only after 5 s. Behind a proxy that discarded the old
+connection's bytes, two of four calls with a 2 s deadline failed.
+
+| Option | Verdict |
+|---|---|
+| Keepalives | They cost traffic for every idle device, and do not help when the NAT restarts. |
+| Close any silent connection after 1 s | A probe waits behind an attached image, so a slow uplink would restart its upload. |
+| After 2 s of silence, probe ahead of the call, and close 1 s later if nothing has arrived | Chosen. The probe waits behind nothing. |
+
+A device with several edge routers sends no such probe, because its failover already opens a new connection. A connection that dies
+less than 2 s after its last use still takes 5 s.
+
 ## One thread per client
 
 `Client` runs the device on its own thread instead of the caller's runtime. That costs two thread

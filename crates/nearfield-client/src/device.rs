@@ -318,6 +318,7 @@ impl Endpoint for Device {
         let Some(edge) = self.links.find_edge(face) else {
             return;
         };
+        self.links.record_frame(edge);
         self.handle_packet(now, Source { edge, face }, frame, out);
         self.route_calls(now, out);
     }

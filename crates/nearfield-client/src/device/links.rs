@@ -14,6 +14,10 @@ const FAILBACK_DELAY: Duration = Duration::from_secs(2);
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A NAT or firewall may have dropped the state of a connection that was idle this long.
+const IDLE_PROBE_THRESHOLD: Duration = Duration::from_secs(2);
+/// The time for the answer to an idle probe, in probe intervals. It is 1 s by default.
+const IDLE_PROBE_INTERVAL_COUNT: u32 = 10;
 /// A timer this late shows that the device, and not its edge router, is behind.
 const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(20);
 /// A probe and its answer wait for the device's event loop up to this many times.
@@ -45,6 +49,8 @@ struct Connection {
     liveness: Liveness,
     liveness_changed: Time,
     is_draining: bool,
+    /// When a probe ended an idle period, if no frame has arrived since.
+    idle_probe_sent: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -122,12 +128,19 @@ impl Links {
             liveness: Liveness::Responsive,
             liveness_changed: now,
             is_draining: false,
+            idle_probe_sent: None,
         });
         self.next_dial = now;
     }
 
     pub fn handle_close(&mut self, edge: usize) {
         self.connections[edge] = None;
+    }
+
+    pub fn record_frame(&mut self, edge: usize) {
+        if let Some(connection) = &mut self.connections[edge] {
+            connection.idle_probe_sent = None;
+        }
     }
 
     /// Records that the link worked in both directions at `time`. Frames that the edge sends unasked,
@@ -206,7 +219,20 @@ impl Links {
                 out.disconnect(&edge.name);
             }
             self.connections.truncate(self.active + 1);
+            self.send_idle_probe(now, out);
             self.record_round_trip(now, self.active);
+        }
+    }
+
+    /// A device without a second edge can only dial the same one again. This probe precedes the
+    /// call's upload, so a missing answer means a dead connection rather than a slow one.
+    fn send_idle_probe(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.edges.len() == 1
+            && let Some(connection) = &mut self.connections[self.active]
+            && connection.liveness_changed + IDLE_PROBE_THRESHOLD <= now
+        {
+            LinkMessage::Probe(0).send(connection.face, out);
+            connection.idle_probe_sent = Some(now);
         }
     }
 
@@ -220,6 +246,12 @@ impl Links {
             && !self.is_probe_overdue()
         {
             self.extend_timeout(LATENESS_FACTOR * lateness);
+        }
+        if self.get_idle_probe_timeout() <= now
+            && let Some(connection) = &mut self.connections[self.active]
+        {
+            connection.idle_probe_sent = None;
+            return out.close(connection.face);
         }
         if timeout <= now
             && let Some(connection) = &mut self.connections[self.active]
@@ -250,7 +282,16 @@ impl Links {
     }
 
     pub fn get_timeout(&self) -> Time {
-        self.get_liveness_timeout().min(self.get_dial_timeout())
+        self.get_liveness_timeout()
+            .min(self.get_dial_timeout())
+            .min(self.get_idle_probe_timeout())
+    }
+
+    fn get_idle_probe_timeout(&self) -> Time {
+        let timeout = IDLE_PROBE_INTERVAL_COUNT * self.probe_interval + self.timeout_extension;
+        self.connections[self.active]
+            .and_then(|connection| connection.idle_probe_sent)
+            .map_or(Time::MAX, |sent| sent + timeout)
     }
 
     fn get_liveness_timeout(&self) -> Time {

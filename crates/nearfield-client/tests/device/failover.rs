@@ -188,3 +188,33 @@ fn edge_is_not_suspected_while_the_upload_backlog_shrinks() {
     harness.advance_to(1_100);
     harness.accept_dial("b");
 }
+
+#[test]
+fn redials_its_only_edge_1_s_after_an_idle_connection_gives_no_answer() {
+    let (mut harness, first) = Harness::start_with_edges(&["a"]);
+    harness.advance_to(3_000);
+    harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
+    harness.advance_to(3_999);
+    assert_eq!(harness.out.closed, []);
+    harness.advance_to(4_000);
+    assert_eq!(harness.out.closed, [first]);
+    harness.close_face(first);
+    let second = harness.accept_dial("a");
+    let interest = harness.take_interest(second);
+    harness.send_data(second, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+}
+
+#[test]
+fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.advance_to(3_000);
+    harness.submit(1, build_request());
+    let frames = harness.out.take_frames(face);
+    assert!(matches!(Packet::parse(&frames[0]), Ok(Packet::Message(..))));
+    harness.send_message(face, LinkMessage::ProbeReply(0));
+    harness.advance_to(5_900);
+    assert_eq!(harness.out.closed, []);
+    harness.send_data(face, build_data(&frames[1]));
+    assert_eq!(harness.take_content(), b"answer");
+}

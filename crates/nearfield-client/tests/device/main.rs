@@ -28,18 +28,22 @@ struct Harness {
 impl Harness {
     /// Returns a device with three edges, and its connection to the first.
     fn start() -> (Self, FaceId) {
-        let edges = ["a", "b", "c"].map(|name| Edge {
+        Self::start_with_edges(&["a", "b", "c"])
+    }
+
+    fn start_with_edges(names: &[&str]) -> (Self, FaceId) {
+        let edges = names.iter().map(|&name| Edge {
             name: name.into(),
             address: name.into(),
         });
         let mut harness = Self {
-            device: Device::new(DeviceConfig::new(edges.into())),
+            device: Device::new(DeviceConfig::new(edges.collect())),
             out: MemoryOutbox::default(),
             faces: slotmap::SlotMap::with_key(),
             now: Time::ZERO,
         };
         harness.device.start(harness.now, &mut harness.out);
-        let face = harness.accept_dial("a");
+        let face = harness.accept_dial(names[0]);
         (harness, face)
     }
 
