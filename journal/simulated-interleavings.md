@@ -73,7 +73,8 @@ that broke while the device was idle. With one reply in twenty dropped, seed 2 f
 
 The scheduler of 0.3.0 failed 14 of the first 16 `overload` seeds: no results at ten times the capacity, 0 to 22% for a flooding
 device's neighbour, and none beside a slow function. The new one passed 48 of 48, and later missed one of 10, in which a fast
-function's burst was refused on a node's single reserved slot.
+function's burst was refused on a node's single reserved slot. After that fix, 1 of 40 new seeds fails: with a runtime of 5 ms,
+a flooding device's neighbour has a p99 of 16.8 ms against a limit of 15.6 ms.
 
 Round trips are counted as time on links of equal latency. Counting causal depth was rejected, because heartbeats raise it.
 The count reproduced the 9 round trips and 53 messages that had been derived from the code of 0.3.0, and 4 for a stored result.
@@ -103,5 +104,5 @@ Means of `nearfield-sim scale`. Rates are frames per second.
 | 600, 12 | 604, 54, 5,422, 964 KiB | 53, 301, 247 KiB | 206, 15,163 |
 
 Links are not bounded in either layout. Three zones keep compute nodes level and load the two zone routers of each; more zones keep direct
-forwarding, and make executors dial every node. Two runs with 1,500 nodes did not finish in 30 CPU minutes. Every node passes over the whole
+forwarding, and make executors dial every node. Two runs with 1,500 nodes did not finish in 45 CPU minutes. Every node passes over the whole
 map at each version, so a run's cost grows with at least the square of its size.
