@@ -120,6 +120,8 @@ pub enum ControlMessage {
     /// The sender leads, but does not act on its map for the given reason.
     MapProblem(String),
     RequestMap,
+    /// Asks for a heartbeat, which has the position of the node's map. Followers send it too.
+    RequestPosition,
     /// Followers send it too, since the leader may be at an address that the node does not know.
     Controllers(ControllerSet),
 

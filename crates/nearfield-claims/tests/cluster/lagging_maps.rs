@@ -113,34 +113,6 @@ fn grant_of_a_sealed_survivor_does_not_allow_a_reply() {
     recover_and_claim_again(scenario, coordinator);
 }
 
-/// Most nodes confirm the controller's old map, in which the survivor has missed nothing.
-#[test]
-fn stale_controller_waits_for_the_replicas_that_it_has_not_heard_from() {
-    let mut scenario = Scenario::assign_roles(Cluster::start(9));
-    let (cluster, survivor, lost_nodes) = (
-        &mut scenario.cluster,
-        scenario.survivor,
-        scenario.lost_nodes,
-    );
-    cluster.run_for_millis(2000);
-    let stale_map = cluster.get_map().clone();
-    cluster.set_isolated(survivor, true);
-    cluster.run_for_millis(8900);
-    (0..9).for_each(|node| cluster.set_isolated(node, !lost_nodes.contains(&node)));
-    cluster.wait_until(3, |cluster| {
-        !cluster.get_copyset(0).incomplete_members.is_empty()
-    });
-    cluster.expect_outcome(Call::Claim, lost_nodes[0], 0);
-
-    lost_nodes.iter().for_each(|node| cluster.kill_node(*node));
-    cluster.restart_controller(stale_map);
-    (0..9).for_each(|node| cluster.set_isolated(node, false));
-    cluster.run_for_millis(75_000);
-    cluster.expect_failure(survivor, 0, FailureReason::Unavailable);
-    let waits = cluster.get_map().describe_shard_waits();
-    assert!(waits[0].contains("node remove --force"), "{waits:?}");
-}
-
 #[test]
 fn coordinator_that_has_missed_a_join_cannot_bypass_through_former_observers() {
     report_gap_to_former_observers(false);

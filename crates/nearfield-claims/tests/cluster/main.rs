@@ -15,6 +15,7 @@ mod random_faults;
 mod replica_loss;
 mod scenario;
 mod search;
+mod stale_controllers;
 mod stale_disks;
 mod sync_wakeups;
 mod unknown_attempts;

@@ -306,6 +306,10 @@ impl Agent {
             }
             ControlMessage::MapProblem(problem) => return self.map_problem = Some(problem),
             ControlMessage::Controllers(controllers) => return self.adopt_controllers(controllers),
+            ControlMessage::RequestPosition => {
+                self.has_new_controller = true;
+                return self.next_heartbeat_at = now;
+            }
             ControlMessage::RequestMap => {
                 return self.actions.push_back(AgentAction::Send {
                     to: self.config.controllers[controller_index].clone(),

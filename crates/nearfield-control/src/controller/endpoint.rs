@@ -75,7 +75,7 @@ impl<L: ReplicatedLog> ControllerEndpoint<L> {
 impl<L: ReplicatedLog> Endpoint for ControllerEndpoint<L> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         match peer.role {
-            Role::Controller => {}
+            Role::Controller => self.controller.handle_controller_up(now),
             Role::Compute => {
                 // Deltas sent on an older face may be lost.
                 self.controller.handle_peer_down(now, &peer.name);

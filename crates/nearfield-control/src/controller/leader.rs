@@ -25,6 +25,8 @@ const RENEWAL_BATCH_DELAY: Duration = Duration::from_millis(100);
 const PLAN_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// When a proposal or a quorum confirmation is considered lost.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// The shortest election timeout of the log. No other leader is elected this soon after a confirmation.
+const MIN_ELECTION_DELAY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
@@ -38,8 +40,8 @@ pub(super) struct Leader {
     operations: Vec<Operation>,
     proposals: Proposals,
     unpublished_controllers: Option<BTreeMap<String, String>>,
-    /// A quorum confirmation has succeeded, so the map includes every earlier term.
-    is_map_current: bool,
+    /// The start of the latest successful quorum confirmation.
+    confirmed_at: Option<Time>,
     /// The start of the running quorum confirmation, which is also its identifier.
     confirming_since: Option<Time>,
     next_confirmation_at: Time,
@@ -59,7 +61,7 @@ impl Leader {
             operations: Vec::new(),
             proposals: Proposals::default(),
             unpublished_controllers: None,
-            is_map_current: false,
+            confirmed_at: None,
             confirming_since: None,
             next_confirmation_at: now,
             proposed_at: None,
@@ -67,8 +69,15 @@ impl Leader {
         }
     }
 
+    /// Returns whether the map includes every earlier term.
     pub fn is_map_current(&self) -> bool {
-        self.is_map_current
+        self.confirmed_at.is_some()
+    }
+
+    /// Returns whether no later term can have committed a version.
+    pub fn has_recent_quorum(&self, now: Time) -> bool {
+        self.confirmed_at
+            .is_some_and(|confirmed_at| now < confirmed_at + MIN_ELECTION_DELAY)
     }
 
     pub fn handle_peer_down(&mut self, name: &str) {
@@ -162,7 +171,7 @@ impl Leader {
         out: &mut Actions,
     ) {
         if self.confirming_since == Some(Time::from_nanos(id)) {
-            self.is_map_current = true;
+            self.confirmed_at = self.confirming_since;
             // The silence of nodes that this leader does not answer must not count against them.
             if is_map_verified {
                 self.observations.record_quorum(now);
@@ -257,7 +266,7 @@ impl Leader {
 
     fn get_plan_deadline(&self) -> Time {
         match self.proposed_at {
-            _ if !self.is_map_current => Time::MAX,
+            _ if !self.is_map_current() => Time::MAX,
             Some(proposed_at) => proposed_at + LOG_TIMEOUT,
             None => self.next_plan_at,
         }

@@ -151,6 +151,17 @@ impl Controller {
         }
     }
 
+    /// Reports a new link to another controller, which may have restarted and lost versions that
+    /// this one has never received. What the compute nodes have reported so far then proves nothing.
+    pub fn handle_controller_up(&mut self, now: Time) {
+        if !(self.leader.as_ref()).is_some_and(|leader| leader.has_recent_quorum(now)) {
+            self.verification = Verification::default();
+            for name in &self.peers {
+                self.actions.send(name, ControlMessage::RequestPosition);
+            }
+        }
+    }
+
     pub fn handle_peer_down(&mut self, _now: Time, name: &str) {
         self.peers.remove(name);
         self.recovery.handle_peer_down(name);

@@ -124,6 +124,12 @@ impl Reconfigurator {
                 .get_base()
                 .iter_records()
                 .all(|record| has_reported(StepKind::Reasserted, &record.incarnation));
+        // The lost members may still be running. If every controller lost the opening, and heard only
+        // from nodes without the seal, it would let those members serve again.
+        let is_seal_stored = next.recovery != Recovery::Survivor
+            || draft.is_half_of_members(|node| {
+                has_reported(StepKind::SealStored, &node.get_latest_incarnation())
+            });
         let checked_sources = copyset.list_checked_sources();
         let incomplete_survivor = checked_sources
             .iter()
@@ -157,7 +163,8 @@ impl Reconfigurator {
                     ..next.clone()
                 });
             }
-        } else if are_claims_complete && have_receivers_reported(StepKind::Merged) {
+        } else if are_claims_complete && is_seal_stored && have_receivers_reported(StepKind::Merged)
+        {
             self.progress.remove(&copyset.id);
             *draft.edit_copyset(copyset.id) = Copyset {
                 id: copyset.id,

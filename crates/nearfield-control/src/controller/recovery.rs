@@ -143,6 +143,13 @@ pub(super) fn plan_recovery(
         return may_open.then_some(plan);
     };
 
+    // In lost versions of the map, a missing member may have served without any gap report: with
+    // another missing node, or with one whose disk has been rolled back since.
+    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
+    if missing_nodes.iter().any(may_have_newer_map) {
+        return None;
+    }
+
     let is_complete = |incarnation: &Incarnation| !copyset.incomplete_members.contains(incarnation);
     let has_complete_survivor = survivors.iter().any(is_complete);
     if copyset.has_deferred_copy() && !has_complete_survivor {
@@ -163,11 +170,6 @@ pub(super) fn plan_recovery(
     let copies = voters.filter(has_copy);
     if !has_complete_survivor && !Rule::ProveTwoDisks.is_enforced() {
         return (is_overdue && copies.count() >= required_copy_count).then_some(plan);
-    }
-    // In lost versions of the map, the missing members may have served without any gap report.
-    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
-    if has_complete_survivor && missing_nodes.iter().any(may_have_newer_map) {
-        return None;
     }
     // Identities that were running are then in doubt, so the third disk gets time to return.
     let has_two_disks = is_overdue

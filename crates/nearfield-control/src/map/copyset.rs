@@ -165,6 +165,9 @@ pub enum StepKind {
     Reasserted,
     /// A checked source may have missed claims, so the shards must wait for another disk.
     SurvivorIncomplete,
+    /// A node has synced the map in which a `Survivor` recovery is `Sealing`. Every incarnation
+    /// reports this.
+    SealStored,
 }
 
 /// A node's report on the reconfiguration of `copyset` to configuration `number`.

@@ -276,6 +276,13 @@ impl ClusterMap {
         next.is_some_and(|next| next.configuration.number == step.number)
     }
 
+    /// Returns whether the nodes that satisfy `predicate` include one of every majority of members,
+    /// and so one that a starting controller hears from.
+    pub(crate) fn is_half_of_members(&self, predicate: impl Fn(&Node) -> bool) -> bool {
+        let members = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+        2 * members.clone().filter(|node| predicate(node)).count() >= members.count()
+    }
+
     /// Counts the live members of the current configuration of `copyset`.
     pub fn count_live_members(&self, copyset: &Copyset) -> usize {
         copyset

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM};
+use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM, Recovery};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
@@ -12,6 +12,8 @@ enum Cause {
     LostQuorum,
     /// The shards stay sealed, because the nodes may have acted on a lost version of the map.
     UnconfirmedSeal,
+    /// The shards stay sealed, because too few nodes can store the seal.
+    TooFewNodes,
     /// The shards serve, except for identities that are in doubt.
     MissingDisks,
 }
@@ -47,6 +49,9 @@ impl ClusterMap {
                 Cause::UnconfirmedSeal => format!(
                     "{shard_count} shards cannot finish a move that began before the leading controller started. {give_up}"
                 ),
+                Cause::TooFewNodes => format!(
+                    "{shard_count} shards cannot continue without a disk until half of the compute nodes are running. {give_up}"
+                ),
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
                 ),
@@ -63,6 +68,10 @@ impl ClusterMap {
         let lost_voters = copyset.iter_voters().filter(|voter| !self.is_live(*voter));
         let evicting_voters = lost_voters.clone().filter(|voter| !self.is_dead(*voter));
         let sealed = copyset.next.iter().filter(|_| copyset.is_sealed());
+        let lacks_nodes = sealed
+            .clone()
+            .any(|next| next.recovery == Recovery::Survivor)
+            && !self.is_half_of_members(|node| !is_down(&node.id));
         let receivers = sealed.flat_map(|next| &next.receivers);
         let lost_receivers: Vec<_> = receivers
             .map(|receiver| receiver.node)
@@ -70,6 +79,12 @@ impl ClusterMap {
             .collect();
         let (cause, nodes) = if !lost_receivers.is_empty() {
             (Cause::UnconfirmedSeal, lost_receivers)
+        } else if lacks_nodes {
+            let members = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+            (
+                Cause::TooFewNodes,
+                members.map(|node| node.id).filter(is_down).collect(),
+            )
         } else if self.count_live_members(copyset) >= QUORUM {
             (Cause::MissingDisks, missing_disks.filter(is_down).collect())
         } else if evicting_voters.clone().next().is_some() {

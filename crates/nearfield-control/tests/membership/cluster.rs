@@ -306,6 +306,10 @@ impl Host {
                 (StepKind::Copied, is_receiver && !is_stalled),
                 (StepKind::Merged, is_receiver && copyset.is_sealed()),
                 (
+                    StepKind::SealStored,
+                    next.recovery == Recovery::Survivor && copyset.is_sealed(),
+                ),
+                (
                     StepKind::Reasserted,
                     next.recovery != Recovery::Quorum && copyset.is_sealed(),
                 ),

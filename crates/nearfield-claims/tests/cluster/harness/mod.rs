@@ -43,7 +43,7 @@ pub struct Cluster {
     pub is_controller_down: bool,
     /// The events of each node's latest operation on each request.
     pub events: BTreeMap<(usize, u32), Vec<Event>>,
-    controller: Controller,
+    pub controller: Controller,
 }
 
 impl Cluster {

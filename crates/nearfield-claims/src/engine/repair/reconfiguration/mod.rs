@@ -29,6 +29,8 @@ enum Work {
         sync: Option<SyncId>,
     },
     Reassert(Vec<(Key, Reassertion)>),
+    /// The sync that makes the map with the seal durable.
+    StoreSeal(Option<SyncId>),
 }
 
 struct Task {
@@ -42,7 +44,7 @@ impl Task {
     fn create_request(&self, step: Step) -> Message {
         let request = match &self.work {
             Work::Copy(Some(check)) => StepMessage::QueryGaps(check.member, check.shards.clone()),
-            Work::Copy(None) => unreachable!("a copy without a check awaits no peer"),
+            Work::Copy(None) | Work::StoreSeal(_) => unreachable!("{step:?} awaits no peer"),
             Work::Merge { .. } => StepMessage::FetchSnapshot,
             Work::Reassert(claims) => StepMessage::Reassert(claims.clone()),
         };
@@ -92,7 +94,12 @@ impl Repair {
             .iter()
             .filter_map(|copyset| Some((copyset, copyset.next.as_ref()?)))
         {
-            for kind in [StepKind::Copied, StepKind::Merged, StepKind::Reasserted] {
+            for kind in [
+                StepKind::Copied,
+                StepKind::Merged,
+                StepKind::Reasserted,
+                StepKind::SealStored,
+            ] {
                 let step = Step {
                     copyset: copyset.id,
                     number: next.configuration.number,
@@ -212,6 +219,9 @@ impl Repair {
                     .collect();
                 Some((Work::Reassert(claims), receivers))
             }
+            StepKind::SealStored if next.recovery == Recovery::Survivor => {
+                Some((Work::StoreSeal(None), BTreeSet::new()))
+            }
             _ => None,
         }
     }
@@ -246,6 +256,11 @@ impl Repair {
         }
         let may_defer_copy = copyset.may_defer_copy(local);
         let is_complete = match &mut task.work {
+            Work::StoreSeal(sync) => {
+                let database = &mut context.replica.database;
+                let sync = *sync.get_or_insert_with(|| database.schedule_sync());
+                database.is_synced(sync)
+            }
             Work::Reassert(_) => task.awaited_peers.is_empty(),
             Work::Copy(_) => has_enough_sources(next, |peer| {
                 peer == local

@@ -1,0 +1,121 @@
+//! Controllers that have lost map versions, while every node that has those versions is down.
+//! `History` rejects a second run.
+
+use nearfield_claims::FailureReason;
+use nearfield_control::Operation;
+
+use crate::harness::{Call, Cluster};
+use crate::scenario::Scenario;
+
+/// Saves request 0 on the lost nodes, which alone have the map that lets them skip gap reports.
+fn save_without_gap_report(scenario: &mut Scenario) {
+    let (cluster, lost_nodes) = (&mut scenario.cluster, scenario.lost_nodes);
+    cluster.set_isolated(scenario.survivor, true);
+    cluster.run_for_millis(8900);
+    (0..cluster.nodes.len())
+        .for_each(|node| cluster.set_isolated(node, !lost_nodes.contains(&node)));
+    cluster.wait_until(3, |cluster| {
+        !cluster.get_copyset(0).incomplete_members.is_empty()
+    });
+    cluster.expect_outcome(Call::Claim, lost_nodes[0], 0);
+}
+
+#[track_caller]
+fn expect_waiting_shard(cluster: &mut Cluster, node: usize) {
+    cluster.run_for_millis(75_000);
+    cluster.expect_failure(node, 0, FailureReason::Unavailable);
+    let waits = cluster.get_map().describe_shard_waits();
+    assert!(waits[0].contains("node remove --force"), "{waits:?}");
+}
+
+/// Most nodes confirm the controller's old map, in which the survivor has missed nothing.
+#[test]
+fn stale_controller_waits_for_the_replicas_that_it_has_not_heard_from() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    scenario.cluster.run_for_millis(2000);
+    let stale_map = scenario.cluster.get_map().clone();
+    save_without_gap_report(&mut scenario);
+    scenario.kill_lost_nodes();
+
+    let cluster = &mut scenario.cluster;
+    cluster.restart_controller(stale_map);
+    (0..9).for_each(|node| cluster.set_isolated(node, false));
+    expect_waiting_shard(cluster, scenario.survivor);
+}
+
+#[test]
+fn two_disks_wait_for_a_replica_that_the_controller_has_not_heard_from() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let [restored, intact] = scenario.lost_nodes;
+    scenario.cluster.run_for_millis(2000);
+    let stale_map = scenario.cluster.get_map().clone();
+    let stale_disk = scenario.cluster.get_engine(restored).get_storage().clone();
+    save_without_gap_report(&mut scenario);
+
+    let cluster = &mut scenario.cluster;
+    cluster.kill_node(intact);
+    cluster.restart_node(scenario.survivor);
+    cluster.replace_disk(restored, stale_disk);
+    cluster.restart_controller(stale_map);
+    (0..9).for_each(|node| cluster.set_isolated(node, false));
+    expect_waiting_shard(cluster, scenario.survivor);
+}
+
+/// The other controllers have committed the lost versions, and then restarted from old disks.
+#[test]
+fn lagging_controller_hears_from_the_replicas_again_after_its_peers_restart() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    scenario.cluster.run_for_millis(2000);
+    let lagging_controller = scenario.cluster.controller.clone();
+    save_without_gap_report(&mut scenario);
+    scenario.kill_lost_nodes();
+
+    let cluster = &mut scenario.cluster;
+    cluster.controller = lagging_controller;
+    cluster.controller.handle_controller_up(cluster.now);
+    cluster.controller.handle_leadership(cluster.now, true);
+    (0..9).for_each(|node| cluster.set_isolated(node, false));
+    expect_waiting_shard(cluster, scenario.survivor);
+}
+
+/// The nodes that are dead in the lost versions keep running, and later confirm the old map.
+#[test]
+fn minority_of_nodes_does_not_continue_from_a_survivor() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let (cluster, survivor, lost_nodes) = (
+        &mut scenario.cluster,
+        scenario.survivor,
+        scenario.lost_nodes,
+    );
+    cluster.run_for_millis(2000);
+    let stale_map = cluster.get_map().clone();
+    let zone = |node: usize| &stale_map.get_nodes()[node].zone;
+    let observers = (0..9).filter(|node| zone(*node) != zone(survivor));
+    let observers = observers.filter(|node| !lost_nodes.contains(node));
+    let minority = Vec::from_iter(observers.take(3).chain([survivor]));
+    let majority = Vec::from_iter((0..9).filter(|node| !minority.contains(node)));
+    for node in &majority {
+        cluster.set_isolated(*node, true);
+    }
+    for _ in 0..15 {
+        for node in majority.iter().map(usize::to_string) {
+            _ = cluster.submit_operation(Operation::ConfirmDead { node });
+        }
+        cluster.run_for_millis(1000);
+    }
+    cluster.run_call(Call::Claim, survivor, 0);
+    let waits = cluster.get_map().describe_shard_waits();
+
+    minority.iter().for_each(|node| cluster.kill_node(*node));
+    cluster.restart_controller(stale_map);
+    (0..9).for_each(|node| cluster.set_isolated(node, false));
+    cluster.run_for_millis(5000);
+    for node in minority.iter().map(usize::to_string) {
+        _ = cluster.submit_operation(Operation::ConfirmDead { node });
+    }
+    cluster.run_for_millis(20_000);
+    cluster.expect_outcome(Call::Claim, lost_nodes[0], 0);
+    assert_eq!(cluster.history.count_executions(0), 1);
+    let names_cause = |wait: &String| wait.contains("half of the compute nodes");
+    assert!(waits.iter().any(names_cause), "{waits:?}");
+}
