@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_control::{ClusterMap, Deletion};
+use nearfield_control::{ClusterMap, Deletion, FormerRetention};
 use nearfield_wire::{FunctionName, Time};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub(crate) struct Lifetimes {
     pub now: Time,
     map_version: u64,
     pub retentions: Retentions,
+    /// With their encoded function names.
+    former_retentions: Vec<(FunctionName, FormerRetention)>,
     pub deletions: Vec<Deletion>,
 }
 
@@ -39,6 +41,9 @@ impl Lifetimes {
     pub fn set_map(&mut self, map: &ClusterMap) {
         self.map_version = map.get_version();
         self.deletions = map.get_deletions().to_vec();
+        self.former_retentions = (map.get_former_retentions().iter())
+            .filter_map(|former| Some((former.function.parse().ok()?, former.clone())))
+            .collect();
         let functions = map.get_functions().iter().filter_map(|(name, function)| {
             let versions = function.versions.iter().map(|version| {
                 (
@@ -91,16 +96,38 @@ impl Lifetimes {
     }
 
     pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
-        self.ends_within(record, Duration::ZERO)
+        let stamp = record.header.stamp;
+        // An executor with a newer map may know of a longer retention.
+        let is_retention_known = stamp.map_version <= self.map_version
+            || self.is_due_within(stamp.expires_at, Duration::ZERO);
+        self.is_deleted(record)
+            || is_retention_known && self.is_due_within(self.get_expiry(record), Duration::ZERO)
     }
 
     /// Returns whether one replica may answer with `record`. Near its expiry, replicas with faster
-    /// clocks may already have let the request run again.
+    /// clocks may already have let the request run again, and so may those with another map.
     pub fn is_final(&self, record: &OutcomeRecord) -> bool {
         let is_committed = record.header.is_committed || !Rule::ReadOnlyCommitted.is_enforced();
         record.header.kind == OutcomeKind::Result
             && is_committed
-            && !self.ends_within(record, EXPIRY_MARGIN)
+            && !self.is_deleted(record)
+            && !self.is_due_within(self.find_earliest_expiry(record), EXPIRY_MARGIN)
+    }
+
+    /// Returns the expiry of the result `record` under the shortest retention that it has ever had.
+    fn find_earliest_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
+        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+        let former_expiries = (self.former_retentions.iter().rev())
+            .take_while(|(_, former)| former.number > stamp.map_version)
+            .filter(|(function, former)| {
+                function.as_bytes() == identity.function
+                    && former.version.as_bytes() == identity.version
+            })
+            .filter_map(|(_, former)| Some(compute_expiry(stamp.saved_at?, former.retention)));
+        (former_expiries
+            .chain(stamp.expires_at)
+            .chain(self.get_expiry(record)))
+        .min()
     }
 
     pub fn is_deleted(&self, record: &OutcomeRecord) -> bool {
@@ -112,12 +139,10 @@ impl Lifetimes {
             .any(|deletion| (deletion.selector).matches(record.identity.as_ref(), stamp.saved_at))
     }
 
-    fn ends_within(&self, record: &OutcomeRecord, margin: Duration) -> bool {
-        self.is_deleted(record)
-            || self
-                .get_expiry(record)
-                .zip(self.get_unix_seconds())
-                .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
+    fn is_due_within(&self, expires_at: Option<u64>, margin: Duration) -> bool {
+        expires_at
+            .zip(self.get_unix_seconds())
+            .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
     }
 }
 

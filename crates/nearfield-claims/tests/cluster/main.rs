@@ -13,6 +13,7 @@ mod network;
 mod node;
 mod random_faults;
 mod replica_loss;
+mod retention;
 mod scenario;
 mod search;
 mod stale_controllers;

@@ -9,6 +9,7 @@ mod lineage;
 mod node;
 mod rebuild;
 mod record;
+mod retention;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
 pub(crate) use rebuild::{choose_base_map, rebuild_map};
 pub use record::MapRecord;
+pub use retention::FormerRetention;
 
 use crate::placement;
 use crate::rules::Rule;
@@ -101,6 +103,8 @@ pub struct ClusterMap {
     functions: BTreeMap<String, Arc<Function>>,
     #[serde(default)]
     deletions: Vec<Deletion>,
+    #[serde(default)]
+    former_retentions: Vec<FormerRetention>,
 }
 
 impl ClusterMap {
@@ -131,6 +135,7 @@ impl ClusterMap {
             active_versions: BTreeMap::new(),
             functions: BTreeMap::new(),
             deletions: Vec::new(),
+            former_retentions: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -359,7 +364,9 @@ impl ClusterMap {
             self.rebuild_shard_index();
         }
         self.active_versions.extend(delta.active_versions.clone());
-        self.functions.extend(delta.functions.clone());
+        for (name, function) in &delta.functions {
+            self.replace_function(name, function);
+        }
         for deletion in &delta.deletions {
             self.append_deletion(deletion.clone());
         }
