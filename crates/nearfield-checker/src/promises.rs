@@ -95,8 +95,9 @@ pub(crate) fn check_saved(history: IdentityHistory, report: &mut impl FnMut(Viol
         }
     }
 
-    // Failures and execution logs name no version, so they are attributable only if there is one.
-    let [(first, saved_us)] = first_results[..] else {
+    // Failures and execution logs name no version. Until every version has a result, they may belong
+    // to one that has none.
+    let Some(saved_us) = first_results.iter().map(|(_, saved_us)| *saved_us).max() else {
         return;
     };
     for request in history
@@ -111,7 +112,19 @@ pub(crate) fn check_saved(history: IdentityHistory, report: &mut impl FnMut(Viol
         }
     }
     for execution in history.executions.unwrap_or_default() {
-        if execution.started_us > saved_us && execution.execution_id != first.execution_id {
+        let has_origin = |result: &ResultRecord| result.execution_id == execution.execution_id;
+        // A delivered result names the version of its execution.
+        let mut results = history
+            .requests
+            .iter()
+            .filter_map(|request| request.get_result());
+        let saved_us = results
+            .find(|(result, _)| has_origin(result))
+            .and_then(|(result, _)| find_first(result.version_hash))
+            .map_or(saved_us, |(_, saved_us)| *saved_us);
+        if execution.started_us > saved_us
+            && !first_results.iter().any(|(first, _)| has_origin(first))
+        {
             report(ViolationKind::ExecutionAfterSave, execution.started_us);
         }
     }

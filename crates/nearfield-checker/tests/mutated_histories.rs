@@ -191,6 +191,50 @@ fn p3_and_p4_treat_versions_as_separate_identities() {
     });
 }
 
+/// Version 2 runs on node 3 and answers at 20 s. Both executors then exit.
+fn add_second_version(history: &mut History) {
+    add_execution(history, 3, 19, Some(21));
+    history.requests[2].reply.as_mut().unwrap().outcome = build_result(PLAN, 3);
+    get_result_mut(&mut history.requests[2]).version_hash = 2;
+    history.exits.push(ProcessExit {
+        process: ProcessId { node: 1, pid: 100 },
+        last_alive_us: 11 * SECOND_US,
+    });
+}
+
+#[test]
+fn p3_detects_rerun_and_permanent_failure_after_two_versions_have_answered() {
+    assert_violations(&[ExecutionAfterSave, DuplicateExecution], |history| {
+        add_second_version(history);
+        add_execution(history, 4, 30, None);
+    });
+    assert_violations(&[ChangedResult], |history| {
+        add_second_version(history);
+        let mut request = build_request(PLAN, 30, 30);
+        request.record_reply(
+            31 * SECOND_US,
+            Outcome::Failure(ErrorCode::AttemptsExhausted),
+        );
+        history.requests.push(request);
+    });
+}
+
+#[test]
+fn p3_attributes_a_run_between_two_versions_by_its_result() {
+    assert_violations(&[], |history| {
+        add_second_version(history);
+        add_execution(history, 4, 12, Some(13));
+    });
+    assert_violations(&[ExecutionAfterSave], |history| {
+        add_second_version(history);
+        add_execution(history, 4, 12, Some(15));
+        let mut request = build_request(PLAN, 12, 13);
+        request.record_reply(14 * SECOND_US, build_result(PLAN, 4));
+        get_result_mut(&mut request).content_hash = 1;
+        history.requests.push(request);
+    });
+}
+
 #[test]
 fn p4_accepts_one_rerun_after_crash() {
     assert_violations(&[], |history| add_execution(history, 3, 1, Some(4)));
