@@ -128,6 +128,42 @@ fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
     }
 }
 
+/// Every node starts a request in each millisecond, so the power loss interrupts every protocol step.
+#[test]
+fn power_loss_under_load_recovers_from_two_disks() {
+    for (node_count, destroyed) in [(4, 0), (4, 3), (6, 1)] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.run_for_millis(2000);
+        let request_count = 150 * node_count as u32;
+        for request in 0..request_count {
+            let node = request as usize % node_count;
+            cluster.start_call(Call::Claim, node, request);
+            cluster.run_for_millis(u64::from(node == 0));
+        }
+        let delivered = cluster.history.outcomes.clone();
+        let interrupted_count = request_count as usize - delivered.len();
+        assert!(
+            delivered.len() > 300 && interrupted_count > 20,
+            "{interrupted_count}"
+        );
+        destroy_node_in_power_loss(&mut cluster, destroyed);
+        cluster.wait_until_replicated();
+
+        let reader = (destroyed + 1) % node_count;
+        for request in 0..request_count {
+            match cluster.run_call(Call::Claim, reader, request) {
+                Event::Saved { .. } => {}
+                Event::Failed {
+                    reason: FailureReason::InDoubt,
+                    ..
+                } if !delivered.contains_key(&request) => {}
+                event => panic!("request {request} ended with {event:?}"),
+            }
+        }
+        cluster.expect_outcomes(Call::Claim, reader, request_count..request_count + 100);
+    }
+}
+
 #[test]
 fn recovery_from_two_disks_is_retried_when_its_observers_start() {
     let mut cluster = Cluster::start(6);
