@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_config::NodeConfig;
 use nearfield_control::{ClusterMap, NodeState, Operation};
@@ -105,21 +105,34 @@ impl ControllerClient {
             map.find_deletion(selector, map_version).is_some()
         })
         .await?;
+        let names =
+            (self.wait_for_confirmations(&selector.function.to_string(), offline_nodes)).await?;
+        ensure!(
+            names.is_empty(),
+            "the deletion is committed, but these nodes have not confirmed it and may still serve the old bytes: {}\n\
+             Repeat the command when they are reachable, or name those whose machines are off with --offline",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
+    /// Waits until every compute node has the current map, and every router has cleared its cache of
+    /// `function`. Returns the nodes that have not confirmed within `CONFIRMATION_TIMEOUT`.
+    pub(super) async fn wait_for_confirmations(
+        &self,
+        function: &str,
+        offline_nodes: &[String],
+    ) -> anyhow::Result<Vec<String>> {
         let map = self.read_map().await?;
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         loop {
-            let mut names = self.list_unconfirmed_nodes(selector, &map).await;
+            let mut names = self.list_unconfirmed_nodes(function, &map).await;
             names.retain(|name| !offline_nodes.contains(name));
-            let list = names.join(", ");
-            if names.is_empty() {
-                return Ok(());
-            } else if Instant::now() >= deadline {
-                bail!(
-                    "the deletion is committed, but these nodes have not confirmed it and may still serve the old bytes: {list}\n\
-                     Repeat the command when they are reachable, or name those whose machines are off with --offline"
-                );
+            if names.is_empty() || Instant::now() >= deadline {
+                return Ok(names);
             }
-            self.report_and_wait(format!("waiting for {list}")).await;
+            self.report_and_wait(format!("waiting for {}", names.join(", ")))
+                .await;
         }
     }
 
@@ -128,13 +141,13 @@ impl ControllerClient {
     /// Zone routers are asked twice. One that has been cleared can still merge a request into an
     /// older entry of one that has not, and then cache the deleted result. After the first round
     /// no such entry accepts a request.
-    async fn list_unconfirmed_nodes(&self, selector: &Selector, map: &ClusterMap) -> Vec<String> {
+    async fn list_unconfirmed_nodes(&self, function: &str, map: &ClusterMap) -> Vec<String> {
         let unlisted_nodes = map
             .get_nodes()
             .iter()
             .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
         let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
-        let body = serde_json::json!({"function": selector.function});
+        let body = serde_json::json!({"function": function});
         for role in [
             Role::Compute,
             Role::ZoneRouter,

@@ -61,6 +61,12 @@ impl Deployment {
             .is_some_and(|previous| !previous.is_package())
     }
 
+    fn shortens_retention(&self) -> bool {
+        let get_retention = |version: &FunctionVersion| version.retention.unwrap_or(Duration::MAX);
+        (self.previous.as_ref())
+            .is_some_and(|previous| get_retention(&self.version) < get_retention(previous))
+    }
+
     fn describe(&self) -> String {
         format!("version {} of {}", self.version.version, self.name)
     }
@@ -169,6 +175,20 @@ impl ControllerClient {
         let mut lines = Vec::new();
         for deployment in &deployments {
             lines.push(self.publish_version(deployment, activate).await?);
+        }
+        for deployment in packages
+            .iter()
+            .filter(|deployment| deployment.shortens_retention())
+        {
+            let names = self.wait_for_confirmations(&deployment.name, &[]).await?;
+            ensure!(
+                names.is_empty(),
+                "{} is deployed, but these nodes have not confirmed its shorter retention and may still serve expired results: {}\n\
+                 Reconnect or stop them, or confirm with `nearfield delete {} --older-than AGE`",
+                deployment.describe(),
+                names.join(", "),
+                deployment.name
+            );
         }
         Ok(lines.join("\n"))
     }
