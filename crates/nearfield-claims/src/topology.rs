@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Configuration, ConfigurationNumber, Copyset, Incarnation, NodeId, Phase, QUORUM,
+    ClusterMap, Configuration, ConfigurationNumber, Copyset, Incarnation, Phase, QUORUM,
     REPLICA_COUNT, Reconfiguration, Recovery,
 };
 use nearfield_wire::Shard;
@@ -68,7 +68,7 @@ impl Topology {
         self.newer_configurations
             .retain(|shard, newer| newer.number > map.get_shard_copyset(*shard).current.number);
         self.index = MapIndex::new(&map);
-        if list_observer_candidates(&map) != list_observer_candidates(&self.map) {
+        if map.get_holder_change_count() != self.map.get_holder_change_count() {
             self.observers_version = map.get_version();
         }
         std::mem::replace(&mut self.map, map)
@@ -193,15 +193,6 @@ impl Topology {
                 .as_ref()
                 .is_some_and(|next| !next.missing_disks.is_empty())
     }
-}
-
-/// Returns the zone of each node that has shards, alive or not. These determine every node's observers.
-pub(crate) fn list_observer_candidates(map: &ClusterMap) -> BTreeMap<NodeId, &str> {
-    map.get_copysets()
-        .iter()
-        .flat_map(|copyset| &copyset.current.members)
-        .map(|member| (member.node, map[member.node].zone.as_str()))
-        .collect()
 }
 
 /// Returns whether the incarnations that satisfy `is_merged` hold all state that `next` needs.

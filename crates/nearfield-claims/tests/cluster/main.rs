@@ -20,4 +20,5 @@ mod stale_controllers;
 mod stale_disks;
 mod sync_wakeups;
 mod unknown_attempts;
+mod unseen_observers;
 mod worker_failures;

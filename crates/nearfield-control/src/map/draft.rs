@@ -127,7 +127,12 @@ impl<'a> Draft<'a> {
         self.map
             .deletions
             .retain(|deletion| deletion.number == self.map.version);
+        let is_edited =
+            self.map.nodes != self.base.nodes || self.map.copysets != self.base.copysets;
+        let changes_shard_holders =
+            is_edited && self.map.list_shard_holders() != self.base.list_shard_holders();
         let delta = MapDelta {
+            changes_shard_holders,
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
             branch,

@@ -80,6 +80,9 @@ pub struct MapDelta {
     pub functions: BTreeMap<String, Arc<Function>>,
     #[serde(default)]
     pub deletions: Vec<Deletion>,
+    /// The result of [`ClusterMap::list_shard_holders`] has changed.
+    #[serde(default)]
+    pub changes_shard_holders: bool,
 }
 
 /// Incarnations, shard configurations and function versions.
@@ -105,6 +108,8 @@ pub struct ClusterMap {
     deletions: Vec<Deletion>,
     #[serde(default)]
     former_retentions: Vec<FormerRetention>,
+    #[serde(default)]
+    holder_change_count: u64,
 }
 
 impl ClusterMap {
@@ -136,6 +141,7 @@ impl ClusterMap {
             functions: BTreeMap::new(),
             deletions: Vec::new(),
             former_retentions: Vec::new(),
+            holder_change_count: 0,
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -273,6 +279,21 @@ impl ClusterMap {
         &self.copysets[usize::from(id.0)]
     }
 
+    /// Returns the zone of each node that has shards, alive or not.
+    pub fn list_shard_holders(&self) -> BTreeMap<NodeId, &str> {
+        self.copysets
+            .iter()
+            .flat_map(|copyset| &copyset.current.members)
+            .map(|member| (member.node, self[member.node].zone.as_str()))
+            .collect()
+    }
+
+    /// Returns how often [`Self::list_shard_holders`] has changed, so that a node which skips
+    /// versions can tell whether it has missed a value.
+    pub fn get_holder_change_count(&self) -> u64 {
+        self.holder_change_count
+    }
+
     /// Returns whether `step` belongs to a reconfiguration that is still pending.
     pub(crate) fn is_pending(&self, step: &Step) -> bool {
         let next = self
@@ -350,6 +371,7 @@ impl ClusterMap {
             return Err(MapError::IndexOutOfRange(delta.version));
         }
         self.version = delta.version;
+        self.holder_change_count += u64::from(delta.changes_shard_holders);
         self.lineage.append_version(delta.version, delta.branch);
         if let Some(controllers) = &delta.controllers {
             self.controllers = controllers.clone();

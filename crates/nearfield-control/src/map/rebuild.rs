@@ -41,6 +41,10 @@ pub(crate) fn rebuild_map(
         .fold(base.version, u64::max)
         + VERSION_GAP;
     map.lineage = Lineage::starting_at(map.version, branch);
+    // The nodes of a fork have seen other shard holders, whatever their counts are.
+    for fork in &forks {
+        map.holder_change_count = map.holder_change_count.max(fork.holder_change_count) + 2;
+    }
 
     // A sealed reconfiguration may have opened in a lost version. A fork has opened others.
     let mut unsettled_nodes = Vec::new();

@@ -7,7 +7,6 @@ use nearfield_control::{ClusterMap, NodeId, QUORUM};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::OBSERVER_COUNT;
-use crate::topology::list_observer_candidates;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Observers {
@@ -20,7 +19,7 @@ impl Observers {
     /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
     /// on them until a node joins or the shards of one move.
     pub fn select_for_replica(map: &ClusterMap, replica: NodeId) -> Self {
-        let mut candidates = list_observer_candidates(map);
+        let mut candidates = map.list_shard_holders();
         candidates.remove(&replica);
         let own_zone = map.get_node(replica).map(|node| &node.zone);
         let mut zone_counts = BTreeMap::<&str, usize>::new();
@@ -42,6 +41,15 @@ impl Observers {
                 .map(|(_, node)| node)
                 .collect(),
         }
+    }
+
+    /// Returns a set that can deny no gap, if `map` has had observers that are neither its own nor
+    /// those of the map with `holder_change_count`.
+    pub fn find_unseen(map: &ClusterMap, holder_change_count: u64) -> Option<Self> {
+        let change_count = map.get_holder_change_count().abs_diff(holder_change_count);
+        (change_count > 1).then(|| Self {
+            nodes: BTreeSet::new(),
+        })
     }
 
     /// Returns how many observers a survivor must hear from. Two of them may be the lost replicas.

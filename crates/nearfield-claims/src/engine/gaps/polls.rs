@@ -27,6 +27,8 @@ pub(super) struct PolledShards {
     pub shards: ShardSet,
     /// Every set of observers that may have a report that is not closed.
     pub observer_sets: Vec<Observers>,
+    /// That of the newest map which `observer_sets` covers.
+    pub holder_change_count: u64,
 }
 
 pub(in crate::engine) struct Polls {
@@ -91,6 +93,10 @@ impl Polls {
         if has_changed {
             self.former_observers
                 .push((now, std::mem::replace(&mut self.observers, observers)));
+        }
+        if let Some(unseen) = Observers::find_unseen(map, previous.get_holder_change_count()) {
+            self.former_observers.push((now, unseen));
+            has_changed = true;
         }
         for copyset in map
             .get_copysets()
@@ -204,6 +210,7 @@ impl Polls {
     ) -> StorageResult {
         let local = self.local;
         let polled = PolledShards {
+            holder_change_count: map.get_holder_change_count(),
             shards: self
                 .poll_times
                 .iter()

@@ -61,6 +61,9 @@ impl SurvivorCheck {
                 .cloned()
                 .unwrap_or_default();
             polled.observer_sets.extend(polls.list_observer_sets(None));
+            polled
+                .observer_sets
+                .extend(Observers::find_unseen(map, polled.holder_change_count));
             (covers_range(&polled.shards, shards), polled.observer_sets)
         };
         let live_observers = observer_sets
