@@ -297,3 +297,33 @@ Three plans requested before the second loss stay `unavailable` until their node
 | Inconclusive | 0 | |
 
 Less the measured delay, no wait in the whole run exceeds 3.09 s.
+
+## Reruns that the promises allow
+
+Until release 0.3.0 only a node's crash allowed a second run, and an identity had one outcome for ever. Now a worker's crash, a
+transient error, `delete`, `reset` and `cancel` each allow one too. A second model, which wrote none of the product, extended the audit.
+
+| Option | Why not, or why |
+|---|---|
+| Exempt the functions that are deleted or cancelled from P3 and P4 | It would exempt exactly the new code. |
+| Allow a rerun whenever the earlier worker is dead | A node that killed a healthy worker, or recycled one after its reply, could then run anything twice. |
+| **Split an identity's runs into generations.** Each recorded permission starts one, and the old checks apply within it. | A run without a permission stays in its generation, where the old checks find it. A worker's death counts only if the audit caused it. |
+
+### What it found
+
+| Finding | How | Cause and fix |
+|---|---|---|
+| An edge router served a deleted result indefinitely after `delete` had succeeded. | By reading the order in which `delete` clears caches, then with a proxy that delayed the command's path to other zones by 1 s. More than 19,000 recorded reads of outcomes under deletion had not hit the window. | A cleared zone router refilled from another zone's uncleared one. Interests between zone routers now bypass the content store. Zone routers are also cleared twice, since a new entry can merge into an old one elsewhere; that part is by argument, and has no test. Clearing twice alone would leave two routers that refill each other. |
+| A device's `cancel` answered 403, yet its own call got 409. | Check 2d: 10 of 3,615 calls in three runs, and none of 1,560 after the fix. | Two nodes had queued the request for different devices, and each decided alone. A first round now asks whether any node objects. Ranking `cancelled` above the refusal would have told a device that shared work had ended. |
+
+Two of its first violations were its own. Check 4g saw the probes' unrecorded calls as runs without a caller. And the replay overloaded
+the function with one worker per node, and gave up after eight `busy` replies; it now continues after `busy`, and only after that.
+
+### Late replies on a loaded host
+
+With compilers holding a 32-vCPU host at a load average near 130, two local runs had 13 replies up to 1 s late and two silences of over
+4 s, all within the same 50 s. Later runs sampled the edge routers' run-queue time from `/proc/PID/schedstat` every 10 ms. At a load of 30 to 95,
+7 of 164,000 replies were 20 to 93 ms late, which the local tolerance allows. In each, the router had waited for a CPU at least as long as the reply was late.
+The tolerances were left as they were.
+
+Confined to two of that host's busy cores, the audit collapsed: edge routers waited 25 times as long as they ran, and `delete` could not reach them for 90 s.
