@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from audit.clock import Clock
 from audit.transport import parse_tokens
 
 COMMAND_TIMEOUT = 90
@@ -27,13 +28,15 @@ class Administrator:
         process = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT)
         return f"status {process.returncode}: {process.stderr}" if process.returncode else ""
 
-    def repeat_command(self, *arguments: str) -> None:
-        """Repeats a command until it succeeds, as an operator would during a fault."""
-        deadline = time.monotonic() + COMMAND_TIMEOUT
+    def repeat_command(self, clock: Clock, *arguments: str) -> list[float]:
+        """Repeats a command until it succeeds, and returns when each invocation started."""
+        start_times = [clock.get_time()]
         while error := self.try_command(*arguments):
-            if time.monotonic() > deadline:
+            if clock.get_time() > start_times[0] + COMMAND_TIMEOUT:
                 raise TimeoutError(f"{arguments} failed for {COMMAND_TIMEOUT} s; {error}")
             time.sleep(0.2)
+            start_times.append(clock.get_time())
+        return start_times
 
     def issue_tokens(self, *arguments: str) -> list[str]:
         return parse_tokens(self.run_command("credentials", "issue", *arguments))

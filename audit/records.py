@@ -132,7 +132,7 @@ class WorkerFault:
 
 @dataclass(slots=True)
 class Removal:
-    """A `delete` or `reset` command, including its repetitions."""
+    """One invocation of `delete` or `reset`. A repeated `delete` ends when one succeeds."""
 
     command: str
     function: str

@@ -41,11 +41,14 @@ class DeletionScenario(Scenario):
         digest = compute_digest(params) if selector.startswith("--params") else ""
         value = {"--params": [json.dumps(params)], "--params-sha256": [digest], "--all": []}
         arguments = [command, VOLATILE_FUNCTION, selector, *value.get(selector, ["1"])]
-        removal = Removal(command, VOLATILE_FUNCTION, digest, self.client.clock.get_time(), 0)
+        get_time = self.client.clock.get_time
+        start_times, error = [get_time()], ""
         if command == "delete":
-            await self.repeat_command(*arguments, "--yes")
-        elif await asyncio.to_thread(self.options.administrator.try_command, *arguments):
-            removal.has_failed = True
-        removal.ended_at = self.client.clock.get_time()
-        self.client.recorder.append_record(removal)
+            # An invocation that fails has still committed a deletion of its own.
+            start_times = await self.repeat_command(*arguments, "--yes")
+        else:
+            error = await asyncio.to_thread(self.options.administrator.try_command, *arguments)
+        for time in start_times:
+            removal = Removal(command, VOLATILE_FUNCTION, digest, time, get_time(), bool(error))
+            self.client.recorder.append_record(removal)
         await asyncio.gather(*(self._read_key(key) for _ in range(6)))

@@ -46,5 +46,6 @@ class Scenario:
             await asyncio.sleep(interval)
         await asyncio.gather(*tasks)
 
-    async def repeat_command(self, *arguments: str) -> None:
-        await asyncio.to_thread(self.options.administrator.repeat_command, *arguments)
+    async def repeat_command(self, *arguments: str) -> list[float]:
+        repeat_command = self.options.administrator.repeat_command
+        return await asyncio.to_thread(repeat_command, self.client.clock, *arguments)
