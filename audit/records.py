@@ -3,6 +3,7 @@
 import gzip
 import hashlib
 import json
+import os
 import secrets
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, fields
@@ -219,19 +220,21 @@ class Recorder:
         history_directory.mkdir(parents=True, exist_ok=True)
         self._directory = history_directory
         self._suffix = secrets.token_hex(6)
+        self._descriptors: dict[str, int] = {}
 
     def append_record(self, record: Record) -> None:
-        with self._get_path(record).open("ab", buffering=0) as file:
-            file.write(encode_record(record) + b"\n")
+        os.write(self._open_file(record, os.O_APPEND), encode_record(record) + b"\n")
 
     def replace_record(self, record: Heartbeat) -> None:
-        path = self._get_path(record)
-        path.touch()
-        with path.open("r+b", buffering=0) as file:
-            file.write(encode_record(record).ljust(511) + b"\n")
+        os.pwrite(self._open_file(record, 0), encode_record(record).ljust(511) + b"\n", 0)
 
-    def _get_path(self, record: Record) -> Path:
-        return self._directory / f"{type(record).__name__.lower()}-{self._suffix}.jsonl"
+    def _open_file(self, record: Record, flags: int) -> int:
+        """Returns a descriptor that stays open until the process exits."""
+        name = type(record).__name__.lower()
+        if name not in self._descriptors:
+            path = self._directory / f"{name}-{self._suffix}.jsonl"
+            self._descriptors[name] = os.open(path, os.O_WRONLY | os.O_CREAT | flags, 0o644)
+        return self._descriptors[name]
 
 
 def read_records(directory: Path, record_type: type[RecordType]) -> Iterator[RecordType]:

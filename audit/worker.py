@@ -18,6 +18,7 @@ from typing import Any, BinaryIO
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
+from audit.functions import SHORT_FUNCTION
 from audit.records import (
     TRANSIENT_LABEL,
     Finish,
@@ -30,6 +31,9 @@ from audit.records import (
 )
 
 REPORT_INTERVAL = 0.1
+# The short function's workers observe their node all the time. To save CPU time, the others wait
+# this many additional seconds between heartbeats while they are idle.
+IDLE_HEARTBEAT_DELAY = 1
 
 
 def read_process_status(pid: int) -> list[str]:
@@ -95,6 +99,7 @@ class Worker:
         # The compute node is the parent of this worker's reaper.
         self._executor = Process(int(read_process_status(os.getppid())[1]))
         self._socket = socket.socket(fileno=0)
+        self._is_executing = threading.Event()
 
     def serve_requests(self) -> None:
         threading.Thread(target=self._record_heartbeats, daemon=True).start()
@@ -106,7 +111,9 @@ class Worker:
                 self._send_message({"type": "result", "id": first["id"], "length": 0})
                 continue
             others = [read_request(reader) for _ in range(first.get("batch_size", 1) - 1)]
+            self._is_executing.set()
             self._execute_batch([first, *filter(None, others)])
+            self._is_executing.clear()
 
     def _execute_batch(self, requests: list[dict[str, Any]]) -> None:
         """Answers in reverse order, so that a crash can leave a batch partly answered."""
@@ -169,14 +176,16 @@ class Worker:
         while True:
             # Reading the time first keeps `alive_at` a lower bound if this process is paused.
             now = self._clock.get_time()
-            if not self._executor.has_exited():
-                heartbeat.existed_at = now
             if self._executor.is_alive():
-                heartbeat.alive_at = now
+                heartbeat.alive_at = heartbeat.existed_at = now
             else:
                 heartbeat.orphaned_for += REPORT_INTERVAL
+                if not self._executor.has_exited():
+                    heartbeat.existed_at = now
             self._recorder.replace_record(heartbeat)
             time.sleep(REPORT_INTERVAL)
+            if self._function != SHORT_FUNCTION and not heartbeat.orphaned_for:
+                self._is_executing.wait(IDLE_HEARTBEAT_DELAY)
 
 
 if __name__ == "__main__":
