@@ -119,3 +119,37 @@ fn minority_of_nodes_does_not_continue_from_a_survivor() {
     let names_cause = |wait: &String| wait.contains("half of the compute nodes");
     assert!(waits.iter().any(names_cause), "{waits:?}");
 }
+
+/// Half of the nodes have stored the lost recovery. Only the one with the stale disk returns.
+#[test]
+fn bare_majority_with_a_restarted_node_does_not_confirm_a_map() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(4));
+    let (survivor, lost_nodes, receiver) =
+        (scenario.survivor, scenario.lost_nodes, scenario.non_replica);
+    scenario.cluster.run_for_millis(2000);
+    let stale_map = scenario.cluster.get_map().clone();
+    let stale_disk = scenario.cluster.get_engine(survivor).get_storage().clone();
+    scenario.kill_lost_nodes();
+    for node in lost_nodes.map(|node| node.to_string()) {
+        (scenario
+            .cluster
+            .submit_operation(Operation::ConfirmDead { node }))
+        .unwrap();
+    }
+    scenario.wait_for_recovery(30);
+    let cluster = &mut scenario.cluster;
+    cluster.expect_outcome(Call::Claim, survivor, 0);
+
+    cluster.kill_node(receiver);
+    cluster.replace_disk(survivor, stale_disk);
+    lost_nodes.iter().for_each(|node| cluster.start_node(*node));
+    cluster.restart_controller(stale_map);
+    cluster.run_for_millis(30_000);
+    cluster.start_call(Call::Claim, survivor, 0);
+    cluster.run_for_millis(1000);
+    let problem = cluster.controller.find_map_problem().unwrap().to_string();
+    assert!(
+        problem.contains("until 4 of the 4 compute nodes"),
+        "{problem}"
+    );
+}

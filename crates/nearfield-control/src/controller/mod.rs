@@ -179,7 +179,9 @@ impl Controller {
             _ => None,
         };
         if let Some(position) = position {
-            self.verification.record_position(from, position);
+            let is_from_disk = matches!(message, ControlMessage::Register(_));
+            self.verification
+                .record_position(from, position, is_from_disk);
         }
         let conflicts = |map: &ClusterMap| {
             position

@@ -4,10 +4,10 @@
 //! therefore acts only while no node has a map that its own does not descend from, and only once it
 //! has heard from most nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::rules::Rule;
-use crate::{ClusterMap, MapPosition, Node, NodeState};
+use crate::{ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT};
 
 /// Why a controller renews no lease and changes no map.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,10 +26,11 @@ pub enum MapProblem {
         own: MapPosition,
     },
     #[error(
-        "the controllers' map is unconfirmed until more than half of the {member_count} compute nodes have connected, and {heard_count} have; start more, or give up lost ones with `nearfield node remove --force`"
+        "the controllers' map is unconfirmed until {required_count} of the {member_count} compute nodes have connected, and {heard_count} have; start more, or give up lost ones with `nearfield node remove --force`"
     )]
     Unconfirmed {
         heard_count: usize,
+        required_count: usize,
         member_count: usize,
     },
 }
@@ -38,13 +39,24 @@ pub enum MapProblem {
 pub(super) struct Verification {
     /// The latest position that each node has reported to this process. `None` is a disk without a map.
     positions: BTreeMap<String, Option<MapPosition>>,
+    /// The nodes whose first report came from their disks, of which one may be stale.
+    restarted_nodes: BTreeSet<String>,
 }
 
 impl Verification {
-    pub fn record_position(&mut self, name: &str, position: Option<MapPosition>) {
+    pub fn record_position(
+        &mut self,
+        name: &str,
+        position: Option<MapPosition>,
+        is_from_disk: bool,
+    ) {
         match self.positions.get_mut(name) {
             Some(recorded) => *recorded = position,
-            None => _ = self.positions.insert(name.to_owned(), position),
+            None => {
+                self.positions.insert(name.to_owned(), position);
+                self.restarted_nodes
+                    .extend(is_from_disk.then(|| name.to_owned()));
+            }
         }
     }
 
@@ -97,13 +109,19 @@ impl Verification {
             .iter()
             .filter(|node| node.state == NodeState::Member);
         let member_count = members.clone().count();
+        // Half of the nodes store each recovery, so a majority has one of them besides a stale disk.
+        // Up to three nodes are all replicas, and their shards wait for any that has not reported.
+        let may_have_stale_disk = member_count > REPLICA_COUNT
+            && (members.clone())
+                .any(|node| node.generation > 0 && self.restarted_nodes.contains(&node.name));
+        let required_count = member_count / 2 + 1 + usize::from(may_have_stale_disk);
         let heard_count = members
             .filter_map(|node| self.positions.get(&node.name))
             .filter(|position| {
                 position.is_none_or(|position| position.cluster_id == own.cluster_id)
             })
             .count();
-        if 2 * heard_count > member_count {
+        if heard_count >= required_count {
             None
         } else if 2 * foreign.clone().count() > member_count {
             // A `bootstrap` has replaced the lost map while the nodes were down.
@@ -111,6 +129,7 @@ impl Verification {
         } else {
             Some(MapProblem::Unconfirmed {
                 heard_count,
+                required_count,
                 member_count,
             })
         }
