@@ -51,7 +51,7 @@ of detection, not as a lost result.
 
 | Option | Verdict |
 |---|---|
-| Nodes act on a version only once most have stored it | Closes every case. It adds a round to each change, and stops all changes while half of the nodes are silent. Not built. |
+| Nodes act on a version only once most have stored it | Closes most cases (see finding 8). It adds a round to each change, and stops all changes while half of the nodes are silent. Not built. |
 | A new controller process waits for every node | One destroyed machine would stop the whole cluster. |
 | A shard continues from a live survivor only if the controller process has heard from the missing members | Chosen. Followers hear from every node when a link opens, so losing the leader together with two replicas still recovers. |
 
@@ -78,18 +78,57 @@ version, so a new deletion makes the node read both again (`crates/nearfield-com
 A replica repeated a transient error in place of its vote for up to a run's duration, even if the notice had arrived late and it held the
 rerun's result. It now repeats one only while it has no outcome.
 
+### 8. Stale controllers together with other faults
+
+The first pass left findings 8 to 10 as suspicions. Each schedule below then ran a delivered result again, or contradicted it, in a test.
+In all of `stale_controllers.rs`, the nodes that have the lost versions stay down.
+
+| Schedule | Fix | Cost |
+|---|---|---|
+| As in finding 4, but S restarts and A returns with a stale disk. Both disks pass their checks. | No recovery without a disk while the process has not heard from the missing replica. | A power loss that restarts every controller and destroys a machine waits for `node remove --force`. |
+| A controller has heard from A and B, and misses the versions that its peers commit and then lose. | Unless it leads with a quorum from the last 600 ms, a controller discards the nodes' reports when a link to another controller opens, and asks for new ones. | One heartbeat per node. The controller then has the limits of a new process. |
+| Five of nine nodes are dead in the map but running. The rest recover from S and stop. The five confirm the old map, and A and B serve again. | A `Survivor` recovery opens once half of the members have synced its seal. A confirmed controller then has the seal, which finding 5 keeps. | One sync and one step per node. No such recovery while most nodes are down. |
+| Two of four nodes recover from S. Only S returns, with a stale disk, together with A and B. | With four or more nodes, a majority that includes a restarted node needs one node more. | After a restart of the controllers and of any node, 4 nodes need 4 running, 5 need 4, 6 need 5 and 9 need 6. |
+
+The last schedule was found by checking the third fix, and also breaks the first option of finding 4: the two majorities may share only
+the stale disk. That option also stops every change while half of the nodes are silent, so it was not built.
+
+The first cost is the largest. A cheaper rule would announce in the map that S is about to be left out, and let A and B act only once a
+third node has stored that. A power loss with no such announcement could then recover by itself. Four nodes with two lost have no third
+node, so it needs at least five. It was not built.
+
+Discarding the reports at each election was rejected: a leader that is lost together with two replicas would no longer recover.
+
+### 9. Replicas disagree about a retention
+
+| Schedule (`retention.rs`) | Fix |
+|---|---|
+| C misses a short retention, under which A and B run the request again. It receives the longer one that follows, and answers alone with the old bytes. | The map numbers each retention that has been lengthened. One replica answers only within the shortest that a result has ever had. After that a read takes a quorum, which sees the rerun. |
+| A and B miss a longer retention, and expire a result that C has saved under it. | A replica whose map is older than a result keeps it until the expiry in its stamp. |
+| A cut-off replica has missed a shorter retention. | `function deploy` confirms it like a deletion, clears the routers' caches, and fails with the names of the silent nodes. |
+
+Deleting every result that any earlier retention has ended would be simpler, but needs a wall clock in the map. Without one, a longer
+retention could not apply to saved results. The third schedule cannot be prevented while a cut-off zone may serve what it holds.
+
+### 10. Observers that the survivor never saw
+
+S receives no map while two nodes join, record its gap together with A and B, and three more join. S then asks its first and its third
+set of observers, and passes (`unseen_observers.rs`). A disk that returns after the same changes passes too.
+
+The map now counts the changes of the nodes that hold shards. A replica that skips a count adds an empty set of observers, which can
+deny no gap, until its next poll. Its disk stores the count for a successor. Keeping every former set in the map would let such a
+survivor continue, but the list would grow without limit.
+
+The first version of this test removed the joined nodes again, and passed without the fix: their shards could not move away in time.
+
 ## What remains
 
 These follow from reading, and have no test.
 
-- **Stale controllers together with more faults.** The lost versions must have reached only nodes that are all still down. A result can
-  then still run again in three cases: a recovery from two disks of which one is stale; a leader that has run since before the lost
-  versions, but missed them while both other controllers lost them; and a lost recovery at a time when most nodes were dead. Only the
-  first option of finding 4 closes them.
-- **A changed retention is not confirmed like a deletion.** A cut-off replica keeps serving a result that the others have let expire and
-  run again. After a retention is shortened and lengthened, a returning replica can serve an expired result for up to a second while a
-  rerun replaces it. A floor on the saved time would need a wall clock in the map, and would still race with the change.
-- **Observers that a survivor never saw in a map**, which takes two changes of its observers within one partition.
+- **Lost versions that also change the set of members.** Half of the members of a lost map need not meet a majority of the old one's, if
+  the lost versions had forced removals or joins. A map from before a node's first start does not count that node's disk as possibly stale.
+- **A replica that is cut off from the controllers** serves committed results under the retentions and deletions that it knows. A
+  retention that is shortened in the nodes' own functions files has no command that could name it.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.
 
 ## Suspicions that were wrong
