@@ -28,12 +28,16 @@ async def read_reply(connection: Connection, call: Call, clock: Clock) -> None:
 async def read_events(
     connection: Connection, headers: dict[str, str], call: Call, clock: Clock
 ) -> None:
-    buffer = b""
+    buffer = bytearray()
     previous_time = call.sent_at
     previous_fraction = None
     async for chunk in connection.read_chunks(headers):
-        *events, buffer = (buffer + chunk).split(b"\n\n")
-        for event in events:
+        buffer += chunk
+        # A large result arrives in many chunks, so only the new bytes are searched for its end.
+        if buffer.find(b"\n\n", -len(chunk) - 1) < 0:
+            continue
+        *events, buffer = buffer.split(b"\n\n")
+        for event in map(bytes, events):
             now = clock.get_time()
             arrival_time = now - connection.get_read_delay()
             if arrival_time - previous_time > call.longest_silence:
