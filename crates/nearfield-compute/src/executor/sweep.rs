@@ -54,7 +54,10 @@ impl<S: Storage> Executor<S> {
             match job.phase {
                 Phase::Queued(_) => {
                     // Every run ahead of a queued job ends within its function's maximum runtime.
-                    job.record_advance(now, None);
+                    // But until its first lookup ends, it may duplicate a stalled execution.
+                    if job.advanced_at.is_some() || job.lookup_started_at.is_none() {
+                        job.record_advance(now, None);
+                    }
                     // Nodes that wait for this one's upload keep waiting, and upload nothing.
                     self.engine.report_upload_progress(now, key);
                     self.review_queued_job(now, key, out);

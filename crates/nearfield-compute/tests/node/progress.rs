@@ -74,3 +74,24 @@ fn queued_job_reports_progress_behind_a_stalled_one_whose_retry_gets_the_result(
         Some(Reply::Result(b"late".into()))
     );
 }
+
+#[test]
+fn failover_to_a_queue_reports_no_progress_while_its_first_lookup_is_pending() {
+    let mut cluster = Cluster::without_handoffs();
+    cluster.send_interest(1, &create_plain_identity(2));
+    // Node 1 misses the grant, so only the other replicas can tell it of the execution.
+    cluster.hosts[1].is_paused = true;
+    cluster.send_interest(0, &create_plain_identity(1));
+    cluster.advance_time(100);
+    assert_eq!(cluster.count_executions(), 2);
+    cluster.hosts[1].inbox.clear();
+    for host in &mut cluster.hosts {
+        host.is_paused = !host.is_paused;
+    }
+    let token =
+        cluster.send_flagged_interest(1, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
+    cluster.advance_time(900);
+    assert_eq!(cluster.get_reply(token), None);
+    let mut reports = cluster.hosts[1].progress.iter();
+    assert_eq!(reports.find(|report| report.token == token), None);
+}
