@@ -35,7 +35,7 @@ at 3 s. Twelve edges and twelve compute nodes on a shared 32-core machine. Every
 
 ## Wrong guesses
 
-The simulator found all four. Each has a test in `crates/nearfield-client/tests/device.rs`.
+The simulator found all four. Each has a test in `crates/nearfield-client/tests/device/`.
 
 - **Any frame shows that the edge is healthy.** With only the uplink lost, progress of older calls kept
   arriving, and newer calls waited 8 s and more. Now only a round trip counts. Transfer messages count
