@@ -13,7 +13,7 @@ above 1,000,000/s. The best single runs reach it; the median is 581,000.
 
 All runs were on a shared host where the same binary varies twofold, apparently with the use of the
 sibling hyperthread. Differences under about 20% below are not established. Current figures are in
-[docs/performance.md](../docs/performance.md).
+[measurements-0.3.0.md](measurements-0.3.0.md).
 
 ## Designed in from the start
 

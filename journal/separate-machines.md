@@ -3,7 +3,7 @@
 One host hides the network and shares one disk among all nodes. Three questions needed separate machines: the default of
 `hedge_delay`, the cost of losing a machine at peak, and scale-out. The first series ran at commit 37d42ca, on 48 compute machines.
 The [second](#second-series) followed changes to the event loop, the store, failover and the routers, and gave
-[the current figures](../docs/performance-machines.md).
+[the figures of 0.3.0](measurements-0.3.0.md).
 
 ## The default of `hedge_delay` stays 4 ms
 

@@ -53,5 +53,5 @@ That keeps a lone survivor's record complete, and costs one slow round trip for 
 [gap report](two-replica-recovery.md), which disqualifies it as a survivor, so I left that to silent nodes.
 
 In one run of the full port, p99 stayed near 95 ms after a machine was lost, and 6% of executions left their zone. I suspected that avoiding
-nodes had filled the other nodes' slots. Three alternating pairs against 0.2.0 on [other machines](../docs/performance-machines.md) showed no
+nodes had filled the other nodes' slots. Three alternating pairs against 0.2.0 on [other machines](measurements-0.3.0.md) showed no
 such effect at p99, though the median was up to 2 ms higher. That run has no floor probe, so its cause is unknown.

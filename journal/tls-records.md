@@ -50,7 +50,7 @@ A key update that is split over two records closes the link, although the RFC al
 
 ## At port load
 
-Every consecutive pair of runs with similar, low steal had a difference under 1 ms ([figures](../docs/performance.md#the-cost-of-tls)). Only one
+Every consecutive pair of runs with similar, low steal had a difference under 1 ms ([figures](measurements-0.3.0.md)). Only one
 120 s pair qualifies: four of five long TLS runs met steal or other work, and had p99s of 31 to 36 ms. At a steal of 0.5, two runs 40 minutes apart
 had 27.6 ms without TLS and 30.6 ms with it, so the cost may well exceed 1 ms on a host that is short of cores. Compute nodes use 1.5 more cores in
 120 s runs than in 20 s runs, with or without TLS. That was not profiled, and is the next place to look for headroom.
