@@ -55,3 +55,11 @@ the 60,000 requests/s. The bare floor's p99 rose from 44 ms on 24 machines to 10
   controller leader's machine and a machine with 20 ms of added delay did not stand out from the noise.
 - A lost zone collapsed the other two: 13% of a 130 s run's requests failed or were refused. `zone-loss.md` has the causes.
 - A fresh 200 MB model reached all 150 nodes in 8.1, 8.4 and 7.4 s, against 7.8, 7.5 and 8.5 s for one node.
+
+## A 1,500-byte MTU with BBR
+
+In a network namespace with that MTU, the added p99 was 54, 46 and 47 ms, against 7 to 13 for 0.3.0. It comes and goes: over six more
+machines it ranged from 2.9 to 50 ms. 40 ms is Linux's delayed acknowledgement. My guess is BBR's PROBE_RTT, which cuts the window to four
+packets every ten seconds, so that an image in one frame needs a dozen acknowledgements. With Reno, nine runs on three machines gave 1.4
+to 7.0 ms; a fourth machine was slow even at the median. `tcp_slow_start_after_idle=0` did not help. CUBIC was not permitted in the
+namespace. No packet trace has confirmed the guess, and nothing is fixed.
