@@ -12,6 +12,11 @@ pub const SUSPECTED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A next hop that sends no reply for this long after a probe is suspected.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(80);
 
+/// A next hop that was silent this long is the last choice for [`RECOVERY_PERIOD`] after its first
+/// reply. It answers probes before it has regained its lease and its links to other replicas.
+pub const MIN_OUTAGE: Duration = Duration::from_secs(2);
+pub const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
+
 /// An edge router that bypasses its zone routers probes them this often, to keep its version lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -126,6 +126,10 @@ impl SlownessDetector {
         self.score == SLOW_SCORE && self.late_since + MIN_LATE_PERIOD <= now
     }
 
+    pub fn avoid_until(&mut self, time: Time) {
+        self.slow_until = self.slow_until.max(time);
+    }
+
     pub fn mark_slow(&mut self, now: Time) {
         let is_still_slow = now < self.slow_until + self.avoidance.max(MIN_RECOVERY_PERIOD);
         self.avoidance = match is_still_slow {

@@ -7,7 +7,7 @@ use nearfield_wire::{FaceId, Peer, Time, compute_sha256};
 
 use super::congestion::CongestionDetector;
 use super::latency::SlownessDetector;
-use crate::timing::{PROBE_INTERVAL, PROBE_TIMEOUT, SUSPECTED_PROBE_INTERVAL};
+use crate::timing::{MIN_OUTAGE, PROBE_INTERVAL, PROBE_TIMEOUT, RECOVERY_PERIOD, SUSPECTED_PROBE_INTERVAL};
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +147,9 @@ impl NextHop {
     /// Progress and announcements do not count: they also arrive through a one-way partition.
     #[inline]
     pub fn record_reply(&mut self, now: Time) -> bool {
+        if self.is_suspected && self.silent_since + MIN_OUTAGE <= now {
+            self.slowness.avoid_until(now + RECOVERY_PERIOD);
+        }
         self.silent_since = now;
         self.unanswered_probe = None;
         std::mem::take(&mut self.is_suspected)

@@ -225,3 +225,26 @@ fn images_queue_at_the_replica_while_the_zone_router_is_congested() {
         "{queued_counts:?}"
     );
 }
+
+#[test]
+fn replica_is_avoided_for_2_s_after_an_outage() {
+    let (mut network, zone) = create_direct_zone(2, |_| {});
+    let node = network.start_job(&zone, &Call::new(0)).node;
+    network.set_paused(node, true);
+    network.advance_ms(DETECTION_MS);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    network.send_result(&job);
+    network.advance_ms(2500);
+    network.set_paused(node, false);
+    network.take_jobs(&zone.computes);
+    let is_used = [1, 21].map(|first_id| {
+        let nodes = Vec::from_iter((first_id..first_id + 20).map(|id| {
+            let job = network.start_job(&zone, &Call::new(id));
+            network.send_result(&job);
+            job.node
+        }));
+        network.advance_ms(2000);
+        nodes.contains(&node)
+    });
+    assert_eq!(is_used, [false, true]);
+}
