@@ -1,0 +1,85 @@
+# Losing a zone, and devices that fall behind
+
+## Problem
+
+The full port ran on 230 machines: 150 compute nodes with 8 workers each, 400 edge routers, 9 zone routers,
+30,000 devices and 60,000 image requests/s. Steady p99 was about 105 ms.
+
+- With one of three zones cut off, about 25% of requests were busy or late, although 800 workers remained and 600 were needed.
+- Several of the 21 load processes fell 60 ms behind and stayed collapsed, with up to 430,000 resends for 390,000 requests.
+- When a silent compute machine returned, p99 was 575 ms for one second.
+
+## The failover list
+
+The list was the edge routers an eighth, a half, a quarter and three quarters of the way round the cluster file. It assumed
+that a zone's edge routers are consecutive. Here, machines of 8 edge routers took the zones in turn. An offset of 50 is 6.25
+machines, so three devices in four dialed their own lost zone first. The others, and then those at the offset of 200, all
+reached the next zone. That zone needed all of its 400 workers, while the third used half of its own.
+
+| Option | Outcome |
+|---|---|
+| Other fixed offsets | Some layout defeats each set. Rejected. |
+| Four random edge routers | One device in 81 (calculated) has its whole list in the lost zone. Rejected. |
+| One random edge router of each other zone, then others, on distinct hosts | Built: `select_spread_edges` |
+
+The cost is that a device whose edge router alone fails uses another zone until that router returns.
+
+## Spilled images
+
+A link was measured for congestion only while it carried 320 Interests a second. No edge router spills that many, but 133 of
+them can saturate three zone routers, so none ever saw the backlog. On a link to a router, each attached KiB now counts as one
+Interest. While its zone routers are congested, an edge router queues at the replica. This is tested in virtual time only.
+
+Spilling without the image was considered and not built: the executor would pull it through the same zone routers.
+
+## A late device
+
+A suspicion costs a TLS handshake, an offer and an upload, and the spare connection is closed at the next idle moment. So a
+process that was late for lack of CPU made more work for itself with every call. This is read from the code, not profiled.
+
+| Change | Reason |
+|---|---|
+| A timer that is over 20 ms late extends the probe's timeout by four times its lateness | The probe and its answer wait for the same event loop |
+| A false suspicion doubles the extension and adds 100 ms, up to 1 s | Timers can be on time while reads are behind |
+| A reply within 100 ms resets the extension | A healthy device keeps its 200 ms failover |
+| No spare connection is dialed early during an extension | Handshakes are the largest avoidable cost |
+| A send queue that shrinks after the probe counts as a round trip | The probe waits behind uploads in the socket |
+| A call attaches its inputs at most twice | Later attempts upload only if an executor pulls |
+
+Each has a virtual-time test. No starved process was measured after the change. `bench` also starts one load process per
+64 MB/s of images instead of 200, and a part of a divided run may use half of its machine's cores.
+
+## A node that returns
+
+After 2 s or more of silence, a next hop is the last choice for 2 s from its first reply. The guess is that it answers probes
+before it has its lease and its links to other replicas. Twelve compute nodes did not show the 575 ms second without this
+change, so its gain is unmeasured.
+
+## Measurements
+
+24 machines: 12 compute nodes with 8 workers, 3 zone routers, 30 edge routers and 3 load machines. One zone was cut off, which
+left 64 workers. Each row is one run, and the changes were measured only together.
+
+| Code | Requests/s | Cut off for | Result |
+|---|---|---|---|
+| Before | 4,800 | 14 s | No busy reply; 12 failures in the run, some of them from an earlier loss of one machine. p99 was 333, 294 and 237 ms, then 53 to 71. |
+| After | 4,800 | 14 s | No busy reply; 44 failures in the first 200 ms, and 5 `unavailable` at the heal. p99 was 402, 252 and 239 ms, then 55 to 99. |
+| Before | 5,600 | 22 s | 7,351 busy replies, about 5% of the requests until 3 s after the heal |
+| After | 5,600 | 22 s | Invalid: the load of an aborted run overlapped the first 18 s. Busy replies continued after that. |
+| After | 5,600 | 14 s | A second fault overlapped: a node of another zone had been cut off for 22 s, and returned as the zone was lost. 12,740 requests timed out, until 4 s after the heal. Not investigated. |
+
+This size does not reproduce the collapse at 4,800 requests/s, and 5,600 needs about 90% of the remaining workers. So these runs
+show no gain. The full port has not been run with the changes.
+
+## Not explained
+
+In the full port, p99 was 200 to 290 ms for 20 s after a rollback to version 1. The median did not move, the share of results
+above 50 ms did not rise, and the slowest took 400 to 900 ms. That points to a few nodes, not to a change of path.
+
+| Guess | Finding |
+|---|---|
+| Edge routers leave their direct links | That would move the median |
+| The kernel writes the 200 MB package back 30 s after the deployment | Each chunk is synced as it arrives |
+| The rollback itself | The same deployment, 5% share, switch, rollback and retirement on 12 nodes at 4,800 requests/s: p99 47 to 63 ms throughout the activations, against about 52 before |
+
+Two more load processes collapsed during those 20 s, and a node had rejoined about 35 s earlier. Neither was ruled out.
