@@ -7,7 +7,9 @@ use nearfield_wire::{FaceId, Peer, Time, compute_sha256};
 
 use super::congestion::CongestionDetector;
 use super::latency::SlownessDetector;
-use crate::timing::{MIN_OUTAGE, PROBE_INTERVAL, PROBE_TIMEOUT, RECOVERY_PERIOD, SUSPECTED_PROBE_INTERVAL};
+use crate::timing::{
+    MIN_OUTAGE, PROBE_INTERVAL, PROBE_TIMEOUT, RECOVERY_PERIOD, SUSPECTED_PROBE_INTERVAL,
+};
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
