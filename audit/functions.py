@@ -22,6 +22,9 @@ EXPIRING_ERROR_FUNCTION = "/audit/expiring-error"
 PROGRAM_MAX_RUNTIME = 4
 RETENTION = 3
 REPOSITORY = Path(__file__).resolve().parent.parent
+# The audit's own processes yield the CPU to the nodes, whose timing is under test.
+NICENESS = 10
+PYTHON_COMMAND = ["nice", f"-n{NICENESS}", "python3", "-m"]
 KEYS_SINCE_0_3 = ("max_batch_size", "max_requests_per_worker", "error_retention")
 
 Declaration = dict[str, object]
@@ -30,14 +33,14 @@ Declaration = dict[str, object]
 def declare_worker(
     history_directory: Path, name: str, version: str = "1", *arguments: str, **keys: object
 ) -> Declaration:
-    command = ["python3", "-m", "audit.worker", str(history_directory.resolve()), name, version]
+    command = [*PYTHON_COMMAND, "audit.worker", str(history_directory.resolve()), name, version]
     declaration = {"name": name, "version": version, "kind": "worker", "directory": str(REPOSITORY)}
     return declaration | {"command": [*command, *arguments]} | keys
 
 
 def declare_program(name: str, **keys: object) -> Declaration:
     declaration = {"name": name, "version": "1", "kind": "program", "directory": str(REPOSITORY)}
-    return declaration | {"command": ["python3", "-m", "audit.program"]} | keys
+    return declaration | {"command": [*PYTHON_COMMAND, "audit.program"]} | keys
 
 
 def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:

@@ -1,6 +1,7 @@
 """Open-loop skewed load. Keys derive from the time, so that all machines send identical ones."""
 
 import asyncio
+import os
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
@@ -11,6 +12,7 @@ from pathlib import Path
 from random import Random
 
 from audit.client import Client
+from audit.functions import NICENESS
 from audit.records import Call
 from audit.transport import Target
 from audit.workload import NEAR_IDENTICAL_VALUES
@@ -150,7 +152,7 @@ def run_load_process(options: LoadOptions, is_bulk: bool) -> None:
 def run_load(options: LoadOptions, process_count: int) -> None:
     """Bulk transfers get an additional process, because they block its event loop."""
     (options.history_directory / STOP_FILE).unlink(missing_ok=True)
-    with ProcessPoolExecutor(process_count + 1, get_context("spawn")) as pool:
+    with ProcessPoolExecutor(process_count + 1, get_context("spawn"), os.nice, (NICENESS,)) as pool:
         list(pool.map(partial(run_load_process, options), [True] + [False] * process_count))
 
 

@@ -1,6 +1,7 @@
 """The schedule of faults and scenarios for a cluster on this machine."""
 
 import asyncio
+import os
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -12,7 +13,7 @@ from random import Random
 
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
-from audit.functions import SHORT_FUNCTION, declare_functions
+from audit.functions import NICENESS, SHORT_FUNCTION, declare_functions
 from audit.load import LoadOptions, send_crash_requests
 from audit.probes import run_probes
 from audit.replay import run_replay
@@ -53,7 +54,7 @@ class LocalAudit:
         options = ScenarioOptions(
             self._target, cluster.history_directory, cluster.administrator, duration
         )
-        with ProcessPoolExecutor(len(names), get_context("spawn")) as pool:
+        with ProcessPoolExecutor(len(names), get_context("spawn"), os.nice, (NICENESS,)) as pool:
             runs = [pool.submit(run_scenario, name, options) for name in names]
             yield
             for run in runs:

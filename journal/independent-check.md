@@ -315,8 +315,11 @@ transient error, `delete`, `reset` and `cancel` each allow one too. A second mod
 |---|---|---|
 | An edge router served a deleted result indefinitely after `delete` had succeeded. | By reading the order in which `delete` clears caches, then with a proxy that delayed the command's path to other zones by 1 s. More than 19,000 recorded reads of outcomes under deletion had not hit the window. | A cleared zone router refilled from another zone's uncleared one. Interests between zone routers now bypass the content store. Zone routers are also cleared twice, since a new entry can merge into an old one elsewhere; that part is by argument, and has no test. Clearing twice alone would leave two routers that refill each other. |
 | A device's `cancel` answered 403, yet its own call got 409. | Check 2d: 10 of 3,615 calls in three runs, and none of 1,560 after the fix. | Two nodes had queued the request for different devices, and each decided alone. A first round now asks whether any node objects. Ranking `cancelled` above the refusal would have told a device that shared work had ended. |
+| A stalled plan's callers got no notice for 5 s. | Check 5c, once, on a two-core machine while two nodes were rejoining. Progress events resumed 2.6 s into the stall. | After a failover, a full node counted its queue as progress before its first lookup had found the holder. It now waits for that lookup. My first two regression tests passed without the fix, because the node's own replica had the grant. |
+| The same delay, for a call that was already queued when another node started its request. | Check 5c, once, in the same conditions. | **Open.** The record fits a queued copy that reported progress for 2 s more, until a periodic lookup found the holder, but does not prove it. |
 
-Two of its first violations were its own. Check 4g saw the probes' unrecorded calls as runs without a caller. And the replay overloaded
+Three of its first violations were its own. A `delete` that times out has still committed, so its repetition deletes again; recording both as one
+command gave 186 violations of P3 and P4 on separate machines, and none once both were recorded. Check 4g saw the probes' unrecorded calls as runs without a caller. And the replay overloaded
 the function with one worker per node, and gave up after eight `busy` replies; it now continues after `busy`, and only after that.
 
 ### Late replies on a loaded host
@@ -326,4 +329,11 @@ With compilers holding a 32-vCPU host at a load average near 130, two local runs
 7 of 164,000 replies were 20 to 93 ms late, which the local tolerance allows. In each, the router had waited for a CPU at least as long as the reply was late.
 The tolerances were left as they were.
 
-Confined to two of that host's busy cores, the audit collapsed: edge routers waited 25 times as long as they ran, and `delete` could not reach them for 90 s.
+### Two cores
+
+On two-core virtual machines the first version took over five minutes. Seventy workers' heartbeats used 76% of a core, so idle workers
+now beat once a second, apart from three per node. The client rescanned a large event for each chunk, which blocked it for seconds.
+Half of the runs still failed a timing check, with 18 nodes and 75 Python processes competing as equals. The audit's own
+processes now run at niceness 10.
+
+Confined to two of the loaded host's busy cores, the audit collapsed: edge routers waited 25 times as long as they ran, and `delete` could not reach them for 90 s.
