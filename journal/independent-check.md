@@ -333,7 +333,8 @@ The tolerances were left as they were.
 
 On two-core virtual machines the first version took over five minutes. Seventy workers' heartbeats used 76% of a core, so idle workers
 now beat once a second, apart from three per node. The client rescanned a large event for each chunk, which blocked it for seconds.
-Half of the runs still failed a timing check, with 18 nodes and 75 Python processes competing as equals. The audit's own
-processes now run at niceness 10.
+Three of six runs still failed a timing check, with 18 nodes and 75 Python processes competing as equals. The audit's own
+processes now run at niceness 10, and six of six pass, in 131 to 179 s. No tolerance changed. That also hides the starvation under which
+both violations of 5c above appeared.
 
 Confined to two of the loaded host's busy cores, the audit collapsed: edge routers waited 25 times as long as they ran, and `delete` could not reach them for 90 s.
