@@ -83,3 +83,13 @@ above 50 ms did not rise, and the slowest took 400 to 900 ms. That points to a f
 | The rollback itself | The same deployment, 5% share, switch, rollback and retirement on 12 nodes at 4,800 requests/s: p99 47 to 63 ms throughout the activations, against about 52 before |
 
 Two more load processes collapsed during those 20 s, and a node had rejoined about 35 s earlier. Neither was ruled out.
+
+## The full port after these changes
+
+One zone was cut off from second 12 to second 32 of a 45 s run at 60,000 requests/s. 120,834 requests got `busy` and 105,699 failed, of
+2,700,045. Load machines that kept up lost about 7,000 each, or a ninth of what they sent during the outage, against about a quarter
+before. These were other machines, so the gain is not established, and the goal of 99.9% is far off. Zone routers used 1.3 cores against
+0.1 when steady, so much still spills. `bench` also counted two missing replies, which are not diagnosed.
+
+Three of the twenty load machines still collapsed under steady load, with four processes each. So the longer probe timeout did not cure
+the starved device.
