@@ -121,12 +121,37 @@ survivor continue, but the list would grow without limit.
 
 The first version of this test removed the joined nodes again, and passed without the fix: their shards could not move away in time.
 
+### 11. Lost versions that change the set of members
+
+Five of nine nodes stop. One node joins, or one of the five is removed without `--force`. The four that run are then enough for half of
+the members, and recover from S. They stop, and the five return together with a stale disk of S and stale controllers. Six of nine
+confirm the old map, and the result runs again. Both variants reproduced (`stale_controllers.rs`).
+
+| Option | Verdict |
+|---|---|
+| The stale controller asks more nodes | Not enough: with enough joins, the only old member that stored the recovery is the stale disk. |
+| Admit a join only while half of the members respond | They may stop before they store it. It also refuses the nodes that a damaged cluster needs. |
+| The leader remembers the earlier members | A restart of the controllers forgets them. |
+| The map lists each earlier set until half of it has synced the change. No `Survivor` recovery opens meanwhile | Chosen. It costs one step per node and at most one map version per change, and delays no join. |
+
+Take any stale map, and the first change of members in the lost versions. Either a recovery preceded that change, and half of the stale
+map's members synced its seal, or it followed, and half of them had synced the change. A confirming majority includes one of those
+besides the stale disk.
+
+**Forced removals cannot be detected.** A set is also dropped once every node that has not stored the change is given up, since nothing
+else would end the wait after most machines are destroyed. Compare two histories: in one, five of nine nodes are given up and the rest
+continue; in the other, all nine merely stop. If the five return with a stale disk of S and stale controllers, every running process has
+the same state in both. A rule that waits in the first also waits in the second, so it would need every node after each restart of the
+controllers. The same holds for two replicas of one shard that are given up, which already forfeits their results.
+
 ## What remains
 
 These follow from reading, and have no test.
 
-- **Lost versions that also change the set of members.** Half of the members of a lost map need not meet a majority of the old one's, if
-  the lost versions had forced removals or joins. A map from before a node's first start does not count that node's disk as possibly stale.
+- **Lost versions with forced removals**, as in finding 11.
+- **A configuration of two voters** continues from one as a `Disks` recovery, which does not wait for half of the nodes to sync its
+  seal. With a stale disk on that voter, stale controllers could let the other serve again. The same wait would stop a cluster of two.
+- **A map from before a shard first opened** lets the shard open empty.
 - **A replica that is cut off from the controllers** serves committed results under the retentions and deletions that it knows. A
   retention that is shortened in the nodes' own functions files has no command that could name it.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.

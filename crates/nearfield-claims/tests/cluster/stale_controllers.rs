@@ -153,3 +153,58 @@ fn bare_majority_with_a_restarted_node_does_not_confirm_a_map() {
         "{problem}"
     );
 }
+
+/// Four of nine nodes run, which `change_members` makes half of the members. The other five and the
+/// survivor's stale disk later confirm the old map.
+fn change_members_while_most_nodes_are_down(change_members: impl Fn(&mut Cluster, &[usize])) {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let (survivor, lost_nodes) = (scenario.survivor, scenario.lost_nodes);
+    let cluster = &mut scenario.cluster;
+    cluster.run_for_millis(2000);
+    let stale_map = cluster.get_map().clone();
+    let stale_disk = cluster.get_engine(survivor).get_storage().clone();
+    let zone = |node: usize| &stale_map.get_nodes()[node].zone;
+    let observers = (0..9).filter(|node| zone(*node) != zone(survivor));
+    let observers = observers.filter(|node| !lost_nodes.contains(node));
+    let minority = Vec::from_iter(observers.take(3).chain([survivor]));
+    let majority = Vec::from_iter((0..9).filter(|node| !minority.contains(node)));
+    let confirm_deaths = |cluster: &mut Cluster, nodes: &[usize]| {
+        for _ in 0..15 {
+            for node in nodes.iter().map(usize::to_string) {
+                _ = cluster.submit_operation(Operation::ConfirmDead { node });
+            }
+            cluster.run_for_millis(1000);
+        }
+    };
+    majority.iter().for_each(|node| cluster.kill_node(*node));
+    confirm_deaths(cluster, &majority);
+    change_members(cluster, &majority);
+    cluster.run_for_millis(5000);
+    cluster.run_call(Call::Claim, survivor, 0);
+    let waits = cluster.get_map().describe_shard_waits();
+
+    (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
+    cluster.restart_controller(stale_map.clone());
+    cluster.replace_disk(survivor, stale_disk);
+    majority.iter().for_each(|node| cluster.start_node(*node));
+    confirm_deaths(cluster, &minority[..3]);
+    cluster.run_for_millis(15_000);
+    cluster.expect_outcome(Call::Claim, survivor, 0);
+    assert_eq!(cluster.history.count_executions(0), 1);
+    let names_cause = |wait: &String| wait.contains("before the last join or removal");
+    assert!(waits.iter().any(names_cause), "{waits:?}");
+}
+
+#[test]
+fn join_does_not_let_a_minority_continue_from_a_survivor() {
+    change_members_while_most_nodes_are_down(|cluster, _| cluster.start_node(9));
+}
+
+#[test]
+fn removal_does_not_let_a_minority_continue_from_a_survivor() {
+    change_members_while_most_nodes_are_down(|cluster, majority| {
+        let node = majority[0].to_string();
+        let removal = Operation::Remove { node, force: false };
+        cluster.submit_operation(removal).unwrap();
+    });
+}

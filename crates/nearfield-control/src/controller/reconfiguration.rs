@@ -32,18 +32,39 @@ struct Progress {
 pub(super) struct Reconfigurator {
     progress: BTreeMap<CopysetId, Progress>,
     incomplete_members: IncompleteMembers,
+    /// Each pending change of members, by its map version, with each node that has synced it.
+    stored_member_changes: BTreeSet<(u64, NodeId)>,
 }
 
 impl Reconfigurator {
     pub fn record_steps(&mut self, reporter: Incarnation, steps: &[Step], map: &ClusterMap) {
         for step in steps.iter().filter(|step| map.is_pending(step)) {
-            self.get_progress(step.copyset, step.number)
-                .steps
-                .insert((step.kind, reporter));
+            if step.kind == StepKind::MembersStored {
+                self.stored_member_changes
+                    .insert((step.number, reporter.node));
+            } else {
+                self.get_progress(step.copyset, step.number)
+                    .steps
+                    .insert((step.kind, reporter));
+            }
+        }
+    }
+
+    fn remove_superseded_members(&mut self, draft: &mut Draft) {
+        let map = draft.get_base();
+        let reports = &mut self.stored_member_changes;
+        reports.retain(|(version, _)| {
+            (map.get_former_members().iter()).any(|former| former.until_version == *version)
+        });
+        for former in map.get_former_members() {
+            if former.is_superseded(map, |id| reports.contains(&(former.until_version, id))) {
+                draft.remove_former_members(former.until_version);
+            }
         }
     }
 
     pub fn plan_copysets(&mut self, context: &Context, draft: &mut Draft) {
+        self.remove_superseded_members(draft);
         // A copyset takes one step per version, so that replicas see each of its states.
         let (pending, idle): (Vec<_>, Vec<_>) = draft
             .get_base()
@@ -127,9 +148,10 @@ impl Reconfigurator {
         // The lost members may still be running. If every controller lost the opening, and heard only
         // from nodes without the seal, it would let those members serve again.
         let is_seal_stored = next.recovery != Recovery::Survivor
-            || draft.is_half_of_members(|node| {
-                has_reported(StepKind::SealStored, &node.get_latest_incarnation())
-            });
+            || !draft.has_former_members()
+                && draft.is_half_of_members(|node| {
+                    has_reported(StepKind::SealStored, &node.get_latest_incarnation())
+                });
         let checked_sources = copyset.list_checked_sources();
         let incomplete_survivor = checked_sources
             .iter()

@@ -168,6 +168,9 @@ pub enum StepKind {
     /// A node has synced the map in which a `Survivor` recovery is `Sealing`. Every incarnation
     /// reports this.
     SealStored,
+    /// A node has synced the map that replaced a set of [`FormerMembers`](super::FormerMembers). Every
+    /// incarnation reports this. `Step::number` is that map's version, and `Step::copyset` is unused.
+    MembersStored,
 }
 
 /// A node's report on the reconfiguration of `copyset` to configuration `number`.

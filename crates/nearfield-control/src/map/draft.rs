@@ -117,8 +117,27 @@ impl<'a> Draft<'a> {
             .insert(name.to_owned(), Arc::new(function));
     }
 
+    pub fn remove_former_members(&mut self, until_version: u64) {
+        (self.map.former_members).retain(|former| former.until_version != until_version);
+    }
+
+    /// Returns whether a stale controller could count a majority of other members than this draft's.
+    pub fn has_former_members(&self) -> bool {
+        !self.map.former_members.is_empty() || self.has_changed_members()
+    }
+
+    fn has_changed_members(&self) -> bool {
+        self.map.list_members() != self.base.list_members()
+    }
+
     /// Returns the edits, or `None` if they changed nothing.
     pub fn into_delta(mut self, branch: BranchId) -> Option<MapDelta> {
+        if self.has_changed_members() {
+            self.map.former_members.push(FormerMembers {
+                until_version: self.map.version,
+                nodes: self.base.list_members(),
+            });
+        }
         self.map
             .active_versions
             .retain(|name, version| self.base.active_versions.get(name) != Some(version));
@@ -133,6 +152,8 @@ impl<'a> Draft<'a> {
             is_edited && self.map.list_shard_holders() != self.base.list_shard_holders();
         let delta = MapDelta {
             changes_shard_holders,
+            former_members: Some(self.map.former_members)
+                .filter(|sets| *sets != self.base.former_members),
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
             branch,
@@ -144,6 +165,7 @@ impl<'a> Draft<'a> {
             deletions: self.map.deletions,
         };
         let is_empty = delta.controllers.is_none()
+            && delta.former_members.is_none()
             && delta.nodes.is_empty()
             && delta.copysets.is_empty()
             && delta.active_versions.is_empty()

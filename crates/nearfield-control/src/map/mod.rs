@@ -4,6 +4,7 @@ mod controllers;
 mod copyset;
 mod deletion;
 mod draft;
+mod former_members;
 mod function;
 mod lineage;
 mod node;
@@ -21,6 +22,7 @@ pub use controllers::ControllerSet;
 pub use copyset::*;
 pub use deletion::{Deletion, MAX_DELETIONS};
 pub(crate) use draft::Draft;
+pub use former_members::FormerMembers;
 pub use function::*;
 use lineage::Lineage;
 pub use lineage::{BranchId, MapPosition};
@@ -83,6 +85,8 @@ pub struct MapDelta {
     /// The result of [`ClusterMap::list_shard_holders`] has changed.
     #[serde(default)]
     pub changes_shard_holders: bool,
+    #[serde(default)]
+    pub former_members: Option<Vec<FormerMembers>>,
 }
 
 /// Incarnations, shard configurations and function versions.
@@ -110,6 +114,8 @@ pub struct ClusterMap {
     former_retentions: Vec<FormerRetention>,
     #[serde(default)]
     holder_change_count: u64,
+    #[serde(default)]
+    former_members: Vec<FormerMembers>,
 }
 
 impl ClusterMap {
@@ -142,6 +148,7 @@ impl ClusterMap {
             deletions: Vec::new(),
             former_retentions: Vec::new(),
             holder_change_count: 0,
+            former_members: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -294,8 +301,11 @@ impl ClusterMap {
         self.holder_change_count
     }
 
-    /// Returns whether `step` belongs to a reconfiguration that is still pending.
+    /// Returns whether `step` belongs to a reconfiguration or a change of members that is still pending.
     pub(crate) fn is_pending(&self, step: &Step) -> bool {
+        if step.kind == StepKind::MembersStored {
+            return self.awaits_members_step(*step);
+        }
         let next = self
             .get_copyset(step.copyset)
             .and_then(|copyset| copyset.next.as_ref());
@@ -375,6 +385,9 @@ impl ClusterMap {
         self.lineage.append_version(delta.version, delta.branch);
         if let Some(controllers) = &delta.controllers {
             self.controllers = controllers.clone();
+        }
+        if let Some(former_members) = &delta.former_members {
+            self.former_members.clone_from(former_members);
         }
         for node in &delta.nodes {
             replace_or_push(&mut self.nodes, node.id.0, node);

@@ -14,6 +14,8 @@ enum Cause {
     UnconfirmedSeal,
     /// The shards stay sealed, because too few nodes can store the seal.
     TooFewNodes,
+    /// The shards stay sealed, because too few former members can store a join or a removal.
+    TooFewFormerMembers,
     /// The shards serve, except for identities that are in doubt.
     MissingDisks,
 }
@@ -52,6 +54,9 @@ impl ClusterMap {
                 Cause::TooFewNodes => format!(
                     "{shard_count} shards cannot continue without a disk until half of the compute nodes are running. {give_up}"
                 ),
+                Cause::TooFewFormerMembers => format!(
+                    "{shard_count} shards cannot continue without a disk until half of the compute nodes from before the last join or removal are running. {give_up}"
+                ),
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
                 ),
@@ -68,10 +73,15 @@ impl ClusterMap {
         let lost_voters = copyset.iter_voters().filter(|voter| !self.is_live(*voter));
         let evicting_voters = lost_voters.clone().filter(|voter| !self.is_dead(*voter));
         let sealed = copyset.next.iter().filter(|_| copyset.is_sealed());
-        let lacks_nodes = sealed
+        let needs_stored_seal = sealed
             .clone()
-            .any(|next| next.recovery == Recovery::Survivor)
-            && !self.is_half_of_members(|node| !is_down(&node.id));
+            .any(|next| next.recovery == Recovery::Survivor);
+        let lacks_nodes = needs_stored_seal && !self.is_half_of_members(|node| !is_down(&node.id));
+        let is_running = |id: NodeId| self[id].get_live_incarnation().is_some();
+        let missing_former_members: Vec<_> = (self.former_members.iter())
+            .filter(|former| needs_stored_seal && !former.is_superseded(self, is_running))
+            .flat_map(|former| former.nodes.iter().copied().filter(is_down))
+            .collect();
         let receivers = sealed.flat_map(|next| &next.receivers);
         let lost_receivers: Vec<_> = receivers
             .map(|receiver| receiver.node)
@@ -85,6 +95,8 @@ impl ClusterMap {
                 Cause::TooFewNodes,
                 members.map(|node| node.id).filter(is_down).collect(),
             )
+        } else if !missing_former_members.is_empty() {
+            (Cause::TooFewFormerMembers, missing_former_members)
         } else if self.count_live_members(copyset) >= QUORUM {
             (Cause::MissingDisks, missing_disks.filter(is_down).collect())
         } else if evicting_voters.clone().next().is_some() {

@@ -292,7 +292,11 @@ impl Cluster {
 impl Host {
     fn report_steps(&mut self, is_copying_stalled: bool) {
         let incarnation = self.agent.get_incarnation().unwrap();
-        for copyset in Arc::clone(self.agent.get_map().unwrap()).get_copysets() {
+        let map = Arc::clone(self.agent.get_map().unwrap());
+        for former in map.get_former_members() {
+            self.agent.report_step(former.create_step());
+        }
+        for copyset in map.get_copysets() {
             let Some(next) = &copyset.next else { continue };
             let is_incomplete = self.is_incomplete_survivor && next.recovery == Recovery::Survivor;
             let is_receiver = next.receivers.contains(&incarnation) && !is_incomplete;

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nearfield_control::{
-    ClusterMap, Copyset, Incarnation, NodeId, Phase, Reconfiguration, Recovery, Step, StepKind,
+    ClusterMap, Copyset, FormerMembers, Incarnation, NodeId, Phase, Reconfiguration, Recovery,
+    Step, StepKind,
 };
 use nearfield_wire::{Key, Time};
 
@@ -29,8 +30,8 @@ enum Work {
         sync: Option<SyncId>,
     },
     Reassert(Vec<(Key, Reassertion)>),
-    /// The sync that makes the map with the seal durable.
-    StoreSeal(Option<SyncId>),
+    /// The sync that makes the map with a seal or a change of members durable.
+    StoreMap(Option<SyncId>),
 }
 
 struct Task {
@@ -44,7 +45,7 @@ impl Task {
     fn create_request(&self, step: Step) -> Message {
         let request = match &self.work {
             Work::Copy(Some(check)) => StepMessage::QueryGaps(check.member, check.shards.clone()),
-            Work::Copy(None) | Work::StoreSeal(_) => unreachable!("{step:?} awaits no peer"),
+            Work::Copy(None) | Work::StoreMap(_) => unreachable!("{step:?} awaits no peer"),
             Work::Merge { .. } => StepMessage::FetchSnapshot,
             Work::Reassert(claims) => StepMessage::Reassert(claims.clone()),
         };
@@ -86,9 +87,24 @@ impl Repair {
         previous: Option<&ClusterMap>,
     ) {
         let map = Arc::clone(&context.shared.topology.map);
-        self.steps
-            .tasks
-            .retain(|step, _| find_reconfiguration(&map, *step).is_some());
+        self.steps.tasks.retain(|step, _| match step.kind {
+            StepKind::MembersStored => map.awaits_members_step(*step),
+            _ => find_reconfiguration(&map, *step).is_some(),
+        });
+        for step in map
+            .get_former_members()
+            .iter()
+            .map(FormerMembers::create_step)
+        {
+            if previous.is_none_or(|previous| !previous.awaits_members_step(step)) {
+                let task = Task {
+                    work: Work::StoreMap(None),
+                    awaited_peers: BTreeSet::new(),
+                    send_time: context.shared.now,
+                };
+                self.steps.tasks.insert(step, task);
+            }
+        }
         for (copyset, next) in map
             .get_copysets()
             .iter()
@@ -220,7 +236,7 @@ impl Repair {
                 Some((Work::Reassert(claims), receivers))
             }
             StepKind::SealStored if next.recovery == Recovery::Survivor => {
-                Some((Work::StoreSeal(None), BTreeSet::new()))
+                Some((Work::StoreMap(None), BTreeSet::new()))
             }
             _ => None,
         }
@@ -233,6 +249,11 @@ impl Repair {
         step: Step,
         task: &mut Task,
     ) -> StorageResult<Option<StepKind>> {
+        if let Work::StoreMap(sync) = &mut task.work {
+            let database = &mut context.replica.database;
+            let sync = *sync.get_or_insert_with(|| database.schedule_sync());
+            return Ok(database.is_synced(sync).then_some(step.kind));
+        }
         let Some((copyset, next)) = find_reconfiguration(&context.shared.topology.map, step) else {
             return Ok(None);
         };
@@ -256,11 +277,7 @@ impl Repair {
         }
         let may_defer_copy = copyset.may_defer_copy(local);
         let is_complete = match &mut task.work {
-            Work::StoreSeal(sync) => {
-                let database = &mut context.replica.database;
-                let sync = *sync.get_or_insert_with(|| database.schedule_sync());
-                database.is_synced(sync)
-            }
+            Work::StoreMap(_) => unreachable!("{step:?} is checked above"),
             Work::Reassert(_) => task.awaited_peers.is_empty(),
             Work::Copy(_) => has_enough_sources(next, |peer| {
                 peer == local

@@ -1,0 +1,55 @@
+//! The sets of members that a stale controller could still confirm its map with.
+//!
+//! A controller that has lost a join or a removal counts a majority of the earlier members. Until half
+//! of those have stored the change, that majority may include no node with a later version.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, CopysetId, NodeId, NodeState, Step, StepKind};
+
+/// The members before a join or a removal that too few of them are known to have stored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FormerMembers {
+    /// The map version that replaced this set.
+    pub until_version: u64,
+    pub nodes: Vec<NodeId>,
+}
+
+impl FormerMembers {
+    /// Returns the report of a node that has synced `until_version` or a later one.
+    pub fn create_step(&self) -> Step {
+        Step {
+            copyset: CopysetId::default(),
+            number: self.until_version,
+            kind: StepKind::MembersStored,
+        }
+    }
+
+    /// Returns whether half of `nodes` satisfy `has_stored`, or an operator has given up all others.
+    pub(crate) fn is_superseded(
+        &self,
+        map: &ClusterMap,
+        has_stored: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let mut others = self.nodes.iter().filter(|id| !has_stored(**id));
+        2 * others.clone().count() <= self.nodes.len()
+            || others.all(|id| map[*id].state == NodeState::ForceRemoved)
+    }
+}
+
+impl ClusterMap {
+    /// While there are any, no `Survivor` recovery opens.
+    pub fn get_former_members(&self) -> &[FormerMembers] {
+        &self.former_members
+    }
+
+    /// Returns whether `step` reports a change of members that is still in [`Self::get_former_members`].
+    pub fn awaits_members_step(&self, step: Step) -> bool {
+        (self.former_members.iter()).any(|former| former.create_step() == step)
+    }
+
+    pub(super) fn list_members(&self) -> Vec<NodeId> {
+        let members = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+        members.map(|node| node.id).collect()
+    }
+}
