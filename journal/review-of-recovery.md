@@ -144,6 +144,21 @@ continue; in the other, all nine merely stop. If the five return with a stale di
 the same state in both. A rule that waits in the first also waits in the second, so it would need every node after each restart of the
 controllers. The same holds for two replicas of one shard that are given up, which already forfeits their results.
 
+### 12. A stale map from before the first start
+
+Two of three nodes start and save a result. The controllers return to the bootstrap map, one of the two is down, the other has an empty
+disk, and the third starts for the first time. The shard opened empty, and the result ran again (`stale_controllers.rs`).
+
+The nodes' reports are those of a new cluster, so only the controller can tell the difference. A process that has generated the cluster's
+identifier knows that no version is lost, and still opens a shard with two replicas. Any other waits until each replica has reported or
+is given up. Seeing the bootstrap entry commit is no proof, because an old log replays it. A lost version may also have opened the shard
+on other nodes, so a first opening, like a `Survivor` recovery, waits until half of the nodes have synced its seal. That second rule
+follows from reading and has no test of its own.
+
+The suspicion was that a node with generation 0 does not count as a possibly stale disk. That only lets its registration commit: it has
+generation 1 before any shard can open, and then counts. Requiring every replica at every first start would be simpler, but one broken
+machine would then block part of a new cluster.
+
 ## What remains
 
 These follow from reading, and have no test.
@@ -151,7 +166,6 @@ These follow from reading, and have no test.
 - **Lost versions with forced removals**, as in finding 11.
 - **A configuration of two voters** continues from one as a `Disks` recovery, which does not wait for half of the nodes to sync its
   seal. With a stale disk on that voter, stale controllers could let the other serve again. The same wait would stop a cluster of two.
-- **A map from before a shard first opened** lets the shard open empty.
 - **A replica that is cut off from the controllers** serves committed results under the retentions and deletions that it knows. A
   retention that is shortened in the nodes' own functions files has no command that could name it.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.

@@ -198,6 +198,7 @@ async fn bootstrap_cluster(process: &Process) -> Result<BootstrapResponse, Failu
         if let Some(problem @ MapProblem::Lost { .. }) = find_map_problem(process) {
             return Err(Failure::new(ErrorCode::InvalidParams, problem.to_string()));
         }
+        (process.reactor).with(|endpoint, _, _| endpoint.controller.record_bootstrap(new_id));
         raft.client_write(Command::Bootstrap(Arc::new(map)))
             .await
             .map_err(|_| create_unavailable_failure(process))?;

@@ -1,7 +1,7 @@
 //! Controllers that have lost map versions, while every node that has those versions is down.
 //! `History` rejects a second run.
 
-use nearfield_claims::FailureReason;
+use nearfield_claims::{FailureReason, MemoryStorage, Settings};
 use nearfield_control::Operation;
 
 use crate::harness::{Call, Cluster};
@@ -206,5 +206,31 @@ fn removal_does_not_let_a_minority_continue_from_a_survivor() {
         let node = majority[0].to_string();
         let removal = Operation::Remove { node, force: false };
         cluster.submit_operation(removal).unwrap();
+    });
+}
+
+/// Node 2 first starts after the controller has lost every version since the bootstrap. Node 1 has
+/// an empty disk, so only node 0 shows that the cluster is not new.
+#[test]
+fn first_map_waits_for_a_replica_that_may_have_started() {
+    let mut cluster = Cluster::bootstrap(3, Settings::default(), 0);
+    let stale_map = cluster.get_map().clone();
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for_millis(10_000);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+
+    (0..2).for_each(|node| cluster.kill_node(node));
+    // The stale controller assigns the same generations again.
+    cluster.history.dead_incarnations.clear();
+    cluster.restart_controller(stale_map);
+    cluster.replace_disk(1, MemoryStorage::default());
+    cluster.start_node(2);
+    expect_waiting_shard(&mut cluster, 1);
+
+    let node = "0".to_owned();
+    let removal = Operation::Remove { node, force: true };
+    cluster.submit_operation(removal).unwrap();
+    cluster.wait_until(10, |cluster| {
+        cluster.get_map().count_unavailable_shards() == 0
     });
 }

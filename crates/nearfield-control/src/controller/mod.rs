@@ -108,6 +108,12 @@ impl Controller {
         self.announce_leadership();
     }
 
+    /// Reports that this process has just generated `cluster_id`, of which no version can have been
+    /// lost. A committed [`Command::Bootstrap`] does not show that: it may come from an old log.
+    pub fn record_bootstrap(&mut self, cluster_id: crate::ClusterId) {
+        self.verification.created_cluster_id = Some(cluster_id);
+    }
+
     /// Applies the next committed entry of the log.
     pub fn handle_commit(&mut self, now: Time, command: &Command) {
         let previous_map = self.map.clone();

@@ -147,7 +147,7 @@ impl Reconfigurator {
                 .all(|record| has_reported(StepKind::Reasserted, &record.incarnation));
         // The lost members may still be running. If every controller lost the opening, and heard only
         // from nodes without the seal, it would let those members serve again.
-        let is_seal_stored = next.recovery != Recovery::Survivor
+        let is_seal_stored = !copyset.needs_stored_seal()
             || !draft.has_former_members()
                 && draft.is_half_of_members(|node| {
                     has_reported(StepKind::SealStored, &node.get_latest_incarnation())

@@ -130,7 +130,16 @@ pub(super) fn plan_recovery(
         .map(|voter| voter.node)
         .filter(is_missing)
         .collect();
+    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
     let Some(required_copy_count) = voters.clone().count().checked_sub(1) else {
+        // A lost version of the map may have opened the copyset, and an empty disk looks like a new one.
+        if context.verification.created_cluster_id != Some(map.get_cluster_id())
+            && members
+                .clone()
+                .any(|member| may_have_newer_map(&member.node))
+        {
+            return None;
+        }
         let is_starting = |id: NodeId| {
             is_missing(&id)
                 && context.observations.get_downtime(context.now, id) < FIRST_START_TIMEOUT
@@ -145,7 +154,6 @@ pub(super) fn plan_recovery(
 
     // In lost versions of the map, a missing member may have served without any gap report: with
     // another missing node, or with one whose disk has been rolled back since.
-    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
     if missing_nodes.iter().any(may_have_newer_map) {
         return None;
     }

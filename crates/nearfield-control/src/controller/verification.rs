@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::rules::Rule;
-use crate::{ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT};
+use crate::{ClusterId, ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT};
 
 /// Why a controller renews no lease and changes no map.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +41,8 @@ pub(super) struct Verification {
     positions: BTreeMap<String, Option<MapPosition>>,
     /// The nodes whose first report came from their disks, of which one may be stale.
     restarted_nodes: BTreeSet<String>,
+    /// The cluster that this process has bootstrapped.
+    pub created_cluster_id: Option<ClusterId>,
 }
 
 impl Verification {

@@ -93,6 +93,18 @@ impl Copyset {
             .is_some_and(|next| next.phase == Phase::Sealing)
     }
 
+    /// Returns whether the copyset is sealed, and opens only once half of the nodes have synced that.
+    /// The members of a `Survivor` recovery or a first opening may include no other disk that has.
+    pub fn needs_stored_seal(&self) -> bool {
+        let is_survivor_recovery = |next: &Reconfiguration| next.recovery == Recovery::Survivor;
+        self.is_sealed()
+            && (self.next.as_ref().is_some_and(is_survivor_recovery) || !self.has_opened())
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.iter_voters().next().is_some()
+    }
+
     pub fn has_member(&self, incarnation: Incarnation) -> bool {
         self.current.members.contains(&incarnation)
     }
@@ -165,7 +177,7 @@ pub enum StepKind {
     Reasserted,
     /// A checked source may have missed claims, so the shards must wait for another disk.
     SurvivorIncomplete,
-    /// A node has synced the map in which a `Survivor` recovery is `Sealing`. Every incarnation
+    /// A node has synced the map in which [`Copyset::needs_stored_seal`] holds. Every incarnation
     /// reports this.
     SealStored,
     /// A node has synced the map that replaced a set of [`FormerMembers`](super::FormerMembers). Every

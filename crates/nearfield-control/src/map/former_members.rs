@@ -38,7 +38,7 @@ impl FormerMembers {
 }
 
 impl ClusterMap {
-    /// While there are any, no `Survivor` recovery opens.
+    /// While there are any, no copyset opens that needs a stored seal.
     pub fn get_former_members(&self) -> &[FormerMembers] {
         &self.former_members
     }

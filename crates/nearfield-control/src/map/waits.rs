@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM, Recovery};
+use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
@@ -16,6 +16,8 @@ enum Cause {
     TooFewNodes,
     /// The shards stay sealed, because too few former members can store a join or a removal.
     TooFewFormerMembers,
+    /// The shards have never opened in this map, but may have in a lost version of it.
+    FirstStart,
     /// The shards serve, except for identities that are in doubt.
     MissingDisks,
 }
@@ -57,6 +59,9 @@ impl ClusterMap {
                 Cause::TooFewFormerMembers => format!(
                     "{shard_count} shards cannot continue without a disk until half of the compute nodes from before the last join or removal are running. {give_up}"
                 ),
+                Cause::FirstStart => format!(
+                    "{shard_count} shards wait for the first start of their replicas. {give_up}"
+                ),
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
                 ),
@@ -73,9 +78,7 @@ impl ClusterMap {
         let lost_voters = copyset.iter_voters().filter(|voter| !self.is_live(*voter));
         let evicting_voters = lost_voters.clone().filter(|voter| !self.is_dead(*voter));
         let sealed = copyset.next.iter().filter(|_| copyset.is_sealed());
-        let needs_stored_seal = sealed
-            .clone()
-            .any(|next| next.recovery == Recovery::Survivor);
+        let needs_stored_seal = copyset.needs_stored_seal();
         let lacks_nodes = needs_stored_seal && !self.is_half_of_members(|node| !is_down(&node.id));
         let is_running = |id: NodeId| self[id].get_live_incarnation().is_some();
         let missing_former_members: Vec<_> = (self.former_members.iter())
@@ -97,6 +100,12 @@ impl ClusterMap {
             )
         } else if !missing_former_members.is_empty() {
             (Cause::TooFewFormerMembers, missing_former_members)
+        } else if !copyset.has_opened() && copyset.next.is_none() {
+            let members = copyset.current.members.iter();
+            (
+                Cause::FirstStart,
+                members.map(|member| member.node).filter(is_down).collect(),
+            )
         } else if self.count_live_members(copyset) >= QUORUM {
             (Cause::MissingDisks, missing_disks.filter(is_down).collect())
         } else if evicting_voters.clone().next().is_some() {

@@ -68,6 +68,7 @@ impl Cluster {
         let map =
             ClusterMap::new(ClusterId(7), descriptors.collect(), DEFAULT_COPYSET_WIDTH).unwrap();
         let mut controller = Controller::new(ControlSettings::default(), 0);
+        controller.record_bootstrap(map.get_cluster_id());
         controller.handle_commit(now, &Command::Bootstrap(Arc::new(map)));
         controller.handle_leadership(now, true);
         let mut cluster = Self {
@@ -309,10 +310,7 @@ impl Host {
                 (StepKind::SurvivorIncomplete, is_incomplete),
                 (StepKind::Copied, is_receiver && !is_stalled),
                 (StepKind::Merged, is_receiver && copyset.is_sealed()),
-                (
-                    StepKind::SealStored,
-                    next.recovery == Recovery::Survivor && copyset.is_sealed(),
-                ),
+                (StepKind::SealStored, copyset.needs_stored_seal()),
                 (
                     StepKind::Reasserted,
                     next.recovery != Recovery::Quorum && copyset.is_sealed(),

@@ -58,12 +58,21 @@ impl Cluster {
     }
 
     pub fn start_with_settings(node_count: usize, settings: Settings, seed: u64) -> Self {
+        let mut cluster = Self::bootstrap(node_count, settings, seed);
+        (0..node_count).for_each(|index| cluster.start_node(index));
+        cluster.wait_until_replicated();
+        cluster
+    }
+
+    /// Creates a cluster in which no node has started.
+    pub fn bootstrap(node_count: usize, settings: Settings, seed: u64) -> Self {
         let descriptors = (0..node_count).map(create_descriptor).collect();
         let map = ClusterMap::new(ClusterId(7), descriptors, DEFAULT_COPYSET_WIDTH).unwrap();
         let mut controller = Controller::new(ControlSettings::default(), seed);
+        controller.record_bootstrap(map.get_cluster_id());
         controller.handle_commit(Time::ZERO, &Command::Bootstrap(Arc::new(map)));
         controller.handle_leadership(Time::ZERO, true);
-        let mut cluster = Self {
+        Self {
             now: Time::ZERO,
             nodes: Vec::new(),
             network: Network::default(),
@@ -75,10 +84,7 @@ impl Cluster {
             is_controller_down: false,
             events: BTreeMap::new(),
             controller,
-        };
-        (0..node_count).for_each(|index| cluster.start_node(index));
-        cluster.wait_until_replicated();
-        cluster
+        }
     }
 
     pub fn get_map(&self) -> &ClusterMap {

@@ -235,7 +235,7 @@ impl Repair {
                     .collect();
                 Some((Work::Reassert(claims), receivers))
             }
-            StepKind::SealStored if next.recovery == Recovery::Survivor => {
+            StepKind::SealStored if copyset.needs_stored_seal() => {
                 Some((Work::StoreMap(None), BTreeSet::new()))
             }
             _ => None,
