@@ -159,13 +159,21 @@ The suspicion was that a node with generation 0 does not count as a possibly sta
 generation 1 before any shard can open, and then counts. Requiring every replica at every first start would be simpler, but one broken
 machine would then block part of a new cluster.
 
+### 13. A recovery from one of two voters
+
+A member restarts while another is down, which leaves two voters. Losing one of them leads to a `Disks` recovery, because the other is in
+every quorum. Only `Survivor` recoveries waited for half of the nodes, so the schedule of finding 11 ran a result again without any change
+of members (`stale_controllers.rs`). Every recovery that omits a voter now waits until half of the nodes have synced its seal.
+
 ## What remains
 
 These follow from reading, and have no test.
 
 - **Lost versions with forced removals**, as in finding 11.
-- **A configuration of two voters** continues from one as a `Disks` recovery, which does not wait for half of the nodes to sync its
-  seal. With a stale disk on that voter, stale controllers could let the other serve again. The same wait would stop a cluster of two.
+- **Two voters in a map of at most three nodes.** The shard continues from S on a third node. A stale disk of S and the other voter
+  then confirm the old map, because such a cluster needs no node beyond a majority. With three nodes, waiting for a placeholder that has
+  not reported would close this, but a cluster with one dead machine would need `--force` after each full restart. With two nodes and a
+  lost join, the recovery itself would have to wait.
 - **A replica that is cut off from the controllers** serves committed results under the retentions and deletions that it knows. A
   retention that is shortened in the nodes' own functions files has no command that could name it.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.

@@ -154,10 +154,13 @@ fn bare_majority_with_a_restarted_node_does_not_confirm_a_map() {
     );
 }
 
-/// Four of nine nodes run, which `change_members` makes half of the members. The other five and the
-/// survivor's stale disk later confirm the old map.
-fn change_members_while_most_nodes_are_down(change_members: impl Fn(&mut Cluster, &[usize])) {
-    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+/// Four of nine nodes run while `change_members` is applied. The other five and the survivor's stale
+/// disk later confirm the old map.
+fn lose_versions_of_a_minority(
+    mut scenario: Scenario,
+    expected_wait: &str,
+    change_members: impl Fn(&mut Cluster, &[usize]),
+) {
     let (survivor, lost_nodes) = (scenario.survivor, scenario.lost_nodes);
     let cluster = &mut scenario.cluster;
     cluster.run_for_millis(2000);
@@ -191,22 +194,43 @@ fn change_members_while_most_nodes_are_down(change_members: impl Fn(&mut Cluster
     cluster.run_for_millis(15_000);
     cluster.expect_outcome(Call::Claim, survivor, 0);
     assert_eq!(cluster.history.count_executions(0), 1);
-    let names_cause = |wait: &String| wait.contains("before the last join or removal");
+    let names_cause = |wait: &String| wait.contains(expected_wait);
     assert!(waits.iter().any(names_cause), "{waits:?}");
 }
 
 #[test]
 fn join_does_not_let_a_minority_continue_from_a_survivor() {
-    change_members_while_most_nodes_are_down(|cluster, _| cluster.start_node(9));
+    let scenario = Scenario::assign_roles(Cluster::start(9));
+    lose_versions_of_a_minority(scenario, "before the last join or removal", |cluster, _| {
+        cluster.start_node(9)
+    });
 }
 
 #[test]
 fn removal_does_not_let_a_minority_continue_from_a_survivor() {
-    change_members_while_most_nodes_are_down(|cluster, majority| {
-        let node = majority[0].to_string();
-        let removal = Operation::Remove { node, force: false };
-        cluster.submit_operation(removal).unwrap();
+    let scenario = Scenario::assign_roles(Cluster::start(9));
+    lose_versions_of_a_minority(
+        scenario,
+        "before the last join or removal",
+        |cluster, majority| {
+            let node = majority[0].to_string();
+            let removal = Operation::Remove { node, force: false };
+            cluster.submit_operation(removal).unwrap();
+        },
+    );
+}
+
+#[test]
+fn minority_of_nodes_does_not_continue_from_one_of_two_voters() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let [stopped, restarted] = scenario.lost_nodes;
+    scenario.cluster.kill_node(stopped);
+    scenario.cluster.run_for_millis(15_000);
+    scenario.cluster.restart_node(restarted);
+    scenario.cluster.wait_until(10, |cluster| {
+        cluster.get_copyset(0).iter_voters().count() == 2
     });
+    lose_versions_of_a_minority(scenario, "half of the compute nodes are", |_, _| {});
 }
 
 /// Node 2 first starts after the controller has lost every version since the bootstrap. Node 1 has

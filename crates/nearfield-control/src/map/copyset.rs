@@ -94,11 +94,14 @@ impl Copyset {
     }
 
     /// Returns whether the copyset is sealed, and opens only once half of the nodes have synced that.
-    /// The members of a `Survivor` recovery or a first opening may include no other disk that has.
+    /// After a first opening, or a recovery that omits a voter, the former members' disks may not show it.
     pub fn needs_stored_seal(&self) -> bool {
-        let is_survivor_recovery = |next: &Reconfiguration| next.recovery == Recovery::Survivor;
-        self.is_sealed()
-            && (self.next.as_ref().is_some_and(is_survivor_recovery) || !self.has_opened())
+        let omits_voter = |next: &Reconfiguration| {
+            let is_source =
+                |voter: Incarnation| next.sources.iter().any(|source| source.node == voter.node);
+            next.recovery != Recovery::Quorum && !self.iter_voters().all(is_source)
+        };
+        self.is_sealed() && (self.next.as_ref().is_some_and(omits_voter) || !self.has_opened())
     }
 
     pub fn has_opened(&self) -> bool {
