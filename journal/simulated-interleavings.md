@@ -56,11 +56,20 @@ Wrong guesses:
 | 1 in 32,000 | Three runs after a deletion | A tombstone from before the deletion was stored late. It erased a later attempt, and was itself deleted. |
 | 2 in 20,000 | One reset allowed three more runs. | The reset was refused, retried, and cleared an attempt that it had allowed itself. |
 | 2 in 100,000 of all suites | One worker crash exhausted an identity. | A coordinator with an old map could not exclude missing disks. |
+| 1 in 100,000 of all suites | Three runs after a deletion | A result from before the deletion was stored late under a higher ballot. It erased a later attempt, and was itself deleted. |
 
 The simulator's own errors were as frequent: a cancellation and an ending in one batch, 
 a cancelled worker that stopped only at its next progress report, and a lookup that overlapped a deletion.
 
 Three sweeps of 100,000 seeds had 18, 3 and 0 failures. The last was on the code of 43d6e01.
+
+A sweep of fa96c82 had two failures.
+
+**`interleavings` seed 16219.** An executor's stores were lost for nine seconds. Meanwhile its result was deleted, and a second executor ran and
+crashed. The first then prepared a higher ballot and stored its result, which discarded the second's grant. The earlier fix had covered only tombstones.
+Stamping the result anew, as for a tombstone, was rejected: a device may have seen it before the deletion. The coordinator now stores a tombstone
+with the attempts instead, and waits for the map if a replica names a deletion that it lacks. A crash from before the deletion can be counted too,
+which errs towards fewer runs. An outcome that expires while its store is delayed is not treated this way.
 
 ## Dropped replies
 

@@ -131,12 +131,7 @@ impl Lifetimes {
     }
 
     pub fn is_deleted(&self, record: &OutcomeRecord) -> bool {
-        let stamp = record.header.stamp;
-        self.deletions
-            .iter()
-            .rev()
-            .take_while(|deletion| deletion.number > stamp.map_version)
-            .any(|deletion| (deletion.selector).matches(record.identity.as_ref(), stamp.saved_at))
+        record.is_deleted_by(&self.deletions)
     }
 
     fn is_due_within(&self, expires_at: Option<u64>, margin: Duration) -> bool {

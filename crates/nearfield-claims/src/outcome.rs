@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use nearfield_control::Deletion;
 use nearfield_wire::Identity;
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +175,16 @@ impl OutcomeRecord {
 
     pub fn is_tombstone(&self) -> bool {
         self.header.kind == OutcomeKind::Tombstone
+    }
+
+    /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
+    pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
+        let stamp = self.header.stamp;
+        deletions
+            .iter()
+            .rev()
+            .take_while(|deletion| deletion.number > stamp.map_version)
+            .any(|deletion| (deletion.selector).matches(self.identity.as_ref(), stamp.saved_at))
     }
 
     pub fn get_segmented_body(&self) -> Option<SegmentedBody> {

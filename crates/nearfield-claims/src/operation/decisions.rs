@@ -215,9 +215,30 @@ impl Operation {
             }
             _ => highest,
         };
-        let Some(LocatedOutcome { mut record, source }) = proposal else {
+        let Some(LocatedOutcome {
+            mut record,
+            mut source,
+        }) = proposal
+        else {
             return self.retry_round(context);
         };
+        // Storing a deleted outcome would discard the grants below `ballot`, and leave no count of them.
+        if dead_attempt > 0 && !record.is_tombstone() {
+            let map = &context.topology.map;
+            if record.is_deleted_by(map.get_deletions()) {
+                let stamp = Stamp {
+                    map_version: map.get_version(),
+                    ..record.header.stamp
+                };
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+                let identity = self.identity.clone();
+                record = Arc::new(OutcomeRecord::new(header, identity, &Bytes::new()));
+                source = local;
+            } else if self.latest_deletion_number > map.get_version() {
+                // Only a newer map shows whether that deletion applies to `record`.
+                return self.back_off(context);
+            }
+        }
         let header = &mut Arc::make_mut(&mut record).header;
         header.ballot = ballot;
         // Storing a tombstone again discards the grants below it, so it takes over their count.

@@ -56,6 +56,8 @@ pub(crate) struct Operation {
     omitted_node: Option<NodeId>,
     /// The latest deletion that any replica had applied when it answered a claim.
     deletion_number: u64,
+    /// The latest deletion that any replica had applied when it answered any request.
+    latest_deletion_number: u64,
     /// Whether `held_claim` is a short function's, and may not be its first attempt.
     may_follow_unknown_attempt: bool,
 }
@@ -74,6 +76,7 @@ impl Operation {
             retry_count: 0,
             omitted_node: None,
             deletion_number: 0,
+            latest_deletion_number: 0,
             may_follow_unknown_attempt: false,
         }
     }
@@ -218,6 +221,7 @@ impl Operation {
         if self.held_claim.is_none() && Rule::RerunOutlivesDeletion.is_enforced() {
             self.deletion_number = self.deletion_number.max(reply.deletion_number);
         }
+        self.latest_deletion_number = self.latest_deletion_number.max(reply.deletion_number);
         self.may_follow_unknown_attempt |= self.held_claim.is_none() && reply.has_missing_disks;
         match &reply.vote {
             Vote::Refused {
