@@ -71,6 +71,11 @@ Stamping the result anew, as for a tombstone, was rejected: a device may have se
 with the attempts instead, and waits for the map if a replica names a deletion that it lacks. A crash from before the deletion can be counted too,
 which errs towards fewer runs. An outcome that expires while its store is delayed is not treated this way.
 
+**`faults` seed 6925.** A node joined and restarted, and then the controllers lost their disks. It was offline during `bootstrap --recover`, and
+no other node had stored its join, so the rebuilt map had no entry to which it could add the generation gap. The node registered as new, got
+generation 1, and refused its own disk, which generation 2 had used. A registration now gets a generation above those in its disk label.
+The label has no node identifier, so the disk is still refused if another node has taken that identifier meanwhile.
+
 ## Dropped replies
 
 A device's `deadline_grace` shows whether the edge router's reply is late or missing, but it keeps the call alive and so changes

@@ -190,11 +190,15 @@ fn add_incarnation(registration: &Registration, draft: &mut Draft) {
 
     node.zone.clone_from(&descriptor.zone);
     node.address.clone_from(&descriptor.address);
-    node.generation += 1;
     node.disk_generations = disk_label
         .as_ref()
         .map(|label| label.generations.clone())
         .unwrap_or_default();
+    // A rebuilt map lacks the generations of a node whose join no reporting node had seen.
+    let disk_generations = node.disk_generations.iter().copied();
+    node.generation = disk_generations
+        .fold(node.generation, u32::max)
+        .saturating_add(1);
     // A removed node joins again with an empty disk. With its old one it only hands over its data.
     if disk_label.is_none() {
         node.state = NodeState::Member;

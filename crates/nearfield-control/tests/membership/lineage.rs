@@ -156,6 +156,24 @@ fn a_recovery_waits_for_every_node_that_is_not_named_offline() {
 }
 
 #[test]
+fn a_node_whose_join_was_lost_gets_a_generation_above_those_on_its_disk() {
+    let mut cluster = Cluster::start(4, 3);
+    cluster.add_host(0);
+    cluster.hosts[4].config.disk_label = Some(DiskLabel {
+        cluster_id: cluster.get_map().get_cluster_id(),
+        node_name: "4".into(),
+        generations: vec![1, 2],
+    });
+    cluster.restart_host(4);
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(
+        cluster.hosts[4].agent.get_incarnation(),
+        Some(Incarnation::new(NodeId(4), 3))
+    );
+    assert!(cluster.get_map().is_dead(Incarnation::new(NodeId(4), 2)));
+}
+
+#[test]
 fn a_recovery_merges_the_receivers_of_a_reconfiguration_that_may_have_opened() {
     let mut cluster = Cluster::start(6, 3);
     cluster.add_host(0);
