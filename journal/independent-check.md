@@ -322,6 +322,28 @@ Three of its first violations were its own. A `delete` that times out has still 
 command gave 186 violations of P3 and P4 on separate machines, and none once both were recorded. Check 4g saw the probes' unrecorded calls as runs without a caller. And the replay overloaded
 the function with one worker per node, and gave up after eight `busy` replies; it now continues after `busy`, and only after that.
 
+### Separate machines
+
+Twelve virtual machines with credentials: six compute nodes and three hosts of zone routers and controllers with 2 vCPUs each, and three
+with 4 vCPUs for six edge routers and the clients. Each run has 180 s of faults at about 1,000 requests/s, and then the replay. The faults
+are killed and stopped workers, killed nodes, a pause, one-way partitions of a machine and of a zone, a clock step, a full and a stale
+disk, power loss on one and on all nine servers, and a planned restart, during overload, batching, deployment, cancellation and deletion.
+
+| Commit | Requests | Replies over 20 ms late | Other violations | As first checked |
+|---|---|---|---|---|
+| e782b6d | 278,048 | 21, by up to 54 ms | 0 | 186 more, from the repeated `delete` above |
+| 503b7ac | 279,200 | 5, by up to 38 ms | 0 | 10,916 more, from one machine's clock |
+
+The first run's clock step was undone in whole seconds, which left that machine 0.28 s behind in the second, beyond the 0.1 s that the
+checks assume. Its executions started up to 0.32 s before their requests were sent. I estimated the offset from the least delays of 4,069
+ordinary requests in both directions, shifted that machine's records by it, and checked again. The other machines were within 0.03 s.
+Check 8b had nothing to check in the second run, and one pair of runs in the first, so the time to a rerun is effectively untested.
+
+**Open: the late replies are real.** I first blamed the clients on the same machine. In the second run they had niceness 10, and during
+each of the five calls the edge router had at most 5 ms of run-queue time and 35 to 92 ms of CPU time. Its event loop was busy. Four
+came just after the power loss, beside retried uploads of 1 to 3 MiB. The router hashes a multipart blob on its event loop, which is
+my guess at the cause; I did not profile it.
+
 ### Late replies on a loaded host
 
 With compilers holding a 32-vCPU host at a load average near 130, two local runs had 13 replies up to 1 s late and two silences of over
