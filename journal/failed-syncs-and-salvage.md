@@ -64,3 +64,10 @@ are repaired elsewhere meanwhile. We did not time a large salvage.
 
 `EIO` on a read used to restart the node, again and again if a sector was bad. Treating it as corruption at once would turn a
 short outage of shared storage into the salvage of every replica. It counts only if it repeats after a successful sync.
+
+## A full disk during the engine's restart
+
+The full-disk sweep failed once with a fatal `No space left on device` for the tree's directory. By reading, the cause is
+`reopen_engine`: lsm-tree syncs its value directory when it opens, that sync was the first call to fail, and a store without an engine
+ends its node. The open is now tried a second time. The sweep reaches that call only when compactions fall a certain way. With twice the
+call counts, one run of the old code passed and two were stopped after 60 s without a result, so no test reliably fails without the fix.

@@ -128,12 +128,11 @@ impl Tree {
         self.control.resume(result.is_ok());
         result.map_err(|error| JobError::from_engine(error, &self.path))?;
         *engine = None;
-        *engine = Some(Engine::open(
-            &self.path,
-            &self.settings,
-            &self.control,
-            rewritten_share,
-        )?);
+        let open_engine =
+            || Engine::open(&self.path, &self.settings, &self.control, rewritten_share);
+        // Opening syncs a directory, which can be the first call to fail on a full disk. Without an
+        // engine the node would exit, and a second sync has nothing left to allocate.
+        *engine = Some(open_engine().or_else(|_| open_engine())?);
         self.invalidate_sizes();
         Ok(())
     }
