@@ -11,7 +11,9 @@ pub mod link;
 mod memory_outbox;
 mod name;
 mod packet;
+mod retry_budget;
 mod selector;
+mod silence;
 mod time;
 pub mod tlv;
 
@@ -29,5 +31,7 @@ pub use packet::{
     Source, Stage, StageTimes, Trace, compute_caller_id, decode_message, encode_message,
     encode_name,
 };
+pub use retry_budget::RetryBudget;
 pub use selector::Selector;
+pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;

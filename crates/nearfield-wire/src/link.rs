@@ -43,6 +43,9 @@ pub enum LinkMessage<'a> {
     Update(InterestUpdate),
     /// Answers a lookup of pending work, or a cancellation that has succeeded.
     Status(StatusReply),
+    /// Precedes an edge router's [`LinkMessage::ProbeReply`] to a device while the router cannot
+    /// serve requests. The device then prefers another edge router.
+    NotReady,
 }
 
 impl<'a> LinkMessage<'a> {
