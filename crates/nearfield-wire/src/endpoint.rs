@@ -48,8 +48,16 @@ impl fmt::Display for Role {
 pub struct Capabilities(u64);
 
 impl Capabilities {
-    /// Wire version 2 has no addition yet.
-    pub const SUPPORTED: Self = Self(0);
+    /// [`LinkMessage::Load`](crate::link::LinkMessage::Load), and an expected delay in the load header
+    /// of a compute node's replies.
+    pub const LOAD_REPORTS: Self = Self(1);
+
+    /// Every addition that this release has.
+    pub const SUPPORTED: Self = Self(Self::LOAD_REPORTS.0);
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
 
     /// Returns those of a peer's capabilities that this release has too.
     pub fn negotiate(self) -> Self {

@@ -46,6 +46,10 @@ pub enum LinkMessage<'a> {
     /// Precedes an edge router's [`LinkMessage::ProbeReply`] to a device while the router cannot
     /// serve requests. The device then prefers another edge router.
     NotReady,
+    /// From a compute node to its zone routers, when a face opens and after a large change. It
+    /// replaces the sender's previous report. Requires
+    /// [`Capabilities::LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS).
+    Load(LoadReport),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -91,8 +95,7 @@ pub struct Announcement {
     pub functions: Vec<FunctionRoute>,
     /// The shards that a compute node replicates. Empty from a router.
     pub shards: Vec<u16>,
-    /// A compute node's total slots for short functions. Free slots travel in the load header of
-    /// its replies.
+    /// A compute node's total slots for short functions.
     pub short_slots: u32,
     /// A compute node's total slots for long functions.
     pub long_slots: u32,
@@ -103,6 +106,29 @@ pub struct Announcement {
     pub address: String,
     /// From a zone router to its edge routers: the compute nodes of the zone.
     pub next_hops: Vec<NodeAddress>,
+}
+
+/// The expected delay of a node that can start no run of a function at present. It still answers
+/// from saved outcomes.
+pub const CANNOT_SERVE: u32 = u32::MAX;
+
+/// The expected delays of a compute node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// One entry for each version that the node runs.
+    pub functions: Vec<FunctionLoad>,
+}
+
+/// One version in a [`LoadReport`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionLoad {
+    /// The function's name.
+    pub function: FunctionName,
+    /// The version.
+    pub version: String,
+    /// The time that a new request would spend in the queue, its claim and its store, or
+    /// [`CANNOT_SERVE`].
+    pub delay_ms: u32,
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.

@@ -69,7 +69,8 @@ pub enum Content<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Data<'a> {
     pub token: &'a [u8],
-    /// The sender's free slots.
+    /// A compute node's [`delay_ms`](crate::link::FunctionLoad::delay_ms) for the function, on a link
+    /// with [`LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS). Meaningless on other links.
     pub load: Option<u32>,
     pub trace: Option<Trace<'a>>,
     /// The name components of the Interest that this answers.
@@ -82,7 +83,7 @@ pub struct Data<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Nack<'a> {
     pub token: &'a [u8],
-    /// The sender's free slots.
+    /// As [`Data::load`].
     pub load: Option<u32>,
     /// The name components of the Interest that this answers.
     pub name: &'a [u8],
