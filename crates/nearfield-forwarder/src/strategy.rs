@@ -12,8 +12,6 @@ use crate::{ForwarderConfig, Placement};
 
 /// Busy replies from compute nodes after which an entry looks for a slot in another zone.
 const MAX_DIRECT_REFUSALS: usize = 4;
-/// Busy replies from compute nodes after which an edge router leaves the search to a zone router.
-const MAX_EDGE_REFUSALS: usize = 2;
 /// Busy replies from other zones after which an entry queues.
 const MAX_OTHER_ZONE_REFUSALS: usize = 2;
 /// Next hops that may answer `unavailable` or a wrong identity before the waiters are told.
@@ -59,11 +57,12 @@ pub fn select_next_hop(
         return None;
     }
     let hop = if config.role == Role::Edge {
-        if let Some(choice) = selector.select_from_edge(config.placement) {
+        if let Some(choice) = selector.select_from_edge() {
             return Some(choice);
         }
         selector.select_last_resort()?
     } else if entry.may_start_work()
+        && (entry.target.class == FunctionClass::Long || entry.is_speculative())
         && let Some(hop) = selector.select_free_slot(config.placement)
     {
         return Some(Choice {
@@ -123,7 +122,7 @@ impl<'a> Selector<'a> {
     /// track better, and every identity whose replica is not plainly available. Without the version
     /// lease the edge router and its compute nodes may all have missed an activation.
     #[inline]
-    fn select_from_edge(&self, placement: Placement) -> Option<Choice> {
+    fn select_from_edge(&self) -> Option<Choice> {
         let is_healthy = |&(index, hop): &Candidate<'_>| {
             hop.get_health() == Health::Healthy && self.route.get_cost(index).is_some()
         };
@@ -135,20 +134,29 @@ impl<'a> Selector<'a> {
         {
             return None;
         }
-        if !self.entry.may_start_work() || self.now < self.entry.target.saturated_until.get() {
-            return Some(Choice {
-                hop: replica,
-                is_final: true,
-            });
-        }
-        let hop = (self
-            .select_free_replica(placement)
-            .filter(|_| self.attempts.is_empty()))
-        .or_else(|| self.select_least_loaded(Locality::Direct, MAX_EDGE_REFUSALS))?;
         Some(Choice {
-            hop,
-            is_final: false,
+            hop: self.replace_slow_replica(replica),
+            is_final: true,
         })
+    }
+
+    /// Returns `replica`, or another node of the zone if it is slow and the entry may start work.
+    #[inline]
+    fn replace_slow_replica(&self, replica: HopIndex) -> HopIndex {
+        if !self.entry.may_start_work() || !self.fib.get_hop(replica).slowness.is_slow(self.now) {
+            return replica;
+        }
+        self.fib
+            .iter_hops()
+            .filter(|candidate| {
+                let hop = candidate.1;
+                hop.locality == Locality::Direct
+                    && hop.get_health() == Health::Healthy
+                    && !hop.slowness.is_slow(self.now)
+                    && self.is_usable(candidate)
+            })
+            .min_by_key(|(_, hop)| self.compute_rank(hop))
+            .map_or(replica, |(index, _)| index)
     }
 
     /// Selects a zone router, or a compute node if none is healthy. Rendezvous hashing sends one
@@ -210,6 +218,7 @@ impl<'a> Selector<'a> {
                 && candidate.1.get_health() == Health::Healthy
                 && !self.is_reported_replica(candidate.0, InterestFlags::SUSPECTED)
         });
+        let replica = replica.map(|replica| self.replace_slow_replica(replica));
         replica.or_else(|| {
             self.fib
                 .iter_hops()

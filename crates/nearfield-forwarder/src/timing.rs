@@ -39,10 +39,6 @@ pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
 pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
 
-/// After a zone router has found no capacity for a function, an edge router skips the search for a
-/// free slot for this long, so that under overload a request costs one Interest.
-pub const SATURATION_PERIOD: Duration = Duration::from_millis(250);
-
 /// The `retry_after_ms` of a busy reply from a full table.
 pub const RETRY_AFTER_MS: u32 = 100;
 

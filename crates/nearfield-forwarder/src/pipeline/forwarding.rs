@@ -13,7 +13,6 @@ use crate::strategy::{Choice, get_replica_hints, select_next_hop};
 use crate::table::entry::{Attempt, AttemptState, Scope};
 use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
-use crate::timing::SATURATION_PERIOD;
 
 /// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which
 /// would affect all its entries.
@@ -64,16 +63,6 @@ impl<O: Observer> Forwarder<O> {
         } else {
             AttemptState::Failed
         };
-        if state == AttemptState::Busy
-            && self.fib.get_hop(hop).locality == Locality::Parent
-            && self.pit.get(id).may_start_work()
-        {
-            self.pit
-                .get(id)
-                .target
-                .saturated_until
-                .set(now + SATURATION_PERIOD);
-        }
         if self.pit.get_hop(id) != Some(hop) {
             let face = self.fib.get_hop(hop).face;
             for attempt in &mut self.pit.get_mut(id).ensure_extension().attempts {

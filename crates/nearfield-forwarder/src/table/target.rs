@@ -16,8 +16,6 @@ pub struct Target {
     /// Once the requests are divided among the versions differently: the time after which that
     /// activation may have been reported as complete.
     pub superseded_at: Cell<Time>,
-    /// On an edge router: until when requests queue without a search for a free slot.
-    pub saturated_until: Cell<Time>,
     /// `None` for a target without a version.
     pub(super) route_index: Option<usize>,
 }
@@ -35,7 +33,6 @@ impl Target {
             version: version.into(),
             class,
             superseded_at: Cell::new(Time::MAX),
-            saturated_until: Cell::default(),
             route_index: Some(route_index),
         })
     }
@@ -48,7 +45,6 @@ impl Target {
             version: "".into(),
             class: FunctionClass::default(),
             superseded_at: Cell::new(Time::MAX),
-            saturated_until: Cell::default(),
             route_index: None,
         })
     }

@@ -23,7 +23,7 @@ fn attachments_follow_the_interest_to_each_next_hop() {
     let (mut network, zone) = create_zone(1, 2);
     let input = create_input(70_000);
     let first = network.start_job(&zone, &create_call(1, &input));
-    network.send_failure(&first, ErrorCode::Busy);
+    network.send_failure(&first, ErrorCode::Unavailable);
     let second = expect_one(network.take_jobs(&zone.computes));
     network.submit_local(
         zone.edges[1],

@@ -77,29 +77,17 @@ fn short_requests_bypass_the_zone_router_and_meet_at_the_replica() {
 }
 
 #[test]
-fn zone_router_continues_the_search_and_then_overload_costs_one_interest() {
+fn short_request_queues_at_its_replica_and_costs_one_interest() {
     let (mut network, zone) = create_direct_zone(3, |_| {});
-    let replica = network.start_job(&zone, &Call::new(1));
-    network.send_failure(&replica, ErrorCode::Busy);
-    let mut nodes = Vec::new();
-    while let Some(job) = network.take_jobs(&zone.computes).pop() {
-        nodes.push((job.node, job.flags.contains(InterestFlags::MAY_QUEUE)));
+    for id in 0..100 {
+        let job = network.start_job(&zone, &Call::new(id));
+        assert!(job.flags.contains(InterestFlags::MAY_QUEUE));
+        let shard = usize::from(job.identity.compute_key().get_shard());
+        assert_eq!(job.node, zone.computes[shard % 3]);
         network.send_failure(&job, ErrorCode::Busy);
+        network.assert_failure(zone.devices[0], ErrorCode::Busy);
     }
-    assert_eq!(nodes.pop(), Some((replica.node, true)));
-    assert!(
-        nodes
-            .iter()
-            .all(|&(node, may_queue)| node != replica.node && !may_queue)
-    );
-    network.assert_failure(zone.devices[0], ErrorCode::Busy);
-
-    network.advance_ms(50);
-    let job = network.start_job(&zone, &Call::new(2));
-    assert!(job.flags.contains(InterestFlags::MAY_QUEUE));
-    network.send_failure(&job, ErrorCode::Busy);
-    network.assert_failure(zone.devices[0], ErrorCode::Busy);
-    assert_eq!(network.get_statistics(zone.routers[0]).requests, 1);
+    assert_eq!(network.get_statistics(zone.routers[0]).requests, 0);
 }
 
 #[test]
@@ -183,47 +171,6 @@ fn links_are_dropped_when_the_zone_outgrows_the_limit_or_a_node_leaves() {
         );
     }
     assert!(network.out.dials.contains(&("quay-compute-1".into(), None)));
-}
-
-#[test]
-fn images_queue_at_the_replica_while_the_zone_router_is_congested() {
-    let (mut network, zone) = create_direct_zone(1, |_| {});
-    network.disconnect_node(zone.routers[0]);
-    let peer = nearfield_wire::Peer::new_node("slow", nearfield_wire::Role::ZoneRouter, "quay");
-    let router = network.add_peer(peer, &zone.edges[..1]);
-    network.remove_forwarder(router);
-    network.send_announcement(router, create_announcement("1", 1));
-    let image = crate::blobs::create_content(64 << 10);
-    let mut calls = (0..).map(|id| Call {
-        attachments: vec![(nearfield_wire::compute_sha256(&image), image.clone())],
-        ..Call::new(id)
-    });
-    // Returns whether the edge router asks the full replica to queue the next call.
-    let mut send_image = |network: &mut Network| {
-        network.advance_ms(10);
-        let job = network.start_job(&zone, &calls.next().unwrap());
-        network.send_failure(&job, ErrorCode::Busy);
-        let retry = network.take_jobs(&zone.computes).pop();
-        retry.is_some_and(|job| job.flags.contains(InterestFlags::MAY_QUEUE))
-    };
-    assert!((0..30).all(|_| !send_image(&mut network)));
-    let mut old_jobs = network.take_jobs(&[router]);
-    // The zone router answers old Interests, but reads new ones only every 400 ms.
-    let queued_counts = [(); 3].map(|()| {
-        network.set_paused(router, true);
-        let is_queued = |_: &u32| {
-            network.advance_ms(30);
-            network.send_result(&old_jobs.pop().unwrap());
-            send_image(&mut network)
-        };
-        let queued_count = (0..10).filter(is_queued).count();
-        network.set_paused(router, false);
-        queued_count
-    });
-    assert!(
-        queued_counts[0] == 0 && queued_counts[2] >= 5,
-        "{queued_counts:?}"
-    );
 }
 
 #[test]

@@ -100,6 +100,13 @@ impl Call {
         }
     }
 
+    pub fn new_long(id: usize) -> Self {
+        Self {
+            function: PLAN,
+            ..Self::new(id)
+        }
+    }
+
     pub fn new_stock(params: impl Into<Vec<u8>>) -> Self {
         Self {
             params: params.into(),

@@ -1,4 +1,4 @@
-//! The search for a free slot, within and across zones.
+//! The search for a long function's free slot, within and across zones.
 
 use nearfield_forwarder::Placement;
 use nearfield_wire::{ErrorCode, InterestFlags};
@@ -35,7 +35,7 @@ fn least_loaded_placement_fills_nodes_evenly() {
     let (mut network, zone) =
         create_configured_zone(1, 4, |config| config.placement = Placement::LeastLoaded);
     for id in 0..20 {
-        network.send_call(zone.devices[0], &Call::new(id));
+        network.send_call(zone.devices[0], &Call::new_long(id));
     }
     for &node in &zone.computes {
         assert_eq!(network.take_jobs(&[node]).len(), 5);
@@ -46,7 +46,7 @@ fn least_loaded_placement_fills_nodes_evenly() {
 fn search_covers_the_zone_then_another_zone_then_one_queue() {
     let (mut network, [quay, _], computes) = create_two_zones(2);
     let mut list_attempts = |id| {
-        network.send_call(quay.devices[0], &Call::new(id));
+        network.send_call(quay.devices[0], &Call::new_long(id));
         let mut attempts = Vec::new();
         while let Some(job) = network.take_jobs(&computes).pop() {
             attempts.push((
@@ -78,10 +78,10 @@ fn zones_that_spill_one_identity_to_each_other_do_not_wait_in_a_cycle() {
     let (mut network, zones, computes) = create_two_zones(1);
     for job in zones
         .each_ref()
-        .map(|zone| network.start_job(zone, &Call::new(1)))
+        .map(|zone| network.start_job(zone, &Call::new_long(1)))
     {
         network.send_failure(&job, ErrorCode::Busy);
-        network.advance_ms(20);
+        network.advance_ms(210);
     }
     let crossed_jobs = network.take_jobs(&computes);
     assert_eq!(crossed_jobs.len(), 2);
@@ -98,9 +98,9 @@ fn zones_that_spill_one_identity_to_each_other_do_not_wait_in_a_cycle() {
 #[test]
 fn cleared_router_is_not_refilled_from_the_cache_of_another_zone() {
     let (mut network, [quay, yard], _) = create_two_zones(1);
-    let deleted_job = network.start_job(&yard, &Call::new(1));
+    let deleted_job = network.start_job(&yard, &Call::new_long(1));
     network.send_result(&deleted_job);
-    let job = network.start_job(&quay, &Call::new(1));
+    let job = network.start_job(&quay, &Call::new_long(1));
     network.send_failure(&job, ErrorCode::Busy);
     expect_one(network.take_jobs(&yard.computes));
 }
@@ -109,7 +109,7 @@ fn cleared_router_is_not_refilled_from_the_cache_of_another_zone() {
 fn zone_without_responsive_compute_nodes_uses_another_zone() {
     let (mut network, [quay, yard], _) = create_two_zones(1);
     network.set_paused(quay.computes[0], true);
-    network.send_call(quay.devices[0], &Call::new(1));
+    network.send_call(quay.devices[0], &Call::new_long(1));
     network.advance_ms(DETECTION_MS);
     let job = expect_one(network.take_jobs(&yard.computes));
     network.send_failure(&job, ErrorCode::Busy);
@@ -126,7 +126,7 @@ fn many_nodes_that_fall_silent_together_cost_one_extra_probe_timeout() {
     quay.computes
         .iter()
         .for_each(|&node| network.set_paused(node, true));
-    network.send_call(quay.devices[0], &Call::new(1));
+    network.send_call(quay.devices[0], &Call::new_long(1));
     network.advance_ms(245);
     expect_one(network.take_jobs(&yard.computes));
 }
@@ -135,7 +135,7 @@ fn many_nodes_that_fall_silent_together_cost_one_extra_probe_timeout() {
 fn spill_to_a_silent_node_of_another_zone_returns_to_the_local_queue() {
     let (mut network, [quay, yard], _) = create_two_zones(1);
     network.set_paused(yard.computes[0], true);
-    let job = network.start_job(&quay, &Call::new(1));
+    let job = network.start_job(&quay, &Call::new_long(1));
     network.send_failure(&job, ErrorCode::Busy);
     network.advance_ms(DETECTION_MS);
     assert!(
@@ -148,7 +148,7 @@ fn spill_to_a_silent_node_of_another_zone_returns_to_the_local_queue() {
 #[test]
 fn spill_does_not_wait_for_a_silent_node_when_its_neighbour_is_busy() {
     let (mut network, [quay, yard], _) = create_two_zones(2);
-    let job = network.start_job(&quay, &Call::new(1));
+    let job = network.start_job(&quay, &Call::new_long(1));
     network.send_failure(&job, ErrorCode::Busy);
     let job = expect_one(network.take_jobs(&quay.computes));
     network.send_failure(&job, ErrorCode::Busy);
@@ -164,7 +164,7 @@ fn spill_does_not_wait_for_a_silent_node_when_its_neighbour_is_busy() {
 #[test]
 fn spill_is_not_retried_after_unavailable() {
     let (mut network, [quay, _], computes) = create_two_zones(3);
-    network.send_call(quay.devices[0], &Call::new(1));
+    network.send_call(quay.devices[0], &Call::new_long(1));
     for _ in 0..4 {
         let job = expect_one(network.take_jobs(&computes));
         network.send_failure(&job, ErrorCode::Unavailable);
@@ -175,7 +175,7 @@ fn spill_is_not_retried_after_unavailable() {
 #[test]
 fn busy_without_a_lookup_is_not_final_after_the_last_allowed_failure() {
     let (mut network, zone) = create_zone(1, 5);
-    let slow_job = network.start_job(&zone, &Call::new(1));
+    let slow_job = network.start_job(&zone, &Call::new_long(1));
     assert!(!slow_job.flags.contains(InterestFlags::MAY_QUEUE));
     network.set_paused(slow_job.node, true);
     network.advance_ms(DETECTION_MS);
@@ -191,7 +191,7 @@ fn busy_without_a_lookup_is_not_final_after_the_last_allowed_failure() {
 #[test]
 fn busy_without_a_lookup_is_not_final_after_the_next_hops_close() {
     let (mut network, zone) = create_zone(1, 1);
-    let job = network.start_job(&zone, &Call::new(1));
+    let job = network.start_job(&zone, &Call::new_long(1));
     network.send_failure(&job, ErrorCode::Busy);
     network.disconnect_node(job.node);
     network.advance_ms(3100);
