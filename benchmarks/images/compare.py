@@ -2,7 +2,8 @@
 """Run Nearfield and the NATS with Valkey peer alternately, and print their ratios last.
 
 PATH must contain nearfield, nats-server, valkey-server, openssl and this crate's binaries. Each
-run starts new servers on loopback, which inherit this process's CPU affinity.
+run starts new servers on loopback, with their data in TMPDIR. The servers and workers get the first
+half of this process's cores, and the generator the second half.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from image_servers import COMPUTE_COUNT, Cluster, start_nearfield, start_peer
+from image_servers import COMPUTE_COUNT, ZONE_COUNT, Cluster, start_nearfield, start_peer
 
 # Exceeds the blob caches of all compute nodes, so that they evict during the measurement.
 WARMUP_BYTES = COMPUTE_COUNT * 150 * 2**20
@@ -30,7 +31,9 @@ PROBE_DEADLINE_MS = 250
 PROBE_SECONDS = 3
 PROBE_GROWTH_FACTOR = 1.2
 PROBE_RESOLUTION = 1.1
-MAX_PROBE_COUNT = 6
+MAX_PROBE_COUNT = 7
+CORES = sorted(os.sched_getaffinity(0))
+SERVER_CORES, GENERATOR_CORES = CORES[: len(CORES) // 2], CORES[len(CORES) // 2 :]
 
 Report = dict[str, Any]
 
@@ -42,6 +45,8 @@ class Case:
     rate: int
     first_probe_rate: int
     is_secure: bool = False
+    # The peer always has one server per zone, which is its cheapest layout.
+    edge_count: int = ZONE_COUNT
 
 
 # 2,400 requests/s is the port's load per compute node, times six nodes.
@@ -51,6 +56,8 @@ CASES = {
     "1x64KiB": Case(1, 65536, 2400, 14000),
     "1x500KiB": Case(1, 512000, 600, 3600),
     "4x16KiB-tls": Case(4, 16384, 2400, 9000, is_secure=True),
+    # The port's 150 requests/s per edge router.
+    "4x16KiB-tls-16-edges": Case(4, 16384, 2400, 9000, is_secure=True, edge_count=16),
     "1x5KiB-tls": Case(1, 5120, 2400, 24000, is_secure=True),
     "16x16KiB-tls": Case(16, 16384, 1200, 4000, is_secure=True),
     "1x2MB-tls": Case(1, 2_000_000, 200, 600, is_secure=True),
@@ -66,7 +73,7 @@ def run_cluster(side: str, case: Case, arguments: argparse.Namespace) -> Iterato
         else:
             binary_directory = arguments.baseline if side == "baseline" else ""
             yield start_nearfield(
-                stack, Path(directory), case.is_secure, arguments, binary_directory
+                stack, Path(directory), case.is_secure, case.edge_count, arguments, binary_directory
             )
 
 
@@ -96,8 +103,8 @@ def read_cpu_seconds_by_role(cluster: Cluster) -> dict[str, float]:
 
 
 def read_core_seconds() -> list[float]:
-    """Return the busy time and the steal time of the cores in this process's affinity mask."""
-    core_names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    """Return the busy time and the steal time of the servers' and the generator's cores."""
+    core_names = {f"cpu{index}" for index in CORES}
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     rows = [row for row in rows if row[0] in core_names]
     return [
@@ -111,8 +118,9 @@ def send_load(
 ) -> Report:
     options = f"--rate {rate} --seconds {seconds}"
     options += f" --blob-count {case.blob_count} --blob-bytes {case.blob_bytes}"
+    command = ["taskset", "--cpu-list", ",".join(map(str, GENERATOR_CORES)), *cluster.load_command]
     report: Report = json.loads(
-        subprocess.check_output(cluster.load_command + f"{options} {extra_options}".split())
+        subprocess.check_output(command + f"{options} {extra_options}".split())
     )
     return report
 
@@ -237,6 +245,7 @@ def main() -> None:
     arguments = parse_arguments()
     # Raising KeyboardInterrupt stops the servers.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    os.sched_setaffinity(0, SERVER_CORES)
     runs: dict[tuple[str, str], list[Report]] = collections.defaultdict(list)
     for repeat_index in range(arguments.repeats):
         for case_name in arguments.cases:

@@ -62,6 +62,7 @@ def start_nearfield(
     stack: contextlib.ExitStack,
     directory: Path,
     is_secure: bool,
+    edge_count: int,
     arguments: argparse.Namespace,
     binary_directory: str = "",
 ) -> Cluster:
@@ -81,6 +82,8 @@ def start_nearfield(
     command += [
         "--zones",
         ZONE_COUNT,
+        "--edge-routers",
+        edge_count,
         "--compute-nodes",
         COMPUTE_COUNT,
         "--slots",
