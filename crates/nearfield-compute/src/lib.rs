@@ -38,6 +38,7 @@ mod waiters;
 pub use action::{Action, Ending, Execution, ExitReason};
 pub use catalog::propose_versions;
 pub use executor::Executor;
+pub use inputs::FIRST_INPUT_TRANSFER_ID;
 pub use node::{ComputeConfig, ComputeNode};
 pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
 pub use task::{Task, TaskOutput};

@@ -70,6 +70,12 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         }
     }
 
+    /// Numbers the transfers from `first_id` on, so that two fetchers can share a link.
+    pub fn with_first_transfer_id(mut self, first_id: u64) -> Self {
+        self.next_transfer_id = first_id;
+        self
+    }
+
     /// Starts to fetch `digest`, of at most `max_length` bytes, for `key`, unless that fetch is
     /// already running.
     pub fn start(

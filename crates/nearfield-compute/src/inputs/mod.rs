@@ -22,6 +22,10 @@ use crate::waiters::Waiters;
 /// The blobs of one job that are fetched at once. Each has a window in the routers' queues.
 const MAX_PARALLEL_FETCHES: usize = 8;
 
+/// Transfers of inputs have at least this identifier, and those of packages a lower one. Both use
+/// the links between compute nodes, and every message names its transfer.
+pub const FIRST_INPUT_TRANSFER_ID: u64 = 1 << 48;
+
 /// The parameters of one job, and the blobs that it has so far.
 #[derive(Debug)]
 pub(crate) struct Inputs {
@@ -88,7 +92,8 @@ pub(crate) struct InputStore {
 impl InputStore {
     pub fn new(settings: &ComputeSettings, spawner: Option<WorkSpawner>) -> Self {
         Self {
-            fetcher: Fetcher::new(settings.input_memory_bytes, spawner),
+            fetcher: Fetcher::new(settings.input_memory_bytes, spawner)
+                .with_first_transfer_id(FIRST_INPUT_TRANSFER_ID),
             cache: create_blob_cache(settings.blob_cache_bytes),
             budget: MemoryBudget::new(settings.input_memory_bytes),
         }

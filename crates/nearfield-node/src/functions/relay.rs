@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 
 use bytes::Bytes;
+use nearfield_compute::FIRST_INPUT_TRANSFER_ID;
 use nearfield_control::Node;
 use nearfield_package::{Relay, RelayEvent};
 use nearfield_server::{create_work_spawner, spawn_task};
@@ -44,8 +45,8 @@ impl PackageRelay {
         }
     }
 
-    /// Returns whether the frame was for the relay, which alone uses the link channel between
-    /// compute nodes.
+    /// Returns whether the frame belongs to the transfer of a package. The executor owns every
+    /// other frame, including the inputs and the progress of the jobs that it hands off.
     #[inline]
     pub fn handle_frame(
         &mut self,
@@ -54,16 +55,17 @@ impl PackageRelay {
         frame: &[u8],
         out: &mut impl Outbox,
     ) -> bool {
-        let is_own =
-            frame.first() == Some(&(Channel::Link as u8)) && self.peers.contains_key(&face);
-        if is_own
+        if frame.first() == Some(&(Channel::Link as u8))
+            && self.peers.contains_key(&face)
             && let Ok(Packet::Message(_, payload)) = Packet::parse(frame)
             && let Ok(LinkMessage::Transfer(message)) = LinkMessage::decode(payload)
+            && message.get_transfer() < FIRST_INPUT_TRANSFER_ID
         {
             self.relay
                 .handle_message(now, face, &message, &mut send_to(out));
+            return true;
         }
-        is_own
+        false
     }
 
     pub fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {

@@ -79,6 +79,17 @@ fn a_child_runs_although_its_parent_holds_the_only_slot() -> Result<()> {
 
 #[test]
 fn a_queued_request_moves_to_the_first_worker_that_becomes_idle() -> Result<()> {
+    assert_request_moves("{}".into())
+}
+
+#[test]
+fn a_queued_request_moves_with_inputs_that_are_too_large_to_attach() -> Result<()> {
+    let manifest = "m".repeat(nearfield_wire::limits::MAX_ATTACHED_BYTES);
+    assert_request_moves(format!(r#"{{"manifest":"{manifest}"}}"#))
+}
+
+/// Queues a request with `params` while every worker is blocked, and frees another node's worker.
+fn assert_request_moves(params: String) -> Result<()> {
     let block = BLOCK.replace("released", "released-$NEARFIELD_NODE");
     let script = build_worker_script("", &format!("{block} send_result $NEARFIELD_NODE"));
     let (cluster, directory) = start_cluster(&[("work", &script, "")])?;
@@ -96,7 +107,7 @@ fn a_queued_request_moves_to_the_first_worker_that_becomes_idle() -> Result<()> 
             scope.spawn(move || call(format!(r#"{{"blocked":{count}}}"#)));
             wait_for_total(&cluster, "nearfield_short_slots_used", count)?;
         }
-        let queued = scope.spawn(|| call("{}".into()));
+        let queued = scope.spawn(|| call(params));
         wait_for_total(&cluster, "nearfield_short_queue_length", 1)?;
         let has_queue = cluster.get_metric("compute-2", "nearfield_short_queue_length")? > 0.0;
         let idle_index = if has_queue { 1 } else { 2 };
