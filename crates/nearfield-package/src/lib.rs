@@ -12,8 +12,10 @@
 
 mod manifest;
 mod pinning;
+mod privacy;
 mod relay;
 mod scanner;
+mod selection;
 mod sources;
 mod store;
 
@@ -35,6 +37,12 @@ pub enum PackageError {
     },
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "{} holds a cluster's credentials or node data, which no function may pin; \
+         move it, or exclude it in `files` with a leading '!'",
+        .0.display()
+    )]
+    Private(PathBuf),
 }
 
 /// Returns a function that adds `path` to an I/O error.

@@ -1,23 +1,23 @@
-//! Finds and hashes the files that a declaration pins.
+//! Hashes the files that a declaration pins.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs::{File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
-use glob::{MatchOptions, Pattern};
 use nearfield_config::FunctionConfig;
 use nearfield_wire::compute_sha256;
-use walkdir::WalkDir;
 
 use crate::manifest::HexDigest;
+use crate::privacy::{MAX_CREDENTIAL_BYTES, contains_credential};
+use crate::selection::list_pinned_paths;
 use crate::{CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io};
 
-/// Python writes these directories, and their content differs between machines.
-const BYTECODE_DIRECTORY: &str = "__pycache__";
+/// Cryptographic libraries embed keys for their self-tests.
+const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 /// Every write to a file changes its `ctime`, which no program can set.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +53,9 @@ pub struct FileScanner {
 impl FileScanner {
     /// Returns the manifest of the files that `config` pins in its directory.
     pub fn scan_function(&self, config: &FunctionConfig) -> Result<Manifest, PackageError> {
+        if let Some(path) = &config.requirements {
+            check_requirements(&config.directory.join(path))?;
+        }
         let mut manifest = Manifest::default();
         for path in list_pinned_paths(config)? {
             let entry = self.scan_file(&config.directory.join(&path))?;
@@ -91,7 +94,7 @@ impl FileScanner {
         if let Some((_, entry)) = entries.get(path).filter(|(cached, _)| *cached == stamp) {
             return Ok(entry.clone());
         }
-        let entry = hash_file(path, &metadata).map_err(describe_io(path))?;
+        let entry = hash_public_file(path)?;
         if stamp.get_ambiguity_end() < scanned_at {
             entries.insert(path.into(), (stamp, entry.clone()));
         }
@@ -99,13 +102,33 @@ impl FileScanner {
     }
 }
 
-fn hash_file(path: &Path, metadata: &Metadata) -> std::io::Result<FileEntry> {
+/// Searches the bytes that it hashes, so a manifest never pins a credential.
+fn hash_public_file(path: &Path) -> Result<FileEntry, PackageError> {
+    let (mut window, mut is_elf, mut is_private) = (Vec::new(), None, false);
+    let entry = hash_file(path, |chunk| {
+        if !*is_elf.get_or_insert(chunk.starts_with(ELF_MAGIC)) {
+            window.drain(..window.len().saturating_sub(MAX_CREDENTIAL_BYTES));
+            window.extend_from_slice(chunk);
+            is_private |= contains_credential(&window);
+        }
+    });
+    match is_private {
+        true => Err(PackageError::Private(path.into())),
+        false => entry.map_err(describe_io(path)),
+    }
+}
+
+pub(crate) fn hash_file(
+    path: &Path,
+    mut inspect_chunk: impl FnMut(&[u8]),
+) -> std::io::Result<FileEntry> {
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
     let mut entry = FileEntry {
         length: 0,
         is_executable: metadata.mode() & 0o111 != 0,
         chunks: Vec::new(),
     };
-    let file = File::open(path)?;
     let mut chunk = Vec::with_capacity(metadata.len().min(CHUNK_BYTES) as usize);
     // A short chunk is the last, even if the file grows meanwhile.
     while entry.length.is_multiple_of(CHUNK_BYTES)
@@ -113,37 +136,10 @@ fn hash_file(path: &Path, metadata: &Metadata) -> std::io::Result<FileEntry> {
     {
         entry.length += chunk.len() as u64;
         entry.chunks.push(HexDigest(compute_sha256(&chunk)));
+        inspect_chunk(&chunk);
         chunk.clear();
     }
     Ok(entry)
-}
-
-fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
-    let directory = &config.directory;
-    let mut paths = BTreeSet::new();
-    if config.files.as_ref().is_none_or(|globs| !globs.is_empty()) {
-        paths.extend(list_command_paths(config));
-    }
-    let (exclusions, inclusions): (Vec<_>, Vec<_>) =
-        (config.files.iter().flatten()).partition(|glob| glob.starts_with('!'));
-    for glob in inclusions {
-        let matches = expand_glob(directory, glob)?;
-        if matches.is_empty() {
-            let directory = directory.display();
-            return Err(PackageError::Invalid(format!(
-                "`files`: {glob:?} matches no file in {directory}"
-            )));
-        }
-        paths.extend(matches);
-    }
-    for glob in exclusions {
-        paths = &paths - &expand_glob(directory, &glob[1..])?;
-    }
-    if let Some(path) = &config.requirements {
-        check_requirements(&directory.join(path))?;
-        paths.extend(make_relative(directory, Path::new(path)));
-    }
-    Ok(paths)
 }
 
 /// Refuses a requirement that could resolve to other code on another node or on another day.
@@ -164,70 +160,4 @@ fn check_requirements(path: &Path) -> Result<(), PackageError> {
         }
     }
     Ok(())
-}
-
-/// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
-fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = String> {
-    let directory = &config.directory;
-    // An interpreter on the search path, or linked from a virtual environment, is not the function's.
-    let is_own_executable = config.command.first().is_some_and(|executable| {
-        let paths = directory
-            .join(executable)
-            .canonicalize()
-            .ok()
-            .zip(directory.canonicalize().ok());
-        executable.contains('/')
-            && paths.is_some_and(|(path, directory)| path.starts_with(directory))
-    });
-    (config.command.iter().skip(usize::from(!is_own_executable)))
-        .flat_map(|argument| {
-            [
-                Some(argument.as_str()),
-                argument.split_once('=').map(|pair| pair.1),
-            ]
-        })
-        .filter_map(|text| make_relative(directory, Path::new(text?)))
-        .filter(|path| directory.join(path).is_file())
-}
-
-/// Returns `None` if `path` is outside `directory`, or is not UTF-8.
-fn make_relative(directory: &Path, path: &Path) -> Option<String> {
-    let parts = (path.strip_prefix(directory).unwrap_or(path).components())
-        .filter(|part| *part != Component::CurDir)
-        .map(|part| match part {
-            Component::Normal(name) => name.to_str(),
-            _ => None,
-        });
-    Some(parts.collect::<Option<Vec<_>>>()?.join("/"))
-}
-
-/// A directory stands for the files below it. Only a literal name matches a hidden file.
-fn expand_glob(directory: &Path, glob: &str) -> Result<BTreeSet<String>, PackageError> {
-    let refuse = |error: &dyn std::fmt::Display| {
-        PackageError::Invalid(format!("`files`: {glob:?}: {error}"))
-    };
-    let pattern = format!("{}/{glob}", Pattern::escape(&directory.to_string_lossy()));
-    let options = MatchOptions {
-        require_literal_leading_dot: true,
-        ..MatchOptions::new()
-    };
-    let mut paths = BTreeSet::new();
-    // A final `**` would match only directories.
-    let roots = glob::glob_with(pattern.strip_suffix("/**").unwrap_or(&pattern), options);
-    for root in roots.map_err(|error| refuse(&error.msg))? {
-        let entries = WalkDir::new(root.map_err(|error| refuse(&error))?).follow_links(true);
-        let entries = entries.into_iter().filter_entry(|entry| {
-            entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
-        });
-        for entry in entries {
-            let entry = entry.map_err(|error| refuse(&error))?;
-            let path = make_relative(directory, entry.path())
-                .ok_or_else(|| refuse(&format_args!("the path {:?} is not UTF-8", entry.path())))?;
-            if entry.file_type().is_file() && path.split('/').all(|part| part != BYTECODE_DIRECTORY)
-            {
-                paths.insert(path);
-            }
-        }
-    }
-    Ok(paths)
 }
