@@ -28,7 +28,7 @@ use timer::Timer;
 
 use crate::authenticator::Authenticator;
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{Stream, Task, read_clock, spawn_scoped_task, spawn_task};
+use crate::{Stream, Task, read_clock, spawn_scoped_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -39,6 +39,8 @@ struct Shared<E> {
     /// The address and task of each connection that the endpoint keeps open.
     dials: RefCell<HashMap<String, (String, Task<()>)>>,
     authenticator: Option<Rc<Authenticator>>,
+    /// They hold the reactor, which therefore runs without a handle until it is stopped.
+    tasks: RefCell<Vec<Task<()>>>,
 }
 
 struct Core<E> {
@@ -87,16 +89,26 @@ impl<E: Endpoint + 'static> Reactor<E> {
             dialer,
             dials: RefCell::default(),
             authenticator,
+            tasks: RefCell::default(),
         }));
         let driver = reactor.clone();
         // tokio's budget would end a batch after 128 writes, and `Links` bounds the bytes instead.
-        spawn_task(unconstrained(poll_fn(move |context| {
+        let driver = unconstrained(poll_fn(move |context| {
             driver.end_batch(context);
-            Poll::<()>::Pending
-        })));
-        spawn_task(reactor.clone().deliver_timeouts());
-        spawn_task(reactor.clone().announce_revocations());
+            Poll::Pending
+        }));
+        reactor.0.tasks.replace(vec![
+            spawn_scoped_task(driver),
+            spawn_scoped_task(reactor.clone().deliver_timeouts()),
+            spawn_scoped_task(reactor.clone().announce_revocations()),
+        ]);
         reactor
+    }
+
+    /// Stops driving the endpoint. The connections that it dialed close with the last handle.
+    pub fn stop(self) {
+        self.0.tasks.take();
+        self.0.dials.take();
     }
 
     /// Gives the endpoint an event from another task. It must not be called from a handler.

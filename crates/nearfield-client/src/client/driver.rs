@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nearfield_server::{
-    Dialer, Reactor, connect_device, consume_budget, create_work_spawner, spawn_task,
+    Dialer, Reactor, connect_device, consume_budget, create_work_spawner, spawn_scoped_task,
 };
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -81,7 +81,7 @@ async fn run_instructions(
     config: ClientConfig,
 ) {
     let call_waiting = Rc::new(Notify::new());
-    spawn_task(fail_unrecoverable_calls(
+    let _diagnosis_task = spawn_scoped_task(fail_unrecoverable_calls(
         reactor.clone(),
         call_waiting.clone(),
         config,
@@ -106,6 +106,7 @@ async fn run_instructions(
             }
         });
     }
+    reactor.stop();
 }
 
 /// Calls wait through an outage for 3 s. A refused token or a wrong address will not recover, so

@@ -9,7 +9,6 @@ use std::sync::{Mutex, PoisonError};
 
 use nearfield_server::{create_runtime, request_short_time_slice, spawn_task};
 use tokio::sync::mpsc;
-use tokio::task::LocalSet;
 
 /// Fewer threads would get too small a share of a busy machine.
 const CORES_PER_THREAD: usize = 2;
@@ -22,8 +21,8 @@ type Job = Box<dyn FnOnce() -> LocalFuture + Send>;
 /// thread ends with its last job, which holds the last strong sender.
 static THREADS: Mutex<Vec<(u32, mpsc::WeakUnboundedSender<Job>)>> = Mutex::new(Vec::new());
 
-/// Runs the future that `create_future` returns on the least used thread. The tasks that it spawns
-/// end with it.
+/// Runs the future that `create_future` returns on the least used thread. It must end the tasks
+/// that it spawns, since the thread may outlive it.
 pub(super) fn spawn_on_thread<F: Future<Output = ()> + 'static>(
     create_future: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
@@ -31,7 +30,7 @@ pub(super) fn spawn_on_thread<F: Future<Output = ()> + 'static>(
     let thread_guard = sender.clone();
     let job: Job = Box::new(|| {
         Box::pin(async move {
-            LocalSet::new().run_until(create_future()).await;
+            create_future().await;
             drop(thread_guard);
         })
     });
