@@ -60,10 +60,18 @@ class BaseClient:
 
     @classmethod
     def from_data_directory(cls, data_directory: str | os.PathLike[str] = "nearfield-data") -> Self:
-        """Connect, without credentials, to the local cluster that ``nearfield up`` started."""
+        """Connect to the local cluster that ``nearfield up`` started.
+
+        After ``up --secure``, this uses the call-only token in the directory's ``credentials``.
+        """
         inventory = json.loads((Path(data_directory) / "cluster.json").read_bytes())
         edges = [node["ndn_address"] for node in inventory["nodes"] if node["role"] == "edge"]
-        return cls(edges[:: len(edges) // _MAX_LOCAL_EDGE_COUNT + 1])
+        edges = edges[:: len(edges) // _MAX_LOCAL_EDGE_COUNT + 1]
+        credentials = Path(data_directory) / "credentials"
+        if not credentials.exists():
+            return cls(edges)
+        token = (credentials / "call.token").read_text(encoding="utf-8")
+        return cls(edges, ca_file=credentials / "authority.pem", token=token)
 
     @classmethod
     def from_environment(cls) -> Self:

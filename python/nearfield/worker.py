@@ -18,6 +18,7 @@ This module imports only the standard library, so a copy of it works without the
 
 from __future__ import annotations
 
+import errno
 import inspect
 import json
 import os
@@ -26,8 +27,10 @@ import socket
 import stat
 import sys
 import threading
+import time
 import traceback
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
@@ -39,6 +42,10 @@ _PROTOCOL_VERSION = 1
 _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
 _READ_BUFFER_BYTES = 128 << 10
+_STEP_REPORT_INTERVAL = 0.1
+_UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
+# Matches the built-in classes, and those that libraries define without deriving from them.
+_TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
@@ -96,7 +103,9 @@ class Function(Generic[_Result]):
 
     def serve(self) -> None:
         """Answers requests, one at a time, until the compute node closes the connection."""
-        _serve(lambda requests: [self.__wrapped__(requests[0])], accepts_batches=False)
+        connection = _Connection(_take_socket(), accepts_batches=False)
+        while batch := connection.receive_batch():
+            _run_alone(connection, self.__wrapped__, batch[0])
 
 
 class BatchFunction(Generic[_Result]):
@@ -107,17 +116,15 @@ class BatchFunction(Generic[_Result]):
         self.__wrapped__ = _refuse_coroutine(handler)
 
     def __call__(self, requests: list[Request]) -> list[_Result]:
-        results = self.__wrapped__(list(requests))
-        if isinstance(results, (str, bytes, Mapping, set)):
-            raise TypeError(f"the handler must return a list, not {type(results).__name__}")
-        results = list(results)
-        if len(results) != len(requests):
-            raise ValueError(f"the handler has {len(results)} results for {len(requests)} requests")
+        results = list(_check_iterable(self.__wrapped__(list(requests))))
+        _check_result_count(len(results), len(requests))
         return results
 
     def serve(self) -> None:
         """Answers batches, one at a time, until the compute node closes the connection."""
-        _serve(self, accepts_batches=True)
+        connection = _Connection(_take_socket(), accepts_batches=True)
+        while batch := connection.receive_batch():
+            _run_batch(connection, self.__wrapped__, batch)
 
 
 def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
@@ -125,8 +132,8 @@ def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
 
     The handler returns ``bytes`` (sent unchanged), ``str`` (sent as UTF-8) or any other value that
     ``json.dumps`` accepts, with ``Decimal`` and NumPy values. An exception becomes the request's
-    saved ``function-error``, unless it is a `TransientError`, a ``ConnectionError`` or a retryable
-    ``CallError``.
+    saved ``function-error``, unless it or one of its causes is a `TransientError`, a connection
+    error, a timeout or a retryable ``CallError``.
     """
     return Function(handler)
 
@@ -134,9 +141,9 @@ def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
 def batch_function(handler: Callable[[list[Request]], Iterable[_Result]]) -> BatchFunction[_Result]:
     """Decorates a handler that takes up to ``max_batch_size`` requests at once.
 
-    The handler returns one result for each request, in order. An exception in that list is the
-    error of its request. If the handler raises an error that would be saved, it is called again
-    with each request alone, so that only the request at fault gets the error.
+    The handler returns or yields one result for each request, in order. An exception among the
+    results is the error of its request. If the handler raises, it is called again with a new copy
+    of each request alone, so that only the request at fault gets the error.
     """
     return BatchFunction(handler)
 
@@ -147,34 +154,123 @@ def _refuse_coroutine(handler: _Result) -> _Result:
     return handler
 
 
-_Handler = Callable[[list[Request]], Sequence[object]]
+def _check_iterable(results: Iterable[_Result]) -> Iterable[_Result]:
+    if isinstance(results, (str, bytes, Mapping, set, frozenset)):
+        raise TypeError(f"the handler must return a list, not {type(results).__name__}")
+    return results
 
 
-def _serve(handler: _Handler, accepts_batches: bool) -> None:
-    connection = _Connection(_take_socket(), accepts_batches)
-    while requests := connection.receive_batch():
-        connection.send_replies([_encode_outcome(item) for item in _run_batch(handler, requests)])
+def _check_result_count(result_count: int, request_count: int) -> None:
+    if result_count != request_count:
+        raise ValueError(f"the handler has {result_count} results for {request_count} requests")
 
 
-def _run_batch(handler: _Handler, requests: list[Request]) -> Sequence[object]:
+_BatchHandler = Callable[[list[Request]], Iterable[object]]
+
+
+def _run_alone(
+    connection: _Connection, handler: Callable[[Request], object], message: _RequestMessage
+) -> None:
     try:
-        return handler(requests)
+        outcome = handler(connection.create_request(message))
     except Exception as error:
-        if len(requests) == 1 or _is_transient(error):
-            return [error] * len(requests)
-        print(f"running each request alone after {error!r:.200}", file=sys.stderr)
-    return [_run_batch(handler, [request])[0] for request in requests]
+        outcome = error
+    connection.send_replies({message.request_id: _encode_outcome(outcome)})
 
 
-def _is_transient(error: Exception) -> bool:
+def _run_batch(
+    connection: _Connection, handler: _BatchHandler, batch: list[_RequestMessage]
+) -> None:
+    """Answers each request with the outcome that it would have in a batch of one."""
+    try:
+        outcomes = _call_batch_handler(connection, handler, batch)
+    except Exception as error:
+        if len(batch) == 1:
+            outcomes = {batch[0].request_id: _encode_outcome(error)}
+        else:
+            print(f"running each request alone after {error!r:.200}", file=sys.stderr)
+            outcomes = {}
+    connection.send_replies(outcomes)
+    for message in batch:
+        if message.request_id not in outcomes:
+            connection.send_progress(message.request_id)
+            _run_batch(connection, handler, [message])
+
+
+def _call_batch_handler(
+    connection: _Connection, handler: _BatchHandler, batch: list[_RequestMessage]
+) -> dict[int, bytes | Exception]:
+    """Returns outcomes by request ID, without those that may be another request's."""
+    requests = [connection.create_request(message) for message in batch]
+    argument = list(requests)
+    results = _check_iterable(handler(argument))
+    outcomes: list[bytes | Exception] = []
+    shared_indices: set[int] = set()
+    if isinstance(results, Iterator):
+        # The next step may overwrite the object that this one has yielded.
+        for result in results:
+            outcomes.append(_encode_outcome(result))
+            if len(outcomes) > len(batch):
+                break
+            connection.report_batch_step()
+    else:
+        results = list(results)
+        outcomes = [_encode_outcome(result) for result in results]
+        shared_indices = _find_shared_results(results)
+    _check_result_count(len(outcomes), len(batch))
+    if len(batch) > 1 and list(map(id, argument)) != list(map(id, requests)):
+        raise ValueError("the handler changed its list, so the order of its results is ambiguous")
+    if shared_indices:
+        print(f"running {len(shared_indices)} requests alone: shared result", file=sys.stderr)
+    members = enumerate(zip(batch, outcomes, strict=True))
+    return {
+        message.request_id: outcome
+        for index, (message, outcome) in members
+        if index not in shared_indices
+    }
+
+
+def _find_shared_results(results: list[object]) -> set[int]:
+    """Returns the indices of the results that have a mutable object in common with another."""
+    addresses = [_list_mutable_addresses(result) for result in results]
+    counts = Counter(address for own in addresses for address in own)
+    return {index for index, own in enumerate(addresses) if any(counts[key] > 1 for key in own)}
+
+
+def _list_mutable_addresses(result: object) -> set[int]:
+    """Covers `result` and the arrays among its values. Its other values are often constants."""
+    values = result.values() if isinstance(result, dict) else ()
+    arrays = [value for value in (result, *values) if getattr(value, "ndim", 0) and len(value)]  # type: ignore[arg-type]
+    addresses = {array.ctypes.data if hasattr(array, "ctypes") else id(array) for array in arrays}
+    is_saved_error = isinstance(result, Exception) and not _is_transient(result)
+    if is_saved_error or isinstance(result, (dict, list, bytearray)):
+        addresses.add(id(result))
+    return addresses
+
+
+def _is_transient(error: BaseException) -> bool:
     # A handler that has not imported the client cannot have raised its error.
     replies = sys.modules.get("nearfield._replies")
-    if replies is not None and isinstance(error, replies.CallError):
-        return bool(error.retryable)
-    # urllib wraps the error of its socket.
-    return isinstance(error, TransientError) or any(
-        isinstance(cause, ConnectionError) for cause in (error, getattr(error, "reason", None))
+    return any(
+        isinstance(cause, (TransientError, socket.gaierror))
+        or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
+        or (replies is not None and isinstance(cause, replies.CallError) and cause.retryable)
+        or any(_TRANSIENT_CLASS_NAME.search(base.__name__) for base in type(cause).__mro__)
+        for cause in _list_causes(error)
     )
+
+
+def _list_causes(error: BaseException) -> list[BaseException]:
+    """Returns `error` and all the errors that it wraps, groups or was raised from."""
+    causes = [error]
+    for cause in causes:
+        context = None if cause.__suppress_context__ else cause.__context__
+        for value in (cause.__cause__, context, *cause.args):
+            # An exception group has a list of errors as an argument.
+            for item in value if isinstance(value, (list, tuple)) else [value]:
+                if isinstance(item, BaseException) and all(item is not seen for seen in causes):
+                    causes.append(item)
+    return causes
 
 
 def _encode_outcome(outcome: object) -> bytes | Exception:
@@ -277,6 +373,16 @@ def _replace_socket(node_socket: socket.socket) -> socket.socket:
     return own_end
 
 
+@dataclass(slots=True)
+class _RequestMessage:
+    """A request as the node sent it. No handler gets a mutable part of it twice."""
+
+    request_id: int
+    line: str
+    blobs: dict[str, bytes]
+    unused_params: dict[str, Any] | None
+
+
 class _Connection:
     """The worker's side of the protocol."""
 
@@ -291,6 +397,7 @@ class _Connection:
         # Any thread may report progress, even after the handler has returned.
         self._send_lock = threading.Lock()
         self._requests: dict[int, Request] = {}
+        self._next_step_report_time = 0.0
         # The log then has a handler's last lines even if it crashes.
         if reconfigure := getattr(sys.stdout, "reconfigure", None):
             reconfigure(line_buffering=True)
@@ -298,30 +405,40 @@ class _Connection:
         ready = {"type": "ready", "protocol": _PROTOCOL_VERSION}
         self._socket.sendall(_encode_line(ready | {"batch": True} if accepts_batches else ready))
 
-    def receive_batch(self) -> list[Request]:
+    def receive_batch(self) -> list[_RequestMessage]:
         """Returns no request at end of file."""
-        requests: dict[int, Request] = {}
+        batch: list[_RequestMessage] = []
         batch_size = 1
-        while len(requests) < batch_size:
+        while len(batch) < batch_size:
             line = self._reader.readline()
             if not line.endswith(b"\n"):
                 return []
-            header = _decode_json(line.decode())
+            text = line.decode()
+            header = _decode_json(text)
             batch_size = header.get("batch_size", 1)
-            blobs = _Blobs()
+            blobs = {}
             for blob in header["blobs"]:
                 content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
                 if len(content) < blob["length"]:
                     return []
-            on_progress = partial(self._send_progress, header["id"])
-            requests[header["id"]] = Request(header["params"], blobs, on_progress)
-        self._requests = requests
-        return list(requests.values())
+            batch.append(_RequestMessage(header["id"], text, blobs, header["params"]))
+        self._next_step_report_time = time.monotonic() + _STEP_REPORT_INTERVAL
+        return batch
 
-    def send_replies(self, outcomes: list[bytes | Exception]) -> None:
-        """Answers the whole batch with one write."""
+    def create_request(self, message: _RequestMessage) -> Request:
+        """Returns a request that shares no mutable object with an earlier one for `message`."""
+        params, message.unused_params = message.unused_params, None
+        if params is None:
+            params = _decode_json(message.line)["params"]
+        on_progress = partial(self.send_progress, message.request_id)
+        request = Request(params, _Blobs(message.blobs), on_progress)
+        self._requests[message.request_id] = request
+        return request
+
+    def send_replies(self, outcomes: Mapping[int, bytes | Exception]) -> None:
+        """Answers the requests with these IDs in one write."""
         parts: list[bytes] = []
-        for request_id, outcome in zip(self._requests, outcomes, strict=True):
+        for request_id, outcome in outcomes.items():
             if isinstance(outcome, bytes):
                 line = b'{"type":"result","id":%d,"length":%d}\n' % (request_id, len(outcome))
                 parts += (line, outcome)
@@ -329,10 +446,17 @@ class _Connection:
                 parts.append(_encode_error(request_id, outcome))
         sys.stdout.flush()
         with self._send_lock:
-            self._requests = {}
+            for request_id in outcomes:
+                del self._requests[request_id]
             self._socket.sendall(b"".join(parts))
 
-    def _send_progress(self, request_id: int, fraction: float | None) -> None:
+    def report_batch_step(self) -> None:
+        """Counts a yielded result as progress of the batch."""
+        if (now := time.monotonic()) >= self._next_step_report_time:
+            self._next_step_report_time = now + _STEP_REPORT_INTERVAL
+            self.send_progress(next(iter(self._requests)))
+
+    def send_progress(self, request_id: int, fraction: float | None = None) -> None:
         with self._send_lock:
             if (request := self._requests.get(request_id)) is not None:
                 message = {"type": "progress", "id": request_id, "fraction": fraction}

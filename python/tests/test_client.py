@@ -1,4 +1,5 @@
 import asyncio
+import gc
 import hashlib
 import multiprocessing
 import os
@@ -124,9 +125,7 @@ def test_secure_cluster_needs_a_valid_token_and_overload_raises_busy() -> None:
         with pytest.raises(CallError, match=r"^unauthenticated"):
             Client(edges, ca_file=ca_file, token="invalid").call(OCR, build_ocr_params())
 
-        client = AsyncClient(
-            edges, ca_file=ca_file, token=(credentials / "admin.token").read_text()
-        )
+        client = AsyncClient.from_data_directory(secure.data_directory)
         assert asyncio.run(client.call(OCR, build_ocr_params())).parse_json()["container_id"]
 
         async def overload_cluster() -> None:
@@ -135,6 +134,28 @@ def test_secure_cluster_needs_a_valid_token_and_overload_raises_busy() -> None:
         with pytest.raises(BusyError) as raised:
             asyncio.run(overload_cluster())
         assert pickle.loads(pickle.dumps(raised.value)).retry_after > 0
+
+
+def test_closed_clients_leave_no_connection(cluster: LocalCluster) -> None:
+    def count_descriptors() -> int:
+        return len(os.listdir("/proc/self/fd"))
+
+    async def call_once() -> None:
+        async with AsyncClient(cluster.list_edges()) as client:
+            await client.call(OCR, params)
+
+    params = build_ocr_params()
+    # These keep every thread of the native module alive.
+    long_lived_clients = [Client(cluster.list_edges()) for _ in range(4)]
+    for client in long_lived_clients:
+        client.call(OCR, params)
+    initial_count = count_descriptors()
+    for _ in range(20):
+        with Client(cluster.list_edges()) as client:
+            client.call(OCR, params)
+        asyncio.run(call_once())
+    gc.collect()
+    wait_until(lambda: count_descriptors() <= initial_count)
 
 
 def test_refused_connection_names_the_address() -> None:

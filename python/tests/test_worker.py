@@ -13,12 +13,17 @@ import pytest
 from nearfield import worker
 
 _SCRIPT = """
-import socket, subprocess, urllib.error
+import asyncio, errno, socket, subprocess, urllib.error
 import numpy
 from nearfield import BusyError, CallError, worker
 
 print("output during import is harmless")
 requests = []
+
+def chain(error, **attributes):
+    for name, value in attributes.items():
+        setattr(error, f"__{name}__", value)
+    return error
 
 @worker.function
 def handle_request(request):
@@ -196,6 +201,15 @@ def test_only_errors_that_a_retry_may_avoid_are_transient(node: Node) -> None:
         "BusyError('busy', '', True)": True,
         "CallError('function-error', '', False)": False,
         "FileNotFoundError()": False,
+        "TimeoutError()": True,
+        "asyncio.TimeoutError()": True,
+        "socket.gaierror()": True,
+        "OSError(errno.EHOSTUNREACH, '')": True,
+        "type('ConnectionError', (Exception,), {})('closed by the server')": True,
+        "chain(KeyError(), cause=chain(OSError(), context=ConnectionResetError()))": True,
+        "chain(KeyError(), context=ConnectionResetError(), suppress_context=True)": False,
+        "Exception('a group', [KeyError(), TimeoutError()])": True,
+        "chain(error := KeyError(), cause=error)": False,
     }.items():
         message = str(node.run_request(action="evaluate", code=code))
         assert message.startswith("transient ") == is_transient, message
@@ -210,7 +224,43 @@ def test_each_request_of_a_batch_has_its_own_outcome() -> None:
         assert str(error).startswith("ZeroDivisionError")
         missing_result = "ValueError: the handler has 0 results for 1 requests"
         assert node.run_batch("omitted", 2) == [missing_result, b"[3,1]"]
-        assert node.run_batch(1, "unreachable") == ["transient ConnectionError: no database"] * 2
+        transient_error = "transient ConnectionError: no database"
+        assert node.run_batch(1, "unreachable") == [b"[6,1]", transient_error]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "values = [r.params.pop('value') for r in requests]; 1 / (len(values) == 1)\n"
+        "    return [[value] for value in values]",
+        "yield from (numpy.add([0], r.params['value'], out=output) for r in requests)",
+        "return [numpy.add([0], r.params['value'], out=output)[:1] for r in requests]",
+        "return [items.clear() or items.append(r.params['value']) or items for r in requests]",
+        "requests.sort(key=lambda r: -r.params['value'])\n"
+        "    return [[r.params['value']] for r in requests]",
+        "yield from ([r.params['value']] for r in requests[-2:])",
+        "yield from ([r.params['value']] for r in requests[:0:-1] + requests)",
+        "return [ValueError()] * 3 if requests[1:] else [[requests[0].params['value']]]",
+    ],
+)
+def test_a_batch_has_the_results_that_its_requests_have_alone(body: str) -> None:
+    script = (
+        "import numpy\nfrom nearfield import worker\noutput, items = numpy.array([0]), []\n"
+        f"@worker.batch_function\ndef handle_batch(requests):\n    {body}\nhandle_batch.serve()"
+    )
+    with start_worker(script) as node:
+        assert node.run_batch(1, 2, 3) == [b"[1]", b"[2]", b"[3]"]
+
+
+def test_a_yielded_result_and_the_start_of_a_separate_call_are_progress() -> None:
+    script = (
+        "import time\nfrom nearfield import worker\n"
+        "def handle_batch(requests):\n    time.sleep(0.2)\n    yield 1\n"
+        "worker.batch_function(handle_batch).serve()"
+    )
+    with start_worker(script) as node:
+        assert node.run_batch(1, 2) == [b"1", b"1"]
+        assert [message["id"] for message in node.progress_messages] == [1, 1, 1, 2, 2]
 
 
 def test_the_worker_module_does_not_load_the_native_module() -> None:

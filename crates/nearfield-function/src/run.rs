@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_config::ProgressMode;
 
 use crate::runner::RunnerContext;
 use crate::{Ending, Event, Execution};
@@ -59,13 +58,11 @@ impl Run {
         self.remaining_heartbeat.set(duration);
     }
 
-    /// The function's process has been alive and not stopped for `elapsed`.
-    pub fn handle_live_process(&self, mode: ProgressMode, elapsed: Duration) {
+    /// Takes `elapsed` from the heartbeat, and returns whether any of it was left.
+    pub fn consume_heartbeat(&self, elapsed: Duration) -> bool {
         let heartbeat = self.remaining_heartbeat.get();
         self.set_heartbeat(heartbeat.saturating_sub(elapsed));
-        if mode == ProgressMode::Automatic || !heartbeat.is_zero() {
-            self.report_progress(None);
-        }
+        !heartbeat.is_zero()
     }
 
     /// Reports progress until `future` completes.

@@ -1,13 +1,16 @@
 //! Matches a worker's messages with the requests that it is running.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_config::ProgressMode;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
 
 use super::diagnostics::MAX_MESSAGE_BYTES;
-use super::protocol::{MessageReader, ProtocolError, RequestWriter, WorkerMessage};
+use super::protocol::{
+    MessageReader, ProtocolError, RequestWriter, WorkerMessage, describe_oversized_result,
+};
 use super::watchdog::Assignment;
 use crate::Ending;
 use crate::run::Run;
@@ -17,12 +20,37 @@ pub(super) struct PendingBatch {
     pub runs: RefCell<Vec<(u64, Run)>>,
     pub writer: Rc<RequestWriter>,
     pub progress_mode: ProgressMode,
+    pub has_batch_mates: bool,
+    /// The time for which the worker has run since it got the batch or last replied.
+    pub runtime: Cell<Duration>,
 }
 
 impl PendingBatch {
     fn take_run(&self, id: u64) -> Result<Run, ProtocolError> {
         let index = self.find_run(id)?;
+        self.runtime.take();
         Ok(self.runs.borrow_mut().remove(index).1)
+    }
+
+    /// A worker that advances one member advances the others towards their turn.
+    fn handle_progress(&self, id: Option<u64>, fraction: Option<f32>, heartbeat: Duration) {
+        let runs = self.runs.borrow();
+        let is_subject = |request_id: u64| id.is_none_or(|id| id == request_id);
+        if !runs.iter().any(|(request_id, _)| is_subject(*request_id)) {
+            return;
+        }
+        for (request_id, run) in runs.iter() {
+            if is_subject(*request_id) {
+                run.set_heartbeat(heartbeat);
+            }
+            run.report_progress(fraction.filter(|_| is_subject(*request_id)));
+        }
+    }
+
+    pub fn report_progress(&self) {
+        for (_, run) in self.runs.borrow().iter() {
+            run.report_progress(None);
+        }
     }
 
     fn find_run(&self, id: u64) -> Result<usize, ProtocolError> {
@@ -47,15 +75,16 @@ impl PendingBatch {
                     fraction,
                     heartbeat_ms,
                 } => {
-                    for (request_id, run) in self.runs.borrow().iter() {
-                        if id.is_none_or(|id| id == *request_id) {
-                            run.set_heartbeat(Duration::from_millis(heartbeat_ms.unwrap_or(0)));
-                            run.report_progress(fraction);
-                        }
-                    }
+                    let heartbeat = Duration::from_millis(heartbeat_ms.unwrap_or(0));
+                    self.handle_progress(id, fraction, heartbeat);
                 }
                 WorkerMessage::Result { id, length } => {
                     self.find_run(id)?;
+                    if length > MAX_BLOB_BYTES && self.has_batch_mates {
+                        reader.skip_result(length).await?;
+                        let ending = Ending::Error(describe_oversized_result(length));
+                        return Ok((self.take_run(id)?, ending));
+                    }
                     let result = reader.read_result(length).await?;
                     return Ok((self.take_run(id)?, Ending::Result(result)));
                 }
@@ -83,9 +112,18 @@ impl PendingBatch {
 
 impl Assignment for PendingBatch {
     fn handle_live_process(&self, elapsed: Duration) {
+        self.runtime.update(|runtime| runtime + elapsed);
+        let mut is_advancing = self.progress_mode == ProgressMode::Automatic;
         for (_, run) in self.runs.borrow().iter() {
-            run.handle_live_process(self.progress_mode, elapsed);
+            is_advancing |= run.consume_heartbeat(elapsed);
         }
+        if is_advancing {
+            self.report_progress();
+        }
+    }
+
+    fn get_runtime(&self) -> Duration {
+        self.runtime.get()
     }
 
     fn is_cancelled(&self) -> bool {

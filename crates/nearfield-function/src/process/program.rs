@@ -1,5 +1,6 @@
 //! An unmodified program as a function: parameters as JSON on stdin, the result on stdout.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::rc::Rc;
@@ -37,15 +38,26 @@ pub(crate) struct Program {
     start_failed: Notify,
 }
 
-struct ProgramRun<'a>(&'a Run, ProgressMode);
+struct ProgramRun<'a> {
+    run: &'a Run,
+    progress_mode: ProgressMode,
+    runtime: Cell<Duration>,
+}
 
 impl Assignment for ProgramRun<'_> {
     fn handle_live_process(&self, elapsed: Duration) {
-        self.0.handle_live_process(self.1, elapsed);
+        self.runtime.update(|runtime| runtime + elapsed);
+        if self.progress_mode == ProgressMode::Automatic {
+            self.run.report_progress(None);
+        }
+    }
+
+    fn get_runtime(&self) -> Duration {
+        self.runtime.get()
     }
 
     fn is_cancelled(&self) -> bool {
-        self.0.is_cancelled()
+        self.run.is_cancelled()
     }
 
     fn is_unread(&self) -> bool {
@@ -96,7 +108,11 @@ impl Program {
         let startup = self.start_process(run, blob_directory);
         let (mut process, input) = run.report_during(startup).await?;
         let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
-        let assignment = ProgramRun(run, config.progress);
+        let assignment = ProgramRun {
+            run,
+            progress_mode: config.progress,
+            runtime: Cell::default(),
+        };
         let outcome = tokio::select! {
             biased;
             outcome = self.exchange_data(&mut process, input, run) => outcome,

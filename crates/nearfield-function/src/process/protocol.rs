@@ -54,6 +54,10 @@ pub(super) enum ProtocolError {
     OversizedResult(usize),
 }
 
+pub(super) fn describe_oversized_result(length: usize) -> String {
+    format!("the result of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes")
+}
+
 impl From<io::Error> for ProtocolError {
     fn from(_: io::Error) -> Self {
         Self::Disconnected
@@ -242,6 +246,19 @@ impl MessageReader {
             }
         }
         Ok(result.into())
+    }
+
+    pub async fn skip_result(&mut self, length: usize) -> Result<(), ProtocolError> {
+        let mut reader = (&mut self.reader).take(length as u64);
+        tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await?;
+        match reader.limit() {
+            0 => Ok(()),
+            _ => Err(ProtocolError::Disconnected),
+        }
+    }
+
+    pub fn has_buffered_input(&self) -> bool {
+        !self.reader.buffer().is_empty()
     }
 
     /// Completes when an idle worker disconnects or sends anything. It may be cancelled.

@@ -17,6 +17,8 @@ const MAX_UNREAD_STOP_DURATION: Duration = Duration::from_secs(1);
 pub(super) trait Assignment {
     /// The process has been alive and not stopped for `elapsed`.
     fn handle_live_process(&self, elapsed: Duration);
+    /// Returns the part of that time which counts towards `max_runtime`.
+    fn get_runtime(&self) -> Duration;
     fn is_cancelled(&self) -> bool;
     /// Returns whether the process has provably read none of its input.
     fn is_unread(&self) -> bool;
@@ -33,20 +35,20 @@ pub(super) async fn watch_process(
 ) -> Ending {
     let max_runtime = config.max_runtime;
     let tick = (max_runtime / MIN_TICK_COUNT).clamp(Duration::from_millis(1), REPORT_INTERVAL);
-    // The time for which the process has run, and for which it has been stopped since it last ran.
-    let (mut runtime, mut stop_duration) = (Duration::ZERO, Duration::ZERO);
+    // The time for which the process has been stopped since it last ran.
+    let mut stop_duration = Duration::ZERO;
     loop {
-        tokio::time::sleep(tick.min(max_runtime - runtime)).await;
+        tokio::time::sleep(tick.min(max_runtime - assignment.get_runtime())).await;
         if assignment.is_cancelled() {
             return Ending::Cancelled;
         }
         if activity::is_stopped(reaper_pid).await {
             stop_duration += tick;
         } else {
-            (runtime, stop_duration) = (runtime + tick, Duration::ZERO);
+            stop_duration = Duration::ZERO;
             assignment.handle_live_process(tick);
         }
-        if runtime >= max_runtime {
+        if assignment.get_runtime() >= max_runtime {
             let message = format!("the function exceeded its max_runtime of {max_runtime:?}");
             return Ending::Error(message);
         }

@@ -1,6 +1,6 @@
 //! One persistent worker process.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_server::{Task, spawn_scoped_task};
-use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::sync::SemaphorePermit;
@@ -19,7 +18,7 @@ use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::protocol::{
     EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
-    create_connection,
+    create_connection, describe_oversized_result,
 };
 use super::startup::hold_permit_while_busy;
 use super::watchdog::watch_process;
@@ -141,6 +140,8 @@ impl Worker {
             runs: RefCell::new((first_id..).zip(runs).collect()),
             writer: self.writer.borrow().clone(),
             progress_mode: config.progress,
+            has_batch_mates: batch_size > 1,
+            runtime: Cell::default(),
         };
         let exchange = async {
             batch.writer.write_batch(&requests).await?;
@@ -151,6 +152,10 @@ impl Worker {
                     return Ok(BatchEnd::Answered(run, ending));
                 }
                 on_reply(run, ending);
+                // Replies that arrive together need no reports between them.
+                if !self.reader.has_buffered_input() {
+                    batch.report_progress();
+                }
             }
         };
         let outcome = tokio::select! {
@@ -205,9 +210,7 @@ impl Worker {
     pub async fn stop_after_error(&mut self, error: ProtocolError) -> String {
         let reason = match error {
             ProtocolError::Violation(reason) => reason,
-            ProtocolError::OversizedResult(length) => {
-                format!("the result of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes")
-            }
+            ProtocolError::OversizedResult(length) => describe_oversized_result(length),
             ProtocolError::Disconnected => {
                 match timeout(EXIT_TIMEOUT, self.process.wait_for_exit()).await {
                     Ok(status) => {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_config::FunctionKind::Worker;
+use nearfield_config::ProgressMode;
 
 use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
 
@@ -11,7 +12,8 @@ fn start_batch_worker(handler: &str) -> TestRunner {
     let script = build_worker_script("", &format!("read -r second; id=$((id + 1)); {handler}"))
         .replace(r#""protocol":1"#, r#""protocol":1,"batch":true"#);
     let mut runner = TestRunner::new(Worker, &script, |function| {
-        function.max_runtime = Duration::from_secs(2)
+        function.max_runtime = Duration::from_secs(2);
+        function.progress = ProgressMode::Reported;
     });
     runner.wait_until(|runner| runner.status.accepts_batches);
     runner
@@ -69,4 +71,43 @@ fn a_worker_without_batch_support_gets_one_request_at_a_time() {
         ids.map(|id| runner.wait_for_result(id).unwrap()),
         [1, 2].map(|id| format!(r#"{{"id":{id},"blobs":[],"params":{{}}}}"#))
     );
+}
+
+#[test]
+fn one_members_report_heartbeat_or_reply_is_progress_of_the_other() {
+    let mut runner = start_batch_worker(
+        r#"echo '{"type":"progress","id":2,"fraction":0.5,"heartbeat_ms":60000}' >&0
+        until [ -e heartbeat_seen ]; do sleep 0.01; done; send_result second
+        until [ -e reply_seen ]; do sleep 0.01; done; id=1; send_result first"#,
+    );
+    let [first_id, second_id] = runner.start_batch(["{}", "{}"]);
+    runner.wait_until(|runner| runner.fractions.len() >= 4);
+    assert_eq!(runner.fractions, [None, Some(0.5), None, Some(0.5)]);
+    std::fs::write(runner.get_path("heartbeat_seen"), "").unwrap();
+    assert_eq!(runner.wait_for_result(second_id).unwrap(), "second");
+    runner.fractions.clear();
+    runner.wait_until(|runner| runner.fractions == [None]);
+    std::fs::write(runner.get_path("reply_seen"), "").unwrap();
+    assert_eq!(runner.wait_for_result(first_id).unwrap(), "first");
+}
+
+#[test]
+fn each_reply_restarts_max_runtime() {
+    let mut runner =
+        start_batch_worker("sleep 1.2; send_result second; sleep 1.2; id=1; send_result first");
+    let ids = runner.start_batch(["{}", "{}"]);
+    let results = ids.map(|id| runner.wait_for_result(id).unwrap());
+    assert_eq!(results, ["first", "second"]);
+}
+
+#[test]
+fn an_oversized_result_fails_only_its_own_request() {
+    let mut runner = start_batch_worker(
+        r#"echo '{"type":"result","id":2,"length":70000000}' >&0
+        head -c 70000000 /dev/zero >&0; id=1; send_result first"#,
+    );
+    let [first_id, second_id] = runner.start_batch(["{}", "{}"]);
+    let expected = "error: the result of 70000000 bytes exceeds the limit";
+    assert_error_contains(runner.wait_for_result(second_id), expected);
+    assert_eq!(runner.wait_for_result(first_id).unwrap(), "first");
 }
