@@ -35,3 +35,20 @@ Starting `/bin/true` under a reaper took a median of 7.3 ms in 0.3.0, 7.7 ms wit
 
 Besides the tests, a secure local cluster was run as an unprivileged user, and with user namespaces refused, where it chose
 Landlock. Neither could read a key or a store. It has not been run under systemd, in Docker or with a GPU.
+
+## `HOME`, and `chmod` under Landlock
+
+Under systemd the node's `HOME` is the data directory. uv ran a `~/.venv` that a function had written there, outside the sandbox, and
+Landlock denied `~/.cache` because that directory is an ancestor of the keys. Each function now has its own `HOME` in the node's
+directory. It is keyed by name, not by version, so that a one-line edit does not download a model again. Moving `HOME` also hid the
+packages of `pip install --user`, among them `nearfield` itself, so `PYTHONUSERBASE` keeps pointing at the node's.
+
+Landlock has no right for `chmod`. A function could make a key world-readable, or its own code unreadable for every version that
+shares the file.
+
+| Option | Outcome |
+|---|---|
+| Compare modes before each start and after each reply | A `stat` of every file per request, the damage is done by then, and it does not cover the keys |
+| Refuse every `chmod` | Breaks `shutil.copy`, `tarfile` and installers in `/tmp` |
+| The reaper performs the call itself | Free of races, but a root reaper would act with capabilities that the function has dropped |
+| The reaper's seccomp filter suspends the call, and the reaper resolves the path | Chosen. Another thread can change the path after the check, so it stops mistakes only. |

@@ -62,6 +62,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         node_name: "compute-0".into(),
         execution_log_path: directory.path().join("executions.jsonl"),
         scratch_directory: directory.path().join("scratch"),
+        homes_directory: directory.path().join("homes"),
         reaper_executable: "/proc/self/exe".into(),
         slot_count: 1,
         environment: Vec::new(),

@@ -22,6 +22,8 @@ pub struct RunnerOptions {
     pub execution_log_path: PathBuf,
     /// A directory for the blobs of running programs. The runner deletes its contents.
     pub scratch_directory: PathBuf,
+    /// An absolute path. It holds each function's `HOME`, which outlasts versions and restarts.
+    pub homes_directory: PathBuf,
     /// An executable that has this crate's [`Command`](crate::Command), normally `/proc/self/exe`.
     pub reaper_executable: PathBuf,
     /// How many executions the node runs at once. They share its cores.

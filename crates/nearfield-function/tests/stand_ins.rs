@@ -37,6 +37,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         node_name: "compute-7".into(),
         execution_log_path: log_path.clone(),
         scratch_directory: directory.path().join("scratch"),
+        homes_directory: directory.path().join("homes"),
         reaper_executable: "unused".into(),
         slot_count: 1,
         environment: Vec::new(),

@@ -6,15 +6,16 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
-use nix::libc::{self, c_int, seccomp_notif, seccomp_notif_resp, sock_filter};
+use nix::libc::{self, c_int, c_long, seccomp_notif};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, getpid};
 use procfs::process::Process;
 
+pub(super) const SYSTEM_CALLS: [c_long; 2] = [libc::SYS_setsid, libc::SYS_setpgid];
 /// The `libc` crate lacks this command of `fcntl`.
 const F_SETSIG: c_int = 10;
 const MAX_ANCESTOR_WALKS: u32 = 8;
@@ -42,6 +43,15 @@ impl ProcessGroups {
         Ok(())
     }
 
+    /// Adds the group that a suspended call of [`SYSTEM_CALLS`] is about to create.
+    pub fn handle_call(&mut self, call: &seccomp_notif) -> nix::Result<()> {
+        self.remove_ended_groups();
+        // Any other group is already known, or is not the function's to kill.
+        find_descendant(get_requested_group(call))
+            .map_or(Ok(()), |leader| self.add_group(leader))
+            .map_err(|_| Errno::EPERM)
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         for &group in self.kill_sockets.keys() {
             // Another process may have been given the ID of a group that has ended.
@@ -62,84 +72,6 @@ impl ProcessGroups {
 fn set_option(socket: &UnixStream, command: c_int, value: c_int) -> nix::Result<()> {
     // SAFETY: each `command` takes an integer, and the descriptor is open.
     Errno::result(unsafe { libc::fcntl(socket.as_raw_fd(), command, value) }).map(drop)
-}
-
-/// Receives the `setsid` and `setpgid` calls of this process's later descendants. They fail once it
-/// is closed.
-pub(super) struct GroupListener(OwnedFd);
-
-impl GroupListener {
-    /// The calling process must not make either call afterwards.
-    pub fn install() -> nix::Result<Self> {
-        let instruction = |code: u32, jt, k| sock_filter {
-            code: code as u16,
-            jt,
-            jf: 0,
-            k,
-        };
-        let jump_if_equal = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
-        let mut filter = [
-            // The system call's number is at offset 0.
-            instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
-            instruction(jump_if_equal, 2, libc::SYS_setsid as u32),
-            instruction(jump_if_equal, 1, libc::SYS_setpgid as u32),
-            instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
-            instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_USER_NOTIF),
-        ];
-        let program = libc::sock_fprog {
-            len: filter.len() as u16,
-            filter: filter.as_mut_ptr(),
-        };
-        // Without `SPEC_ALLOW`, kernels before 5.16 turn on slow speculation mitigations.
-        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
-        nix::sys::prctl::set_no_new_privs()?;
-        // SAFETY: `program` outlives the call, which returns a new descriptor.
-        unsafe {
-            let mode = libc::SECCOMP_SET_MODE_FILTER;
-            let descriptor = libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program);
-            Ok(Self(OwnedFd::from_raw_fd(Errno::result(descriptor)? as _)))
-        }
-    }
-
-    /// Adds the group of one suspended call to `groups`, and lets the call continue.
-    pub fn handle_call(&self, groups: &mut ProcessGroups) {
-        let descriptor = self.0.as_raw_fd();
-        // SAFETY: the structure holds only integers, and the kernel requires it to be zeroed.
-        let mut call: seccomp_notif = unsafe { std::mem::zeroed() };
-        // SAFETY: this request writes one `seccomp_notif`.
-        if unsafe { libc::ioctl(descriptor, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) } != 0 {
-            // A signal has interrupted the caller.
-            return;
-        }
-        groups.remove_ended_groups();
-        // Any other group is already in `groups`, or is not the function's to kill.
-        let outcome = find_descendant(get_requested_group(&call))
-            .map_or(Ok(()), |leader| groups.add_group(leader));
-        let (error, flags) = match outcome {
-            Ok(()) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
-            Err(_) => (-libc::EPERM, 0),
-        };
-        let response = seccomp_notif_resp {
-            id: call.id,
-            val: 0,
-            error,
-            flags,
-        };
-        // SAFETY: this request reads one `seccomp_notif_resp`.
-        unsafe {
-            libc::ioctl(
-                descriptor,
-                libc::SECCOMP_IOCTL_NOTIF_SEND,
-                &raw const response,
-            )
-        };
-    }
-}
-
-impl AsFd for GroupListener {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
 }
 
 /// In `setpgid(pid, pgid)`, a `pgid` of zero stands for `pid`, and a `pid` of zero for the caller.

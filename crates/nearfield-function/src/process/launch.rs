@@ -13,8 +13,8 @@ use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::spawn_blocking;
 
-use super::reaper;
 use super::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
+use super::{home, reaper};
 use crate::runner::{FunctionContext, RunnerContext};
 
 /// Its presence makes the clients mark their calls as nested.
@@ -61,6 +61,7 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .env_remove(SANDBOX_VARIABLE)
         .env_remove(NOTIFY_SOCKET_VARIABLE)
         .envs(list_thread_counts(config, options.slot_count))
+        .envs(home::list_variables(function))
         .envs(options.environment.iter().cloned())
         .env(FUNCTION_VARIABLE, config.name.to_string())
         .envs(&config.environment)
@@ -147,8 +148,10 @@ impl ProcessTree {
         blob_directory: Option<PathBuf>,
     ) -> Result<Self, String> {
         run_start_check(function).await?;
+        let home_directory = home::create_directory(function).await?;
         if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
             sandbox.mechanism = Some(choose_mechanism(&function.runner, &sandbox).await?);
+            sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
         }

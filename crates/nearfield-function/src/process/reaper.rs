@@ -24,8 +24,9 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork, getppid};
 use procfs::process::{FDTarget, Process};
 
-use super::groups::{GroupListener, ProcessGroups};
-use super::sandbox::{SANDBOX_VARIABLE, Sandbox};
+use super::groups::{self, ProcessGroups};
+use super::sandbox::{ModeGuard, SANDBOX_VARIABLE, Sandbox};
+use super::seccomp::CallListener;
 use super::sentinel::Sentinel;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
@@ -133,7 +134,8 @@ fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> anyhow::Re
 struct Child {
     pid: Pid,
     groups: ProcessGroups,
-    listener: Option<GroupListener>,
+    listener: Option<CallListener>,
+    mode_guard: Option<ModeGuard>,
     sentinel: Sentinel,
 }
 
@@ -141,8 +143,16 @@ impl Child {
     fn spawn(command: &[OsString], node_group: Pid) -> anyhow::Result<Self> {
         let sentinel = Sentinel::spawn(node_group)?;
         let sandbox = Sandbox::from_environment()?;
-        let listener = (sandbox.is_some().then(GroupListener::install).transpose())
-            .context("cannot install the sandbox's seccomp filter")?;
+        let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
+        let mut system_calls = groups::SYSTEM_CALLS.to_vec();
+        if mode_guard.is_some() {
+            system_calls.extend(ModeGuard::SYSTEM_CALLS);
+        }
+        let listener = (sandbox
+            .is_some()
+            .then(|| CallListener::install(&system_calls))
+            .transpose())
+        .context("cannot install the sandbox's seccomp filter")?;
         // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
@@ -156,6 +166,7 @@ impl Child {
             pid: child,
             groups,
             listener,
+            mode_guard,
             sentinel,
         })
     }
@@ -169,7 +180,12 @@ impl Child {
                     .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
                 poll(&mut sources, PollTimeout::NONE)?;
                 if sources[0].any() != Some(true) {
-                    listener.handle_call(&mut self.groups);
+                    listener.answer_call(|call| match &self.mode_guard {
+                        Some(guard) if ModeGuard::SYSTEM_CALLS.contains(&call.data.nr.into()) => {
+                            guard.check_call(call)
+                        }
+                        _ => self.groups.handle_call(call),
+                    });
                     continue;
                 }
             }

@@ -2,6 +2,7 @@
 //! the network, stays as it is. `journal/function-sandbox.md` compares the mechanisms.
 
 mod landlock_rules;
+mod mode_guard;
 mod namespace;
 
 use std::path::PathBuf;
@@ -9,6 +10,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use serde::{Deserialize, Serialize};
+
+pub(super) use self::mode_guard::ModeGuard;
 
 /// Passes a [`Sandbox`] to the reaper, as JSON.
 pub(super) const SANDBOX_VARIABLE: &str = "NEARFIELD_SANDBOX";
@@ -43,6 +46,15 @@ impl Sandbox {
 
     pub(super) fn to_json(&self) -> Result<String, String> {
         serde_json::to_string(self).map_err(|error| format!("invalid sandbox path: {error}"))
+    }
+
+    /// Returns the guard that the reaper must apply, if the mechanism needs one.
+    pub(super) fn create_mode_guard(&self) -> Option<ModeGuard> {
+        (self.mechanism == Some(SandboxMechanism::Landlock)).then(|| ModeGuard::new(self))
+    }
+
+    fn list_protected_paths(&self) -> Vec<PathBuf> {
+        resolve_paths(&[&self.hidden_directories[..], &self.read_only_paths].concat())
     }
 
     /// Confines this process, which must have one thread, and its future descendants. Neither

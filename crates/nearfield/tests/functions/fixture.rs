@@ -84,6 +84,7 @@ impl TestRunner {
             node_name: "compute-0".into(),
             execution_log_path: directory.path().join("executions.jsonl"),
             scratch_directory: directory.path().join("scratch"),
+            homes_directory: directory.path().join("homes"),
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
             slot_count: 1024,
             environment: Vec::new(),

@@ -26,6 +26,8 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "cat $NEARFIELD_BLOB_DIRECTORY/*",
         "cat settings",
         "head -c 1 /dev/urandom",
+        "chmod 600 code/cache",
+        "mkdir -p ~/.cache/model && chmod -R 700 ~/.cache",
     ];
     let denied_commands = [
         "cat node/key",
@@ -39,6 +41,11 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "ln node/key code/key",
         "cat /proc/$PPID/cwd/node/key",
         "umount -l node",
+        "chmod 777 node/key",
+        "chmod 0 link/packages/model",
+        "cd node/packages && chmod -R 700 .",
+        "chmod 600 /proc/self/fd/3 3< settings",
+        "cp --attributes-only --preserve=mode code/cache settings",
     ];
     for mechanism in [SandboxMechanism::Namespace, SandboxMechanism::Landlock] {
         let directory = TempDir::new()?;
@@ -71,7 +78,12 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
 
 #[test]
 fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
-    let allowed_commands = ["cat $NEARFIELD_CA_FILE", "cat $DATA/cluster.toml"];
+    let allowed_commands = [
+        "cat $NEARFIELD_CA_FILE",
+        "cat $DATA/cluster.toml",
+        "touch ~/file",
+        "test ${HOME%/*} = $DATA/nodes/$NEARFIELD_NODE/homes",
+    ];
     let denied_commands = [
         "cat $DATA/credentials/authority.key",
         "cat $DATA/credentials/token.key",

@@ -10,14 +10,13 @@ use landlock::{
     path_beneath_rules,
 };
 
-use super::{Sandbox, resolve_paths};
+use super::Sandbox;
 
 /// The first version that restricts `truncate`, in Linux 6.2.
 const LANDLOCK_ABI: ABI = ABI::V3;
 
 pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
-    let protected_paths =
-        resolve_paths(&[&sandbox.hidden_directories[..], &sandbox.read_only_paths].concat());
+    let protected_paths = sandbox.list_protected_paths();
     let mut writable_paths = sandbox.writable_directories.clone();
     collect_unprotected_paths(Path::new("/"), &protected_paths, &mut writable_paths);
     let all_rights = AccessFs::from_all(LANDLOCK_ABI);

@@ -1,0 +1,41 @@
+//! A function's own `HOME`. Programs that the node runs outside the sandbox read settings and code
+//! from the node's, and under Landlock the node's may be an ancestor of a protected path.
+
+use std::env;
+use std::path::PathBuf;
+
+use sha2::{Digest, Sha256};
+
+use crate::runner::FunctionContext;
+
+/// Python finds the packages of `pip install --user` there, and by default in `~/.local`.
+const PYTHON_USER_BASE_VARIABLE: &str = "PYTHONUSERBASE";
+const MAX_LABEL_BYTES: usize = 32;
+
+/// The directory's name is the end of the function's name, for operators, and its digest.
+fn get_directory(function: &FunctionContext) -> PathBuf {
+    let name = function.config.name.to_string();
+    let label = name.rsplit('/').next().unwrap_or_default();
+    let label = &label[..label.floor_char_boundary(MAX_LABEL_BYTES)];
+    let digest = hex::encode(&Sha256::digest(&name)[..8]);
+    (function.runner.options.homes_directory).join(format!("{label}-{digest}"))
+}
+
+pub(super) async fn create_directory(function: &FunctionContext) -> Result<PathBuf, String> {
+    let directory = get_directory(function);
+    let creation = tokio::task::spawn_blocking(|| match std::fs::create_dir_all(&directory) {
+        Ok(()) => Ok(directory),
+        Err(error) => Err(format!("cannot create {}: {error}", directory.display())),
+    });
+    creation.await.expect("the creation does not panic")
+}
+
+pub(super) fn list_variables(function: &FunctionContext) -> Vec<(&'static str, PathBuf)> {
+    let mut variables = vec![("HOME", get_directory(function))];
+    if env::var_os(PYTHON_USER_BASE_VARIABLE).is_none()
+        && let Some(node_home) = env::home_dir()
+    {
+        variables.push((PYTHON_USER_BASE_VARIABLE, node_home.join(".local")));
+    }
+    variables
+}
