@@ -30,6 +30,8 @@ pub enum Event {
     Saved {
         key: Key,
         outcome: Outcome,
+        /// As [`nearfield_wire::Trace::age_seconds`].
+        age_seconds: Option<u32>,
     },
     /// Nothing is saved and nobody holds the claim.
     NotFound {

@@ -130,6 +130,17 @@ impl Lifetimes {
         .min()
     }
 
+    /// Returns the highest age in seconds that `record` can have by any replica's clock.
+    pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
+        let stamp = record.header.stamp;
+        let Some((saved_at, now)) = stamp.saved_at.zip(self.get_unix_seconds()) else {
+            // An outcome of release 0.3.0 expires regardless of the current retention.
+            return stamp.expires_at.map(|_| u32::MAX);
+        };
+        let age = (now + EXPIRY_MARGIN.as_secs()).saturating_sub(saved_at);
+        Some(age.try_into().unwrap_or(u32::MAX))
+    }
+
     pub fn is_deleted(&self, record: &OutcomeRecord) -> bool {
         record.is_deleted_by(&self.deletions)
     }

@@ -206,6 +206,8 @@ pub(crate) struct Job {
     pub source: Source,
     /// The node that ran the function after a handoff.
     pub remote_executor: Option<Box<str>>,
+    /// As [`nearfield_wire::Trace::age_seconds`], once the job has its result.
+    pub result_age_seconds: Option<u32>,
     /// The start of the lookup that the job may have in progress.
     pub lookup_started_at: Option<Time>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
@@ -224,6 +226,7 @@ impl Job {
             stage_times: StageTimes::default(),
             source: Source::Stored,
             remote_executor: None,
+            result_age_seconds: None,
             lookup_started_at: None,
             advanced_at: None,
             fraction: None,

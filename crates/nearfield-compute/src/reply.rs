@@ -121,6 +121,7 @@ pub(crate) struct ReplyHeader<'a> {
     /// The node that ran the function, if that is another.
     pub executor: Option<&'a str>,
     pub stage_times: StageTimes,
+    pub age_seconds: Option<u32>,
 }
 
 pub(crate) struct Replier {
@@ -203,6 +204,7 @@ impl Replier {
                         source,
                         node: header.executor.unwrap_or(&self.node_name),
                         stage_times: header.stage_times,
+                        age_seconds: header.age_seconds,
                     });
                     let data = Data {
                         token,

@@ -69,6 +69,7 @@ pub struct LocalTrace {
     pub source: Source,
     pub node: String,
     pub stage_times: StageTimes,
+    pub age_seconds: Option<u32>,
 }
 
 impl LocalTrace {
@@ -77,6 +78,7 @@ impl LocalTrace {
             source: trace.source,
             node: trace.node.into(),
             stage_times: trace.stage_times,
+            age_seconds: trace.age_seconds,
         }
     }
 
@@ -85,6 +87,7 @@ impl LocalTrace {
             source: self.source,
             node: &self.node,
             stage_times: self.stage_times,
+            age_seconds: self.age_seconds,
         }
     }
 }

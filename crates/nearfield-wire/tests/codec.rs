@@ -28,6 +28,7 @@ fn create_trace() -> Trace<'static> {
         source: Source::Stored,
         node: "compute-1",
         stage_times,
+        age_seconds: Some(300),
     }
 }
 

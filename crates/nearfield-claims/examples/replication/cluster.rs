@@ -277,7 +277,7 @@ impl Cluster {
                 Event::Granted { key, .. } => {
                     executions.push_back((self.now + FUNCTION_RUNTIME, key))
                 }
-                Event::Saved { key, outcome } if outcome == create_outcome(key) => {
+                Event::Saved { key, outcome, .. } if outcome == create_outcome(key) => {
                     self.saved_count += 1
                 }
                 Event::Step(_) => self.step_count += 1,

@@ -53,6 +53,7 @@ impl<S: Storage> Engine<S> {
                 Event::Saved {
                     key,
                     outcome: Outcome::from_parts(outcome.record.header.kind, content),
+                    age_seconds: self.acceptor.replica.lifetimes.compute_age(&outcome.record),
                 }
             }
         };
@@ -97,7 +98,15 @@ impl<S: Storage> Engine<S> {
                 {
                     let content = Bytes::from(std::mem::take(&mut download.content));
                     let outcome = Outcome::from_parts(record.header.kind, content);
-                    self.end_operation(key, Event::Saved { key, outcome });
+                    let age_seconds = self.acceptor.replica.lifetimes.compute_age(&record);
+                    self.end_operation(
+                        key,
+                        Event::Saved {
+                            key,
+                            outcome,
+                            age_seconds,
+                        },
+                    );
                 }
                 Consumer::Operation => {
                     self.coordinator

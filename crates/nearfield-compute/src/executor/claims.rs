@@ -81,7 +81,12 @@ impl<S: Storage> Executor<S> {
                     self.admit_job(now, key, work, Preparation::LookedUp, out);
                 }
             },
-            Event::Saved { key, outcome } => {
+            Event::Saved {
+                key,
+                outcome,
+                age_seconds,
+            } => {
+                self.jobs.get_job_mut(key).result_age_seconds = age_seconds;
                 if self.jobs.get_job(key).source == Source::Stored {
                     self.replier.counters.storage_hits += 1;
                 }

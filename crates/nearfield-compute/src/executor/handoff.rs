@@ -228,6 +228,7 @@ impl<S: Storage> Executor<S> {
                     }
                     job.phase_started_at = now;
                     (job.source, job.remote_executor) = (trace.source, Some(trace.node.into()));
+                    job.result_age_seconds = trace.age_seconds;
                 }
                 self.finish_job(
                     now,

@@ -110,6 +110,7 @@ impl<S: Storage> Executor<S> {
             source: job.source,
             executor: job.remote_executor.as_deref(),
             stage_times: job.stage_times,
+            age_seconds: job.result_age_seconds,
         };
         (self.replier).send_replies(now, identity, waiters, &reply, header, out);
     }

@@ -2,7 +2,8 @@
 //!
 //! One node's mistake should not become the cluster's definition. A new version is pinned as soon as
 //! most nodes propose the same, and otherwise after a delay, as the most frequent proposal. The
-//! settings of a pinned version change only when most nodes propose the same change.
+//! settings of a pinned version change only when most nodes propose the same change. A shorter
+//! retention needs every member: it cannot be taken back, and a node that is cut off would miss it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -83,6 +84,9 @@ impl Proposals {
                     has_majority || !is_outvoted && now >= tally.since + COLLECTION_DELAY
                 }
                 Some(pinned) if pinned.is_package() || pinned.state != proposed.state => false,
+                Some(pinned) if proposed.shortens_retention(pinned) => {
+                    pinned.digest == proposed.digest && tally.node_count >= member_count
+                }
                 Some(pinned) if pinned.digest == proposed.digest => has_majority,
                 // The version was pinned before its code was installed.
                 Some(pinned) => {

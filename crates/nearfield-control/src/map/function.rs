@@ -99,6 +99,15 @@ impl Function {
 }
 
 impl FunctionVersion {
+    /// Returns whether this version keeps results or errors for less time than `previous`.
+    pub fn shortens_retention(&self, previous: &Self) -> bool {
+        let is_shorter = |new: Option<Duration>, old: Option<Duration>| {
+            new.unwrap_or(Duration::MAX) < old.unwrap_or(Duration::MAX)
+        };
+        is_shorter(self.retention, previous.retention)
+            || is_shorter(self.error_retention, previous.error_retention)
+    }
+
     pub fn is_package(&self) -> bool {
         self.source == CodeSource::Package
     }

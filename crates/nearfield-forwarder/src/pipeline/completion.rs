@@ -8,6 +8,7 @@ use nearfield_wire::{
 };
 
 use super::Forwarder;
+use super::invalidation::compute_cache_expiry;
 use super::lookup::Arrival;
 use crate::Observer;
 use crate::replier::{Reply, Request};
@@ -17,10 +18,6 @@ use crate::table::entry::WAITER_USAGE;
 use crate::table::next_hop::HopIndex;
 use crate::table::pit::EntryId;
 use crate::table::waiter::Requester;
-
-/// A result is cached for this fraction of its retention, so that a chain of three caches outlasts
-/// the stored copy only briefly.
-const RETENTION_DIVISOR: u32 = 16;
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -173,6 +170,12 @@ impl<O: Observer> Forwarder<O> {
         reply: Reply<'_>,
         out: &mut impl Outbox,
     ) {
+        let reply = match reply {
+            Reply::Result(content, trace) => {
+                Reply::Result(content, self.update_result_age(now, id, trace))
+            }
+            other => other,
+        };
         let entry = self.pit.remove(id);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
@@ -181,11 +184,9 @@ impl<O: Observer> Forwarder<O> {
         };
         if let Reply::Result(content, trace) = reply
             && !entry.is_invalidated()
+            && let Some(expiry) =
+                compute_cache_expiry(now, &self.fib, &entry.target, trace.age_seconds)
         {
-            let route = self.fib.get_route(&entry.target);
-            let retention = route.and_then(|route| route.retention);
-            let expiry =
-                retention.map_or(Time::MAX, |retention| now + retention / RETENTION_DIVISOR);
             self.content_store.insert(
                 entry.short_hash,
                 request.get_identity(),

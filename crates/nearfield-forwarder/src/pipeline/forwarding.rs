@@ -23,7 +23,9 @@ impl<O: Observer> Forwarder<O> {
     /// changing, and fails otherwise.
     #[inline]
     pub(super) fn forward_new_entry(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
-        if self.assign_next_hop(now, id, Health::Suspected, out) {
+        if self.request_saved_outcome(now, id, out)
+            || self.assign_next_hop(now, id, Health::Suspected, out)
+        {
             return;
         }
         let expects_routes = self.expects_routes(now);
@@ -46,6 +48,10 @@ impl<O: Observer> Forwarder<O> {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
+        if self.is_storage_refusal(id, hop) {
+            self.pit.set_hop(id, None);
+            return self.forward_new_entry(now, id, out);
+        }
         // A draining compute node's busy reply says nothing about other nodes' queues, so it must
         // not end the search, here or downstream.
         let failure = if failure.code == ErrorCode::Busy

@@ -1,13 +1,17 @@
-//! Removes results from the content store after a deletion or a change of retention.
+//! Decides how long a result stays in the content store, and removes it after a deletion or a change
+//! of retention.
 
 use std::time::Duration;
 
-use nearfield_wire::FunctionName;
 use nearfield_wire::link::Announcement;
+use nearfield_wire::{FunctionName, Time, Trace};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::table::content_store::ContentStore;
+use crate::table::fib::Fib;
+use crate::table::pit::EntryId;
+use crate::table::target::Target;
 
 impl<O: Observer> Forwarder<O> {
     /// Ensures that no later request for `function` gets a result that this router holds or has
@@ -22,17 +26,67 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Clears the results that were cached under a longer retention than `announcement` sets.
+    /// Clears the results that were cached under a longer retention than `announcement` sets. That
+    /// includes those of a function that was removed and is now deployed again.
     pub(super) fn apply_retention_changes(&mut self, announcement: &Announcement) {
         for announced in &announcement.functions {
-            if let Some(entry) = self.fib.find_function(announced.function.as_bytes())
-                && announced.epoch >= entry.description.epoch
-                && announced.retention.is_some_and(|retention| {
-                    retention < entry.description.retention.unwrap_or(Duration::MAX)
-                })
+            if let Some(known) = self.fib.find_description(&announced.function)
+                && announced.epoch >= known.epoch
+                && announced
+                    .retention
+                    .is_some_and(|retention| retention < known.retention.unwrap_or(Duration::MAX))
             {
                 self.clear_cached_results(&announced.function);
             }
         }
     }
+
+    /// Returns `trace` with the age that the entry's result can have reached by `now`. The next hop
+    /// measured it after the first waiter had arrived.
+    #[inline]
+    pub(super) fn update_result_age<'a>(
+        &self,
+        now: Time,
+        id: EntryId,
+        trace: Trace<'a>,
+    ) -> Trace<'a> {
+        let first_waiter = self.pit.get(id).first_waiter.as_ref();
+        let elapsed = now - first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at);
+        let add_elapsed = |age: u32| age.saturating_add(to_seconds(elapsed).saturating_add(1));
+        Trace {
+            age_seconds: trace.age_seconds.map(add_elapsed),
+            ..trace
+        }
+    }
+}
+
+/// Returns when a result of `target` must leave the content store, or `None` if it must not enter.
+#[inline]
+pub(super) fn compute_cache_expiry(
+    now: Time,
+    fib: &Fib,
+    target: &Target,
+    age_seconds: Option<u32>,
+) -> Option<Time> {
+    let retention = get_retention_seconds(fib, target);
+    let age = age_seconds.or((retention == u32::MAX).then_some(0))?;
+    (age < retention).then(|| now + Duration::from_secs((retention - age).into()))
+}
+
+/// Returns an upper bound on the age of a result that is cached until `expiry`.
+#[inline]
+pub(super) fn compute_cached_age(now: Time, fib: &Fib, target: &Target, expiry: Time) -> u32 {
+    get_retention_seconds(fib, target).saturating_sub(to_seconds(expiry - now))
+}
+
+#[inline]
+fn get_retention_seconds(fib: &Fib, target: &Target) -> u32 {
+    let retention = fib.get_route(target).and_then(|route| route.retention);
+    retention.map_or(u32::MAX, to_seconds)
+}
+
+/// Rounds down, and saturates.
+#[inline]
+fn to_seconds(duration: Duration) -> u32 {
+    duration.as_secs().try_into().unwrap_or(u32::MAX)
 }

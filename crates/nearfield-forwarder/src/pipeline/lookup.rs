@@ -12,6 +12,7 @@ use nearfield_wire::{
 
 use super::Forwarder;
 use super::attachments::Inputs;
+use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE};
@@ -73,12 +74,14 @@ impl<O: Observer> Forwarder<O> {
         if !matches!(scope, Scope::CrossedForSlot | Scope::CrossedForQueue)
             && self.fib.has_version_lease(now)
             && waiter.method != Method::Cancel
-            && let Some((content, node)) = self.content_store.find(now, short_hash, identity)
+            && let Some((content, node, expiry)) =
+                self.content_store.find(now, short_hash, identity)
         {
             self.replier.statistics.cache_hits += 1;
             let trace = Trace {
                 source: Source::Cached,
                 node,
+                age_seconds: Some(compute_cached_age(now, &self.fib, request.target, expiry)),
                 ..Trace::default()
             };
             return self.replier.send_reply(

@@ -18,6 +18,7 @@ mod progress;
 mod refusal;
 mod result_fetch;
 mod routing;
+mod saved_outcomes;
 mod stored_blobs;
 mod updates;
 

@@ -82,15 +82,15 @@ impl ContentStore {
         prefetch_value(&self.buckets[self.split_hash(short_hash).0]);
     }
 
-    /// Returns the result and the node that it came from. The short hash only locates candidates;
-    /// every byte of the identity decides.
+    /// Returns the result, the node that it came from, and its expiry. The short hash only locates
+    /// candidates; every byte of the identity decides.
     #[inline]
     pub fn find(
         &mut self,
         now: Time,
         short_hash: u32,
         identity: IdentityRef<'_>,
-    ) -> Option<(ResultContent<'_>, &str)> {
+    ) -> Option<(ResultContent<'_>, &str, Time)> {
         let (bucket_index, tag) = self.split_hash(short_hash);
         let slots = &self.buckets[bucket_index].0;
         let (way, age, length) = slots.iter().enumerate().find_map(|(way, &slot)| {
@@ -116,7 +116,11 @@ impl ContentStore {
         }
         let record = read_record(&self.log, offset);
         if !record.is_large {
-            return Some((ResultContent::Inline(record.content), record.node));
+            return Some((
+                ResultContent::Inline(record.content),
+                record.node,
+                record.expiry,
+            ));
         }
         let index = self
             .large_results
@@ -124,9 +128,13 @@ impl ContentStore {
             .position(|(digest, _)| digest == record.content)?;
         let large_result = self.large_results.remove(index)?;
         self.large_results.push_back(large_result);
-        self.large_results
-            .back()
-            .map(|(digest, bytes)| (ResultContent::Large(digest, bytes), record.node))
+        self.large_results.back().map(|(digest, bytes)| {
+            (
+                ResultContent::Large(digest, bytes),
+                record.node,
+                record.expiry,
+            )
+        })
     }
 
     /// Caches a result until `expiry`, unless it is too large for the store.

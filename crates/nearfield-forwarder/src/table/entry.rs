@@ -82,6 +82,8 @@ pub struct Extension {
     pub fetched_result_trace: Option<LocalTrace>,
     /// Its result may have been deleted, so it is not cached, and no request merges into the entry.
     pub is_invalidated: bool,
+    /// A next hop without a route has been asked for the saved outcome.
+    pub has_asked_storage: bool,
     /// `None` while the first waiter alone determines the demand.
     demands: Option<Demands>,
     /// The first waiter's method, once it has left.

@@ -97,6 +97,11 @@ impl Fib {
         Some(&self.functions[*self.function_indexes.get(function)?]).filter(|entry| entry.is_listed)
     }
 
+    /// Returns the latest description of a function that is or was listed.
+    pub fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute> {
+        Some(&self.functions[*self.function_indexes.get(function)?].description)
+    }
+
     #[inline]
     pub fn get_route(&self, target: &Target) -> Option<&Route> {
         Some(&self.routes[target.route_index?])

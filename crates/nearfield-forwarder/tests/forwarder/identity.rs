@@ -31,6 +31,7 @@ fn fifty_spellings_through_two_edges_merge() {
         .unwrap();
     assert_eq!(cached.params_sha256, compute_sha256(&encode_params(7)));
     cached.trace.source = nearfield_wire::Source::Merged;
+    cached.trace.age_seconds = None;
     assert_eq!(
         network.take_local_events(zone.edges[0]),
         [LocalEvent::Reply {

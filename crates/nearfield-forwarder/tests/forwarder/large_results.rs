@@ -62,6 +62,7 @@ fn one_transfer_serves_native_stock_and_local_waiters() {
         .unwrap();
     assert!(cached.as_ref().unwrap().content == content);
     cached.as_mut().unwrap().trace.source = nearfield_wire::Source::Merged;
+    cached.as_mut().unwrap().trace.age_seconds = None;
     assert!(
         network.take_local_events(zone.edges[1])
             == [LocalEvent::Reply {

@@ -15,6 +15,7 @@ mod options;
 mod peers;
 mod placement;
 mod random_events;
+mod retention;
 mod slow_hops;
 mod stock_clients;
 mod versions;

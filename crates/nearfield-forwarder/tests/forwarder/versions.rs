@@ -1,7 +1,5 @@
 //! Announcements and version switches.
 
-use std::time::Duration;
-
 use nearfield_wire::link::{Announcement, FunctionClass, VERSION_LEASE, VersionRoute};
 use nearfield_wire::{ErrorCode, compute_sha256};
 
@@ -75,17 +73,6 @@ fn edge_that_missed_the_switch_never_returns_the_old_version() {
 }
 
 #[test]
-fn retention_limits_the_time_in_content_stores() {
-    let (mut network, zone) = create_zone(1, 1);
-    let mut announcement = create_announcement("1", 1);
-    announcement.functions[0].retention = Some(Duration::from_secs(4));
-    network.send_announcement(zone.computes[0], announcement);
-    run_uncached_request(&mut network, &zone);
-    network.advance_ms(300);
-    run_uncached_request(&mut network, &zone);
-}
-
-#[test]
 fn device_cannot_announce() {
     let (mut network, zone) = create_zone(1, 1);
     network.send_announcement(zone.devices[0], create_announcement("2", 99));
@@ -102,8 +89,10 @@ fn unknown_and_unreachable_functions_have_different_codes() {
     network.send_announcement(zone.computes[0], announcement);
     assert!(!network.get_forwarder(zone.edges[0]).has_routes());
     network.advance_ms(1500);
+    let lookup = network.start_job(&zone, &Call::new(1));
+    network.send_failure(&lookup, ErrorCode::UnknownFunction);
+    network.assert_failure(zone.devices[0], ErrorCode::Unavailable);
     for (function, code) in [
-        (OCR, ErrorCode::Unavailable),
         (PLAN, ErrorCode::UnknownFunction),
         ("/port/ocr/1", ErrorCode::UnknownFunction),
     ] {

@@ -83,6 +83,9 @@ impl<'a> Envelope<'a> {
                 }
                 (types::LOAD, value) => envelope.load = tlv::read_integer(value)?.try_into().ok(),
                 (types::TRACE, value) => envelope.trace = Trace::parse(value),
+                (types::RESULT_AGE, value) if let Some(trace) = &mut envelope.trace => {
+                    trace.age_seconds = tlv::read_integer(value)?.try_into().ok();
+                }
                 (types::SEQUENCE, _)
                 | (types::FRAGMENT_INDEX, [0])
                 | (types::FRAGMENT_COUNT, [1]) => {}

@@ -66,13 +66,16 @@ impl StageTimes {
     }
 }
 
-/// Diagnostics in the envelope of a result.
+/// What the envelope of a result says about its origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Trace<'a> {
     pub source: Source,
     /// The node that ran the function, read the stored result, or had it cached.
     pub node: &'a str,
     pub stage_times: StageTimes,
+    /// An upper bound on the time since the result was saved, by any replica's clock. A router
+    /// caches a result without one only if the function has no retention, and never at `u32::MAX`.
+    pub age_seconds: Option<u32>,
 }
 
 impl<'a> Trace<'a> {
@@ -89,11 +92,14 @@ impl<'a> Trace<'a> {
             stage_times: StageTimes(std::array::from_fn(|index| {
                 u32::from_be_bytes(times[index])
             })),
+            age_seconds: None,
         })
     }
 
     pub(super) fn get_encoded_size(&self) -> usize {
+        let get_age_size = |age: u32| tlv::get_integer_size(types::RESULT_AGE, age.into());
         tlv::get_element_size(types::TRACE, Self::FIXED_BYTES + self.node.len())
+            + self.age_seconds.map_or(0, get_age_size)
     }
 
     pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
@@ -101,5 +107,8 @@ impl<'a> Trace<'a> {
         buffer.push(self.source as u8);
         buffer.extend_from_slice(self.stage_times.0.map(u32::to_be_bytes).as_flattened());
         buffer.extend_from_slice(self.node.as_bytes());
+        if let Some(age) = self.age_seconds {
+            tlv::write_integer(buffer, types::RESULT_AGE, age.into());
+        }
     }
 }

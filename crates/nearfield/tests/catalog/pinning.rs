@@ -114,7 +114,7 @@ fn a_worker_does_not_restart_from_an_edited_script() -> Result<()> {
 }
 
 #[test]
-fn retention_changes_only_when_most_nodes_have_the_change() -> Result<()> {
+fn retention_shortens_only_when_every_node_has_the_change() -> Result<()> {
     let keys = format!("version = '1'\n{WORKER_KEYS}");
     let project = Project::new(&keys)?;
     let cluster = project.start_cluster()?;
@@ -143,10 +143,12 @@ fn retention_changes_only_when_most_nodes_have_the_change() -> Result<()> {
         }
         anyhow::Ok(count_all_executions()? == execution_count)
     };
+    for node in &NODES[1..] {
+        cluster.apply_fault(Restart, node)?;
+        cluster.run_command(&["status", "--wait", "60s"])?;
+        assert!(is_result_kept()?);
+    }
     cluster.apply_fault(Restart, NODES[0])?;
-    cluster.run_command(&["status", "--wait", "60s"])?;
-    assert!(is_result_kept()?);
-    cluster.apply_fault(Restart, NODES[1])?;
     cluster.run_command(&["status", "--wait", "60s"])?;
     wait_until("results expire", TIMEOUT, || Ok(!is_result_kept()?))
 }

@@ -4,6 +4,7 @@ mod deployment;
 mod exit_codes;
 mod health;
 mod monitoring;
+mod retention;
 mod saved_outcomes;
 
 use std::time::Duration;

@@ -108,29 +108,6 @@ fn delete_names_a_replica_that_may_still_serve_the_results() -> Result<()> {
 }
 
 #[test]
-fn shorter_retention_names_a_replica_that_may_still_serve_the_results() -> Result<()> {
-    let (_file, cluster) = start_cluster()?;
-    let path = NamedTempFile::new()?.into_temp_path();
-    let deploy_retention = |retention: &str| {
-        let keys = format!("version = '1'\nkind = 'fault'\nretention = '{retention}'");
-        std::fs::write(
-            &path,
-            format!("[[function]]\nname = '/test/deployed'\n{keys}"),
-        )?;
-        cluster.run_command(&["function", "deploy", &path.to_string_lossy()])
-    };
-    deploy_retention("3h")?;
-    deploy_retention("2h")?;
-    cluster.apply_fault(Isolate, "compute-1")?;
-    let error = deploy_retention("1h").unwrap_err().to_string();
-    assert!(
-        error.contains("may still serve expired results: compute-1"),
-        "{error}"
-    );
-    Ok(())
-}
-
-#[test]
 fn reset_selects_errors_by_digest_time_or_function() -> Result<()> {
     let (_file, cluster) = start_cluster()?;
     let result_ids = read_execution_ids(&cluster)?;

@@ -13,6 +13,7 @@ use nearfield_control::{ClusterMap, FunctionChange, FunctionVersion, QUORUM};
 use nearfield_monitor::functions::{FunctionsStatus, VersionPhase};
 use nearfield_package::{FileScanner, LocalDeclaration, Manifest};
 
+use super::retention::RetentionChange;
 use super::{ControllerClient, FULL_SHARE_PPM};
 
 /// Nodes retry a published version, so their errors may predate this command's upload.
@@ -25,6 +26,8 @@ struct Deployment {
     version: FunctionVersion,
     /// The same version, if it was published before this command.
     previous: Option<FunctionVersion>,
+    /// If there is one, `version` still has the previous retentions.
+    retention_change: Option<RetentionChange>,
 }
 
 impl Deployment {
@@ -37,11 +40,17 @@ impl Deployment {
         let manifest = scanner
             .scan_function(&config)
             .with_context(|| name.clone())?;
-        let local = LocalDeclaration {
+        let mut local = LocalDeclaration {
             config,
             manifest: Ok(manifest.clone()),
         };
-        let version = local.to_package_version().map_err(anyhow::Error::msg)?;
+        let mut version = local.to_package_version().map_err(anyhow::Error::msg)?;
+        let retention_change = RetentionChange::find(map, &name, &version);
+        if let Some(RetentionChange { previous, .. }) = &retention_change {
+            local.config.retention = previous.retention;
+            local.config.error_retention = previous.error_retention;
+            version = local.to_package_version().map_err(anyhow::Error::msg)?;
+        }
         (FunctionChange::Deploy(version.clone().into()).apply_to(map, &name))
             .map_err(anyhow::Error::msg)?;
         let previous = map.require_published(&name, &version.version).ok().cloned();
@@ -51,6 +60,7 @@ impl Deployment {
             manifest,
             version,
             previous,
+            retention_change,
         })
     }
 
@@ -59,12 +69,6 @@ impl Deployment {
         self.previous
             .as_ref()
             .is_some_and(|previous| !previous.is_package())
-    }
-
-    fn shortens_retention(&self) -> bool {
-        let get_retention = |version: &FunctionVersion| version.retention.unwrap_or(Duration::MAX);
-        (self.previous.as_ref())
-            .is_some_and(|previous| get_retention(&self.version) < get_retention(previous))
     }
 
     fn describe(&self) -> String {
@@ -176,20 +180,10 @@ impl ControllerClient {
         for deployment in &deployments {
             lines.push(self.publish_version(deployment, activate).await?);
         }
-        for deployment in packages
+        let changes = packages
             .iter()
-            .filter(|deployment| deployment.shortens_retention())
-        {
-            let names = self.wait_for_confirmations(&deployment.name, &[]).await?;
-            ensure!(
-                names.is_empty(),
-                "{} is deployed, but these nodes have not confirmed its shorter retention and may still serve expired results: {}\n\
-                 Reconnect or stop them, or confirm with `nearfield delete {} --older-than AGE`",
-                deployment.describe(),
-                names.join(", "),
-                deployment.name
-            );
-        }
+            .flat_map(|deployment| &deployment.retention_change);
+        lines.extend(self.change_retentions(&Vec::from_iter(changes)).await?);
         Ok(lines.join("\n"))
     }
 

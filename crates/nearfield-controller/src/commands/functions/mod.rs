@@ -5,6 +5,7 @@ mod deploy;
 mod development;
 mod list;
 mod propagation;
+mod retention;
 mod upload;
 
 use std::path::PathBuf;
