@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::binding::covers_version;
 use nearfield_wire::limits::{
-    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES,
+    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_BOUND_VERSION_BYTES,
 };
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
@@ -157,12 +158,12 @@ impl Request {
         Self { method, ..self }
     }
 
-    /// Names a deployed version, which need not be active. Fails with `unknown-function` unless it
-    /// has 1 to 64 bytes.
+    /// Names a deployed version, which need not be active, or a binding as a result shows it. Fails
+    /// with `unknown-function` unless it has 1 to 4,096 bytes.
     pub fn with_version(self, version: &str) -> Result<Self, Failure> {
-        if !(1..=MAX_VERSION_BYTES).contains(&version.len()) {
+        if !(1..=MAX_BOUND_VERSION_BYTES).contains(&version.len()) {
             let message = format!(
-                "version has {} bytes; it must have 1 to {MAX_VERSION_BYTES}",
+                "version has {} bytes; it must have 1 to {MAX_BOUND_VERSION_BYTES}",
                 version.len()
             );
             return Err(Failure::new(ErrorCode::UnknownFunction, message));
@@ -217,7 +218,7 @@ impl Request {
     /// Compares every byte of the function name, the parameters and a named version.
     pub(crate) fn has_identity(&self, identity: IdentityRef) -> bool {
         identity.function == self.function.as_bytes()
-            && (self.version.is_empty() || identity.version == self.version)
+            && (self.version.is_empty() || covers_version(&self.version, identity.version))
             && self.with_wire_params(|params| identity.params == params)
     }
 

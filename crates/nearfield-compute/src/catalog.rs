@@ -7,6 +7,7 @@ use nearfield_config::{FunctionClass, FunctionConfig};
 use nearfield_control::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
+use nearfield_wire::binding::strip_binding;
 use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
 use nearfield_wire::{IdentityRef, Sha256Digest};
 
@@ -72,7 +73,7 @@ impl Catalog {
 
     /// Returns the index of the served function and version that `identity` names.
     pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
-        self.find_served(identity.function, identity.version)
+        self.find_served(identity.function, strip_binding(identity.version))
     }
 
     /// An index stays valid after its version is no longer offered.
@@ -172,7 +173,7 @@ impl Catalog {
             .versions
             .iter()
             .filter(|other| other.version != active_version);
-        let (other_configs, other_versions): (Vec<_>, _) = others
+        let (other_configs, other_versions): (Vec<_>, Vec<_>) = others
             .filter_map(|other| describe_version(&other.version))
             .unzip();
         // Routers have one cache lifetime per function, so the shortest retention sets it.
@@ -180,7 +181,13 @@ impl Catalog {
             .iter()
             .chain([&config])
             .filter_map(|config| config.retention);
+        let versions = other_versions.iter().chain([&active]);
+        let calls = (versions.zip(other_configs.iter().chain([&config])))
+            .filter(|(_, config)| !config.calls.is_empty())
+            .map(|(route, config)| (route.version.clone(), config.calls.clone()))
+            .collect();
         Some(FunctionRoute {
+            calls,
             epoch: 0,
             class: active.class,
             cost: active.cost,

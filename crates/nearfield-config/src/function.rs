@@ -136,6 +136,12 @@ pub struct FunctionConfig {
     /// for each of its elements.
     #[serde(default)]
     pub blobs: Vec<String>,
+    /// The functions that this one calls. Release 0.4.0 rejects the key, so it is omitted if empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<FunctionName>,
+    /// A release without `calls` has pinned the version, so it may call any function, unbound.
+    #[serde(skip)]
+    pub predates_calls: bool,
     /// How long outcomes are stored, or `None` for ever.
     #[serde(default, with = "duration")]
     pub retention: Option<Duration>,
@@ -193,6 +199,8 @@ impl FunctionConfig {
             nodes: None,
             labels: Vec::new(),
             blobs: Vec::new(),
+            calls: Vec::new(),
+            predates_calls: false,
             retention: None,
             error_retention: None,
             max_requests_per_worker: None,

@@ -22,7 +22,7 @@ use nearfield_server::http::{
 };
 use nearfield_server::{NodeContext, Reactor};
 use nearfield_store::DiskStorage;
-use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_VERSION_BYTES};
+use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_BOUND_VERSION_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
@@ -131,9 +131,9 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
             format!("no function is named {function}"),
         )
     })?;
-    if params.len() > MAX_INLINE_PARAMS_BYTES || version.len() > MAX_VERSION_BYTES {
+    if params.len() > MAX_INLINE_PARAMS_BYTES || version.len() > MAX_BOUND_VERSION_BYTES {
         return Err(refuse(format!(
-            "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_VERSION_BYTES}"
+            "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_BOUND_VERSION_BYTES}"
         )));
     }
     Ok(IdentityRef {

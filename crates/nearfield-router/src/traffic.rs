@@ -7,6 +7,7 @@ use nearfield_monitor::LatencyHistogram;
 use nearfield_monitor::failures::read_unix_ms;
 use nearfield_monitor::status::RouterStatus;
 use nearfield_monitor::traffic::{SlowRequest, VersionTraffic};
+use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{ErrorCode, IdentityRef, Source, Stage, Time, Trace};
 
 /// Versions accumulate as they are deployed, so the oldest are forgotten.
@@ -45,7 +46,7 @@ impl TrafficRecorder {
         else {
             return;
         };
-        let version = self.find_or_add_version(record.function, identity.version);
+        let version = self.find_or_add_version(record.function, strip_binding(identity.version));
         if let Some(failure) = record.failure {
             let counts = &mut version.traffic.failures_by_code;
             match counts.get_mut(failure.code.as_str()) {

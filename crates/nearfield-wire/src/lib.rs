@@ -3,6 +3,7 @@
 //!
 //! This crate performs no I/O and depends on no other Nearfield crate.
 
+pub mod binding;
 mod endpoint;
 mod failure;
 mod identity;

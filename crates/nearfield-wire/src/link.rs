@@ -3,6 +3,7 @@
 //! They travel as postcard values on [`Channel::Link`]. Postcard identifies a variant by its index,
 //! so new variants go at the end of an enum.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
@@ -55,11 +56,27 @@ pub enum LinkMessage<'a> {
 impl<'a> LinkMessage<'a> {
     /// Decodes the payload of a message on [`Channel::Link`].
     pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
-        crate::decode_message(payload)
+        let invalid = |_| PacketError::InvalidMessage;
+        let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
+        if let Self::Announcement(announcement) = &mut message
+            && !trailer.is_empty()
+        {
+            let calls: Vec<CallsByVersion> = crate::decode_message(trailer)?;
+            for (route, calls) in announcement.functions.iter_mut().zip(calls) {
+                route.calls = calls;
+            }
+        }
+        Ok(message)
     }
 
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
+        if let Self::Announcement(Announcement { functions, .. }) = self
+            && functions.iter().any(|route| !route.calls.is_empty())
+        {
+            let calls = Vec::from_iter(functions.iter().map(|route| &route.calls));
+            return crate::encode_message(buffer, Channel::Link, &(self, calls));
+        }
         if !self.is_bulk() {
             return crate::encode_message(buffer, Channel::Link, self);
         }
@@ -159,7 +176,13 @@ pub struct FunctionRoute {
     pub retention: Option<Duration>,
     /// The deployed versions other than `version`.
     pub other_versions: Vec<VersionRoute>,
+    /// It follows the announcement's other fields, where release 0.4.0 ignores it.
+    #[serde(skip)]
+    pub calls: CallsByVersion,
 }
+
+/// The `calls` of each deployed version that has any.
+pub type CallsByVersion = BTreeMap<String, Vec<FunctionName>>;
 
 impl FunctionRoute {
     /// Describes a short function that the sender runs, in epoch 1.
@@ -172,6 +195,7 @@ impl FunctionRoute {
             cost: Some(0),
             retention: None,
             other_versions: Vec::new(),
+            calls: CallsByVersion::new(),
         }
     }
 }

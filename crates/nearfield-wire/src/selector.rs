@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::binding::covers_version;
 use crate::limits::SHARD_COUNT;
 use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
 
@@ -11,6 +12,7 @@ use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Selector {
     pub function: FunctionName,
+    /// Selects every binding that it [covers](covers_version).
     pub version: Option<String>,
     pub params_sha256: Option<Sha256Digest>,
     /// The shard of those parameters, if it is known. It only shortens a search.
@@ -50,7 +52,7 @@ impl Selector {
             && self
                 .version
                 .as_ref()
-                .is_none_or(|version| version.as_bytes() == identity.version)
+                .is_none_or(|version| covers_version(version.as_bytes(), identity.version))
             && self
                 .params_sha256
                 .is_none_or(|digest| digest == identity.compute_params_sha256())
@@ -60,7 +62,10 @@ impl Selector {
     pub fn covers(&self, other: &Self) -> bool {
         let (times, other_times) = (self.get_times(), other.get_times());
         self.function == other.function
-            && (self.version.is_none() || self.version == other.version)
+            && self.version.as_ref().is_none_or(|version| {
+                (other.version.as_ref())
+                    .is_some_and(|other| covers_version(version.as_bytes(), other.as_bytes()))
+            })
             && (self.params_sha256.is_none() || self.params_sha256 == other.params_sha256)
             && times.start <= other_times.start
             && other_times.end <= times.end

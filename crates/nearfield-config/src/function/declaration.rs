@@ -10,6 +10,10 @@ use serde_json::{Value, json};
 
 use super::{FunctionConfig, FunctionKind};
 
+/// Ends a declaration whose `calls` are complete. Nodes of release 0.4.0 must still read it during an
+/// upgrade, and they reject every new key but not whitespace.
+const COMPLETE_CALLS_SUFFIX: char = '\n';
+
 impl FunctionConfig {
     /// Encodes the declaration for the cluster map.
     pub fn to_declaration(&self) -> String {
@@ -20,18 +24,25 @@ impl FunctionConfig {
             directory: self.directory.to_string_lossy().into_owned().into(),
             ..self.clone()
         };
-        serde_json::to_string(&config).expect("every key is text")
+        let mut text = serde_json::to_string(&config).expect("every key is text");
+        text.extend((!self.predates_calls).then_some(COMPLETE_CALLS_SUFFIX));
+        text
     }
 
     /// Decodes the output of [`to_declaration`](Self::to_declaration).
     pub fn from_declaration(text: &str) -> Result<Self, serde_json::Error> {
-        serde_json::from_str(text)
+        Ok(Self {
+            predates_calls: !text.ends_with(COMPLETE_CALLS_SUFFIX),
+            ..serde_json::from_str(text)?
+        })
     }
 
     /// Computes the digest of the result keys and `files_digest`. Cluster maps store it, so its
     /// input must never change for an existing declaration.
     pub fn compute_digest(&self, files_digest: Option<Sha256Digest>) -> Sha256Digest {
-        let input = json!([self.list_result_keys(), files_digest]);
+        let mut keys = self.list_result_keys().to_vec();
+        keys.retain(|(key, _)| *key != "calls" || !self.calls.is_empty());
+        let input = json!([keys, files_digest]);
         compute_sha256(input.to_string().as_bytes())
     }
 
@@ -53,6 +64,7 @@ impl FunctionConfig {
             retention: source.retention,
             error_retention: source.error_retention,
             max_batch_size: source.max_batch_size,
+            predates_calls: source.predates_calls,
             ..self.clone()
         }
     }
@@ -64,6 +76,7 @@ impl FunctionConfig {
             command: self.command.clone(),
             environment: self.environment.clone(),
             blobs: self.blobs.clone(),
+            calls: self.calls.clone(),
             requirements: self.requirements.clone(),
             nodes: self.nodes.clone(),
             labels: self.labels.clone(),
@@ -81,7 +94,8 @@ impl FunctionConfig {
         }
     }
 
-    fn list_result_keys(&self) -> [(&'static str, Value); 6] {
+    fn list_result_keys(&self) -> [(&'static str, Value); 7] {
+        let calls = BTreeSet::from_iter(self.calls.iter().map(ToString::to_string));
         let (kind, command) = self.get_pinned_command();
         [
             ("version", json!(self.version)),
@@ -90,6 +104,7 @@ impl FunctionConfig {
             ("environment", json!(Vec::from_iter(&self.environment))),
             ("blobs", json!(BTreeSet::from_iter(&self.blobs))),
             ("requirements", json!(self.requirements)),
+            ("calls", json!(calls)),
         ]
     }
 }

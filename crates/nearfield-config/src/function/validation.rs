@@ -71,6 +71,13 @@ impl FunctionConfig {
                 self.labels
             ),
         )?;
+        for (index, callee) in self.calls.iter().enumerate() {
+            require(
+                !callee.as_bytes().is_empty(),
+                format!("calls[{index}]"),
+                "must be a function's name, such as \"/port/ocr\"",
+            )?;
+        }
         for (index, path) in self.blobs.iter().enumerate() {
             require(
                 path.split('.')

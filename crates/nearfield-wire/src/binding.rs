@@ -1,0 +1,162 @@
+//! Bound versions: a version, followed by the versions of the functions that it calls.
+//!
+//! `3,/port/detect@1,/port/ocr@7` is version 3 of a function that reaches those two through its
+//! `calls`. The callees are in name order, without the function itself. The text is complete, so no
+//! node keeps a table of bindings.
+
+use std::collections::BTreeMap;
+
+use crate::limits::MAX_BOUND_VERSION_BYTES;
+use crate::link::FunctionRoute;
+use crate::{ErrorCode, Failure, FunctionName, Sha256Digest};
+
+/// Neither occurs in a function's name or in a version.
+const CALLEE_SEPARATOR: u8 = b',';
+const VERSION_SEPARATOR: char = '@';
+
+const FULL_SHARE_PPM: u64 = 1_000_000;
+
+/// Returns the function's own version, without its callees.
+#[inline]
+pub fn strip_binding(version: &[u8]) -> &[u8] {
+    let end = version.iter().position(|byte| *byte == CALLEE_SEPARATOR);
+    &version[..end.unwrap_or(version.len())]
+}
+
+/// Like [`strip_binding`], for text.
+#[inline]
+pub fn get_own_version(version: &str) -> &str {
+    &version[..strip_binding(version.as_bytes()).len()]
+}
+
+/// Lists the name and version of each callee in `version`.
+pub fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
+    let callees = version.split(char::from(CALLEE_SEPARATOR)).skip(1);
+    callees.filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
+}
+
+/// Returns whether `version` has the own version of `pattern`, and each callee that it lists.
+pub fn covers_version(pattern: &[u8], version: &[u8]) -> bool {
+    let is_separator = |byte: &u8| *byte == CALLEE_SEPARATOR;
+    strip_binding(pattern) == strip_binding(version)
+        && (pattern.split(is_separator).skip(1))
+            .all(|callee| (version.split(is_separator).skip(1)).any(|other| other == callee))
+}
+
+/// Returns whether a canary with `share_ppm` gets the request. It compares the first 32 bits of
+/// `params_sha256`, as a fraction, with the share.
+pub fn is_in_share(params_sha256: &Sha256Digest, share_ppm: u32) -> bool {
+    let [a, b, c, d, ..] = *params_sha256;
+    (u64::from(u32::from_be_bytes([a, b, c, d])) * FULL_SHARE_PPM) >> 32 < u64::from(share_ppm)
+}
+
+/// Finds the announced versions of a function.
+pub trait RouteTable {
+    /// Returns `None` if `function` has no active version.
+    fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute>;
+
+    /// Binds `version` of `function` for a device's request. Each callee that `version` does not
+    /// name gets the version that it would give a direct request with `params_sha256`.
+    fn bind_request(
+        &self,
+        function: &FunctionName,
+        version: &str,
+        params_sha256: &Sha256Digest,
+    ) -> Result<String, Failure> {
+        let bound = bind_closure(self, function, get_own_version(version), |callee| {
+            find_callee(version, &callee.function).or_else(|| {
+                let mut others = callee.other_versions.iter();
+                let canary = others.find(|other| is_in_share(params_sha256, other.share_ppm));
+                Some(canary.map_or(&callee.version, |canary| &canary.version))
+            })
+        })?;
+        if covers_version(version.as_bytes(), bound.as_bytes()) {
+            return Ok(bound);
+        }
+        let message = format!(
+            "version {version:.MAX_BOUND_VERSION_BYTES$} is no binding of {function}; {bound} is one"
+        );
+        Err(Failure::new(ErrorCode::UnknownFunction, message))
+    }
+
+    /// Binds `callee` for a call from a run of `parent` under `parent_version`.
+    fn bind_child(
+        &self,
+        callee: &FunctionName,
+        parent: &FunctionName,
+        parent_version: &str,
+    ) -> Result<String, Failure> {
+        let find_version = |function: &FunctionName| match function == parent {
+            true => Some(get_own_version(parent_version)),
+            false => find_callee(parent_version, function),
+        };
+        let version = find_version(callee).ok_or_else(|| refuse_unbound(callee))?;
+        bind_closure(self, callee, version, |other| find_version(&other.function))
+    }
+}
+
+impl RouteTable for [FunctionRoute] {
+    fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute> {
+        self.iter().find(|route| route.function == *function)
+    }
+}
+
+fn find_callee<'a>(version: &'a str, callee: &FunctionName) -> Option<&'a str> {
+    let callee = callee.to_string();
+    list_callees(version).find_map(|(name, version)| (name == callee).then_some(version))
+}
+
+fn refuse_unbound(callee: &FunctionName) -> Failure {
+    let message = format!(
+        "the request is not bound to a version of {callee}; `calls` needs every router to be newer than release 0.4.0"
+    );
+    Failure::new(ErrorCode::Unavailable, message)
+}
+
+/// Follows `calls` from `version` of `root`, and gives each function that it reaches one version.
+fn bind_closure<'a>(
+    routes: &'a (impl RouteTable + ?Sized),
+    root: &FunctionName,
+    version: &'a str,
+    select_version: impl Fn(&'a FunctionRoute) -> Option<&'a str>,
+) -> Result<String, Failure> {
+    let find_route = |function: &FunctionName| {
+        routes.find_description(function).ok_or_else(|| {
+            let message = format!("{function}, which is listed in `calls`, has no active version");
+            Failure::new(ErrorCode::Unavailable, message)
+        })
+    };
+    let mut callees = BTreeMap::new();
+    let mut unvisited = vec![(find_route(root)?, version)];
+    while let Some((route, version)) = unvisited.pop() {
+        let mut other_versions = route.other_versions.iter();
+        if route.version != version && other_versions.all(|other| other.version != version) {
+            let message = format!(
+                "{} has no deployed version {version:.MAX_BOUND_VERSION_BYTES$}",
+                route.function
+            );
+            return Err(Failure::new(ErrorCode::UnknownFunction, message));
+        }
+        for callee in route.calls.get(version).into_iter().flatten() {
+            let name = callee.to_string();
+            if callee != root && !callees.contains_key(&name) {
+                let route = find_route(callee)?;
+                let version = select_version(route).ok_or_else(|| refuse_unbound(callee))?;
+                callees.insert(name, version);
+                unvisited.push((route, version));
+            }
+        }
+    }
+    let mut bound = version.to_owned();
+    for (name, version) in callees {
+        let separator = char::from(CALLEE_SEPARATOR);
+        bound += &format!("{separator}{name}{VERSION_SEPARATOR}{version}");
+    }
+    if bound.len() > MAX_BOUND_VERSION_BYTES {
+        let message = format!(
+            "the names and versions that {root} reaches through `calls` exceed {MAX_BOUND_VERSION_BYTES} bytes"
+        );
+        return Err(Failure::new(ErrorCode::TooLarge, message));
+    }
+    Ok(bound)
+}
