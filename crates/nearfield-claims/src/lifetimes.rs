@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_control::{ClusterMap, Deletion, FormerRetention};
+use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{FunctionName, Time};
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +85,7 @@ impl Lifetimes {
         let versions = self.retentions.get(identity.function);
         let Some((saved_at, retention)) = stamp
             .saved_at
-            .zip(versions.and_then(|versions| versions.get(identity.version)))
+            .zip(versions.and_then(|versions| versions.get(strip_binding(identity.version))))
         else {
             return stamp.expires_at;
         };
@@ -121,7 +122,7 @@ impl Lifetimes {
             .take_while(|(_, former)| former.number > stamp.map_version)
             .filter(|(function, former)| {
                 function.as_bytes() == identity.function
-                    && former.version.as_bytes() == identity.version
+                    && former.version.as_bytes() == strip_binding(identity.version)
             })
             .filter_map(|(_, former)| Some(compute_expiry(stamp.saved_at?, former.retention)));
         (former_expiries

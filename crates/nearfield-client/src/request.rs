@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::binding::covers_version;
 use nearfield_wire::limits::{
-    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_BOUND_VERSION_BYTES,
+    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES,
 };
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,

@@ -22,7 +22,8 @@ use nearfield_server::http::{
 };
 use nearfield_server::{NodeContext, Reactor};
 use nearfield_store::DiskStorage;
-use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_BOUND_VERSION_BYTES};
+use nearfield_wire::binding::RouteTable;
+use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
@@ -136,10 +137,20 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
             "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_BOUND_VERSION_BYTES}"
         )));
     }
-    Ok(IdentityRef {
+    let identity = IdentityRef {
         function: function.as_bytes(),
         version: version.as_bytes(),
         params: &params,
+    };
+    // A binding that cannot be served, such as one with a retired version, may still have an outcome.
+    let bound_version = reactor.inspect(|driver| {
+        let routes = driver.node.get_executor()?.get_routes();
+        (routes.bind_request(&function, &version, &identity.compute_params_sha256())).ok()
+    });
+    let version = bound_version.as_ref().unwrap_or(&version).as_bytes();
+    Ok(IdentityRef {
+        version,
+        ..identity
     }
     .to_identity())
 }

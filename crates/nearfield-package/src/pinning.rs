@@ -117,8 +117,9 @@ impl LocalDeclaration {
 
     /// Returns the installed version `pinned` with the settings of this declaration.
     fn apply_settings(&self, pinned: &FunctionVersion) -> FunctionVersion {
+        let config = self.config.without_node_settings();
         FunctionVersion {
-            declaration: self.config.without_node_settings().to_declaration(),
+            declaration: config.to_redeclaration(&pinned.declaration),
             retention: self.config.retention,
             error_retention: self.config.get_error_retention(),
             ..pinned.clone()
@@ -267,7 +268,7 @@ impl FunctionPlan {
     /// A node votes on a version's settings even if it does not run the version.
     fn add_settings_proposals(&mut self, map: &ClusterMap, local: &LocalDeclaration) {
         let function = local.config.name.to_string();
-        let declaration = local.config.without_node_settings().to_declaration();
+        let config = local.config.without_node_settings();
         for pinned in map
             .get_functions()
             .get(&function)
@@ -275,7 +276,7 @@ impl FunctionPlan {
             .flat_map(|function| &function.versions)
         {
             if !pinned.is_package()
-                && pinned.declaration != declaration
+                && pinned.declaration != config.to_redeclaration(&pinned.declaration)
                 && decode_declaration(pinned)
                     .is_ok_and(|config| config.find_differing_key(&local.config).is_none())
             {

@@ -53,7 +53,7 @@ pub fn is_in_share(params_sha256: &Sha256Digest, share_ppm: u32) -> bool {
 /// Finds the announced versions of a function.
 pub trait RouteTable {
     /// Returns `None` if `function` has no active version.
-    fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute>;
+    fn find_route(&self, function: &FunctionName) -> Option<&FunctionRoute>;
 
     /// Binds `version` of `function` for a device's request. Each callee that `version` does not
     /// name gets the version that it would give a direct request with `params_sha256`.
@@ -96,7 +96,7 @@ pub trait RouteTable {
 }
 
 impl RouteTable for [FunctionRoute] {
-    fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute> {
+    fn find_route(&self, function: &FunctionName) -> Option<&FunctionRoute> {
         self.iter().find(|route| route.function == *function)
     }
 }
@@ -120,14 +120,14 @@ fn bind_closure<'a>(
     version: &'a str,
     select_version: impl Fn(&'a FunctionRoute) -> Option<&'a str>,
 ) -> Result<String, Failure> {
-    let find_route = |function: &FunctionName| {
-        routes.find_description(function).ok_or_else(|| {
+    let require_route = |function: &FunctionName| {
+        routes.find_route(function).ok_or_else(|| {
             let message = format!("{function}, which is listed in `calls`, has no active version");
             Failure::new(ErrorCode::Unavailable, message)
         })
     };
     let mut callees = BTreeMap::new();
-    let mut unvisited = vec![(find_route(root)?, version)];
+    let mut unvisited = vec![(require_route(root)?, version)];
     while let Some((route, version)) = unvisited.pop() {
         let mut other_versions = route.other_versions.iter();
         if route.version != version && other_versions.all(|other| other.version != version) {
@@ -140,7 +140,7 @@ fn bind_closure<'a>(
         for callee in route.calls.get(version).into_iter().flatten() {
             let name = callee.to_string();
             if callee != root && !callees.contains_key(&name) {
-                let route = find_route(callee)?;
+                let route = require_route(callee)?;
                 let version = select_version(route).ok_or_else(|| refuse_unbound(callee))?;
                 callees.insert(name, version);
                 unvisited.push((route, version));

@@ -51,7 +51,10 @@ fn the_request_digest_selects_the_canary_and_its_callees() {
 #[test]
 fn a_named_binding_overrides_the_selection_and_is_completed() {
     assert_eq!(bind_request("1,/b@1", &CANARY_DIGEST).unwrap(), "1,/b@1");
-    assert_eq!(bind_request("1,/b@2", &OTHER_DIGEST).unwrap(), "1,/b@2,/c@1");
+    assert_eq!(
+        bind_request("1,/b@2", &OTHER_DIGEST).unwrap(),
+        "1,/b@2,/c@1"
+    );
     for version in ["1,", "1,/b", "1,/b@3", "1,/b@1,/c@1", "1,/b@1,/b@2", "2"] {
         let failure = bind_request(version, &OTHER_DIGEST).unwrap_err();
         assert_eq!(failure.code, ErrorCode::UnknownFunction, "{version}");
@@ -86,7 +89,11 @@ fn a_callee_without_an_active_version_is_unavailable() {
 fn a_pattern_covers_the_bindings_that_have_all_of_its_parts() {
     let covers = |pattern: &str| covers_version(pattern.as_bytes(), b"1,/b@2,/c@10");
     assert!(["1", "1,/c@10", "1,/c@10,/b@2"].into_iter().all(covers));
-    assert!(!["", "2", "10", "1,", "1,/c@1", "1,/d@1"].into_iter().any(covers));
+    assert!(
+        !["", "2", "10", "1,", "1,/c@1", "1,/d@1"]
+            .into_iter()
+            .any(covers)
+    );
 }
 
 #[test]

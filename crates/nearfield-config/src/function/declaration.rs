@@ -29,6 +29,16 @@ impl FunctionConfig {
         text
     }
 
+    /// Encodes the declaration to replace `pinned`, which declares the same version. A change of
+    /// settings does not end the calls of a version that predates `calls`.
+    pub fn to_redeclaration(&self, pinned: &str) -> String {
+        let config = Self {
+            predates_calls: !pinned.ends_with(COMPLETE_CALLS_SUFFIX),
+            ..self.clone()
+        };
+        config.to_declaration()
+    }
+
     /// Decodes the output of [`to_declaration`](Self::to_declaration).
     pub fn from_declaration(text: &str) -> Result<Self, serde_json::Error> {
         Ok(Self {

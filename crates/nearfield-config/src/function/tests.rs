@@ -83,6 +83,24 @@ fn errors_name_the_line_and_the_key() {
 }
 
 #[test]
+fn a_declaration_of_release_0_4_0_predates_calls_until_its_version_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = load_text(directory.path(), DECLARATION).unwrap().remove(1);
+    let predates_calls = |text: &str| {
+        FunctionConfig::from_declaration(text)
+            .unwrap()
+            .predates_calls
+    };
+    let declaration = config.to_declaration();
+    // Release 0.4.0 wrote the same JSON, and rejects any other key.
+    let old_declaration = declaration.trim_end();
+    assert!(!declaration.contains("calls"));
+    assert!(predates_calls(old_declaration) && !predates_calls(&declaration));
+    assert_eq!(config.to_redeclaration(old_declaration), old_declaration);
+    assert_eq!(config.to_redeclaration(&declaration), declaration);
+}
+
+#[test]
 fn the_digest_covers_the_result_keys_and_no_others() {
     let directory = tempfile::tempdir().unwrap();
     let load = |keys: &str| {
@@ -100,6 +118,8 @@ fn the_digest_covers_the_result_keys_and_no_others() {
         ("blobs = ['image']", Some("blobs")),
         ("environment = {A = 'b'}", Some("environment")),
         ("requirements = 'r.txt'", Some("requirements")),
+        ("calls = ['/port/ocr']", Some("calls")),
+        ("calls = []", None),
         ("retention = '1d'\nconcurrency = 3\ndirectory = 'a'", None),
     ] {
         let other = load(keys);

@@ -23,7 +23,7 @@ use crate::table::demand::DEMAND_FLAGS;
 use crate::table::entry::Scope;
 use crate::table::face::Face;
 use crate::table::target::Target;
-use crate::table::waiter::{NameDigest, Requester, Waiter};
+use crate::table::waiter::{NameDigest, Waiter};
 use crate::{CallOptions, Observer};
 
 impl<O: Observer> Forwarder<O> {
@@ -252,25 +252,5 @@ impl<O: Observer> Forwarder<O> {
         };
         arrival.uploads.push((sha256, params));
         self.select_version(now, arrival, target, &reference.encode(), out);
-    }
-
-    /// Moves a request that names no version to the canary, if `params` fall in its share.
-    #[inline]
-    fn select_version(
-        &mut self,
-        now: Time,
-        mut arrival: Arrival,
-        target: &Rc<Target>,
-        params: &[u8],
-        out: &mut impl Outbox,
-    ) {
-        let canary = (self.fib.find_function(target.function.as_bytes()))
-            .filter(|_| arrival.waiter.requester == Requester::Device)
-            .map(|entry| entry.select_target(params))
-            .filter(|selected| !Rc::ptr_eq(selected, target))
-            .cloned();
-        arrival.short_hash = arrival.short_hash.filter(|_| canary.is_none());
-        let target = canary.as_ref().unwrap_or(target);
-        self.look_up_request(now, arrival, Request { target, params }, out);
     }
 }

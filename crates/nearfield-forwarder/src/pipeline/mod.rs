@@ -21,6 +21,7 @@ mod routing;
 mod saved_outcomes;
 mod stored_blobs;
 mod updates;
+mod version_selection;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -4,11 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
+use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
+use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE};
-use nearfield_wire::{FunctionName, NameError, Shard, Time};
+use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
+use super::bound_targets::BoundTargets;
 use super::next_hop::{Health, HopIndex, Locality, NextHop};
 pub use super::route::Route;
 use super::route::{FunctionEntry, find_cost};
@@ -21,6 +23,7 @@ pub struct Fib {
     routes: Vec<Route>,
     functions: Vec<FunctionEntry>,
     function_indexes: HashMap<FunctionName, usize>,
+    bound_targets: BoundTargets,
     /// The same keys as text, so that an HTTP call parses no name.
     names: HashMap<String, FunctionName>,
     /// The next hops that replicate each shard.
@@ -107,22 +110,48 @@ impl Fib {
         Some(&self.routes[target.route_index?])
     }
 
+    /// Returns the final target of a device's request for `target`, whose version `is_named` by the
+    /// device or else is the active one.
+    #[inline]
+    pub fn select_target(
+        &mut self,
+        target: &Rc<Target>,
+        params: &[u8],
+        is_named: bool,
+    ) -> Result<Rc<Target>, Failure> {
+        let Some(entry) = self.find_function(target.function.as_bytes()) else {
+            return Ok(target.clone());
+        };
+        let selected = match is_named {
+            true => target.clone(),
+            false => entry.select_target(params).clone(),
+        };
+        let version = &*selected.version;
+        if !entry.description.calls.contains_key(version) && get_own_version(version) == version {
+            return Ok(selected);
+        }
+        let params_sha256 = selected.to_identity(params).compute_params_sha256();
+        let version = self.bind_request(&selected.function, version, &params_sha256)?;
+        Ok(match is_named {
+            true => selected.with_version(&version),
+            false => self.bound_targets.find_or_add(&selected, version),
+        })
+    }
+
     /// Returns the target that replaces `target` for a device's request from `arrived_at`. There is
     /// one if the edge router then knew no version, or was out of contact during an activation.
     #[inline]
     pub fn find_successor(
-        &self,
-        target: &Target,
+        &mut self,
+        target: &Rc<Target>,
         params: &[u8],
         arrived_at: Time,
     ) -> Option<Rc<Target>> {
         if target.has_version() && arrived_at <= target.superseded_at.get() {
             return None;
         }
-        let successor = self
-            .find_function(target.function.as_bytes())?
-            .select_target(params);
-        (successor.version != target.version).then(|| successor.clone())
+        let successor = self.select_target(target, params, false).ok()?;
+        (successor.version != target.version).then_some(successor)
     }
 
     /// Whether some version is not reachable through `hop`.
@@ -136,29 +165,22 @@ impl Fib {
     #[inline]
     pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
         let entry = &self.functions[*self.function_indexes.get(function)?];
-        if let Some(route) = entry.find_route(&self.routes, version) {
-            return Some(route.target.clone());
-        }
-        let Target {
-            function,
-            class,
-            route_index,
-            ..
-        } = &*entry.active;
-        Some(Target::new(
-            (*route_index)?,
-            function,
-            str::from_utf8(version).ok()?,
-            *class,
-        ))
+        let route = entry.find_route(&self.routes, strip_binding(version));
+        let target = route.map_or(&entry.active, |route| &route.target);
+        Some(match target.version.as_bytes() == version {
+            true => target.clone(),
+            false => target.with_version(str::from_utf8(version).ok()?),
+        })
     }
 
     /// Returns the target of a request that names `version`.
     pub fn find_deployed_target(&self, function: &[u8], version: &str) -> Option<Rc<Target>> {
         let description = &self.find_function(function)?.description;
         let mut other_versions = description.other_versions.iter();
-        let is_deployed =
-            description.version == version || other_versions.any(|other| other.version == version);
+        let own_version = get_own_version(version);
+        let is_deployed = version.len() <= MAX_BOUND_VERSION_BYTES
+            && (description.version == own_version
+                || other_versions.any(|other| other.version == own_version));
         self.find_target(function, version.as_bytes())
             .filter(|_| is_deployed)
     }
@@ -299,14 +321,19 @@ impl Fib {
         let entry = &mut self.functions[index];
         entry.is_listed = true;
         entry.is_listed_directly |= locality == Locality::Direct;
-        if description.epoch >= entry.description.epoch {
-            entry.set_description(
-                description,
-                &mut self.routes,
-                self.confirmed_at + VERSION_LEASE,
-            );
+        let superseded_at = self.confirmed_at + VERSION_LEASE;
+        if description.epoch >= entry.description.epoch
+            && entry.set_description(description, &mut self.routes, superseded_at)
+        {
+            self.bound_targets.supersede_all(superseded_at);
         }
         index
+    }
+}
+
+impl RouteTable for Fib {
+    fn find_route(&self, function: &FunctionName) -> Option<&FunctionRoute> {
+        Some(&self.find_function(function.as_bytes())?.description)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The forwarder's state. Tables send no packets.
 
 pub mod blob_store;
+mod bound_targets;
 mod congestion;
 pub mod content_store;
 pub mod demand;

@@ -3,14 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use nearfield_wire::Time;
+use nearfield_wire::binding::is_in_share;
 use nearfield_wire::link::{FunctionClass, FunctionRoute};
-use nearfield_wire::{IdentityRef, Time};
 
 use super::latency::RouteLatency;
 use super::next_hop::HopIndex;
 use super::target::Target;
-
-const FULL_SHARE_PPM: u64 = 1_000_000;
 
 /// The next hops of one version of a function.
 #[derive(Debug)]
@@ -77,20 +76,20 @@ impl FunctionEntry {
     }
 
     /// Adopts `description`. If it divides the requests differently, the targets that have had them
-    /// are superseded at `superseded_at`.
+    /// are superseded at `superseded_at`, and the result is true.
     pub(super) fn set_description(
         &mut self,
         description: &FunctionRoute,
         routes: &mut Vec<Route>,
         superseded_at: Time,
-    ) {
+    ) -> bool {
         if self.description == *description {
-            return;
+            return false;
         }
         let previous = std::mem::replace(&mut self.description, description.clone());
-        if (&previous.version, find_canary(&previous))
-            != (&description.version, find_canary(description))
-        {
+        let is_activation = (&previous.version, find_canary(&previous))
+            != (&description.version, find_canary(description));
+        if is_activation {
             for target in self
                 .canary
                 .iter()
@@ -101,6 +100,7 @@ impl FunctionEntry {
             }
         }
         self.update_routes(routes);
+        is_activation
     }
 
     /// Returns the target of a request that names no version. The choice depends only on the
@@ -108,7 +108,12 @@ impl FunctionEntry {
     #[inline]
     pub fn select_target(&self, params: &[u8]) -> &Rc<Target> {
         match &self.canary {
-            Some((canary, share_ppm)) if is_in_share(canary.to_identity(params), *share_ppm) => {
+            Some((canary, share_ppm))
+                if is_in_share(
+                    &canary.to_identity(params).compute_params_sha256(),
+                    *share_ppm,
+                ) =>
+            {
                 canary
             }
             _ => &self.active,
@@ -166,10 +171,4 @@ impl FunctionEntry {
         route.retention = self.description.retention;
         route.target.clone()
     }
-}
-
-/// Compares the first 32 bits of `params_sha256`, as a fraction, with the share.
-fn is_in_share(identity: IdentityRef<'_>, share_ppm: u32) -> bool {
-    let [a, b, c, d, ..] = identity.compute_params_sha256();
-    (u64::from(u32::from_be_bytes([a, b, c, d])) * FULL_SHARE_PPM) >> 32 < u64::from(share_ppm)
 }

@@ -49,6 +49,12 @@ impl Target {
         })
     }
 
+    /// Creates a target with the same route.
+    pub(super) fn with_version(&self, version: &str) -> Rc<Self> {
+        let route_index = self.route_index.expect("the target has a version");
+        Self::new(route_index, &self.function, version, self.class)
+    }
+
     pub fn has_version(&self) -> bool {
         self.route_index.is_some()
     }

@@ -29,6 +29,7 @@ pub fn create_announcement(version: &str, epoch: u64) -> Announcement {
     let functions =
         [(OCR, FunctionClass::Short), (PLAN, FunctionClass::Long)].map(|(name, class)| {
             FunctionRoute {
+                calls: Default::default(),
                 function: name.parse().unwrap(),
                 version: version.into(),
                 epoch,

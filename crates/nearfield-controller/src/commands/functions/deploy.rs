@@ -54,6 +54,9 @@ impl Deployment {
         (FunctionChange::Deploy(version.clone().into()).apply_to(map, &name))
             .map_err(anyhow::Error::msg)?;
         let previous = map.require_published(&name, &version.version).ok().cloned();
+        if let Some(previous) = &previous {
+            version.declaration = local.config.to_redeclaration(&previous.declaration);
+        }
         Ok(Self {
             name,
             config: local.config,

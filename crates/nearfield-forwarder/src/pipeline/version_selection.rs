@@ -1,0 +1,40 @@
+//! Chooses the version of a device's request, once its canonical parameters are known.
+
+use std::rc::Rc;
+
+use nearfield_wire::{Outbox, Time};
+
+use super::Forwarder;
+use super::lookup::Arrival;
+use crate::Observer;
+use crate::replier::{Reply, Request};
+use crate::table::target::Target;
+use crate::table::waiter::Requester;
+
+impl<O: Observer> Forwarder<O> {
+    /// Moves a request that names no version to the canary if `params` fall in its share, and binds
+    /// the versions of its callees.
+    #[inline]
+    pub(super) fn select_version(
+        &mut self,
+        now: Time,
+        mut arrival: Arrival,
+        target: &Rc<Target>,
+        params: &[u8],
+        out: &mut impl Outbox,
+    ) {
+        let is_named = arrival.waiter.requester != Requester::Device;
+        match self.fib.select_target(target, params, is_named) {
+            Ok(selected) => {
+                arrival.short_hash = arrival.short_hash.filter(|_| Rc::ptr_eq(&selected, target));
+                let target = &selected;
+                self.look_up_request(now, arrival, Request { target, params }, out);
+            }
+            Err(failure) => {
+                let failure = self.replier.create_failure(failure.code, failure.message);
+                let (request, reply) = (Request { target, params }, Reply::Failure(&failure));
+                (self.replier).send_reply(now, arrival.waiter, request, reply, out);
+            }
+        }
+    }
+}
