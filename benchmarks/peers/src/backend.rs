@@ -32,6 +32,7 @@ impl Endpoint for NdnBackend {
     fn handle_open(&mut self, _now: Time, face: FaceId, _peer: &Peer, out: &mut impl Outbox) {
         self.face = face;
         let route = FunctionRoute {
+            calls: Default::default(),
             function: FUNCTION.parse().expect("the name is valid"),
             version: "1".into(),
             epoch: 1,
