@@ -81,6 +81,10 @@ impl Catalog {
         &self.installed[index].config
     }
 
+    pub fn iter_served(&self) -> impl Iterator<Item = usize> {
+        self.served.iter().copied()
+    }
+
     pub fn get_start_error(&self, index: usize) -> Option<&str> {
         self.installed[index].start_error.as_deref()
     }

@@ -23,6 +23,7 @@ mod executor;
 mod inputs;
 mod job;
 mod job_table;
+mod load;
 mod node;
 mod overload;
 mod peer_message;

@@ -150,7 +150,10 @@ impl<S: Storage> ComputeNode<S> {
     ) {
         let (catalog, scheduler) = match (&mut self.startup, &mut self.executor) {
             (Some(startup), _) => (&startup.catalog, &mut startup.scheduler),
-            (None, Some(executor)) => (&executor.catalog, &mut executor.scheduler),
+            (None, Some(executor)) => {
+                executor.load.request_check();
+                (&executor.catalog, &mut executor.scheduler)
+            }
             (None, None) => return,
         };
         let config = catalog.get_installed(function_index);

@@ -115,7 +115,7 @@ fn convert_to_millis(duration: Duration) -> u32 {
 /// What a reply says besides its content.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReplyHeader<'a> {
-    /// How many more jobs of the function the node would start at once.
+    /// The function's expected delay on this node, in milliseconds.
     pub load: Option<u32>,
     pub source: Source,
     /// The node that ran the function, if that is another.
@@ -128,6 +128,8 @@ pub(crate) struct Replier {
     pub node_name: String,
     pub offers: Offers<FaceId>,
     pub counters: Counters,
+    /// Routers without `LOAD_REPORTS`, which would take a delay for a number of free slots.
+    pub faces_without_load: Vec<FaceId>,
     /// The total size of the results that are being hashed.
     unhashed_bytes: u64,
     capacity_bytes: u64,
@@ -140,6 +142,7 @@ impl Replier {
             node_name,
             offers: Offers::new(capacity_bytes),
             counters: Counters::default(),
+            faces_without_load: Vec::new(),
             unhashed_bytes: 0,
             capacity_bytes,
             name_buffer: Vec::new(),
@@ -173,9 +176,10 @@ impl Replier {
         header: ReplyHeader<'_>,
         out: &mut impl Outbox,
     ) {
-        let (load, mut source) = (header.load, header.source);
+        let mut source = header.source;
         for waiter in waiters {
             let Waiter { face, token, .. } = waiter;
+            let load = (header.load).filter(|_| !self.faces_without_load.contains(&face));
             let content = match reply {
                 Reply::Result(bytes) => Ok(Content::Inline(bytes)),
                 Reply::LargeResult(reference, bytes) => {

@@ -8,6 +8,7 @@
 //! This crate may depend on any sans-IO code. Nothing depends on it.
 
 mod activation;
+pub mod balancing;
 mod clock;
 mod compute;
 mod consensus;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use indicatif::ProgressBar;
+use nearfield_sim::balancing::{BalancingLoad, measure_balancing};
 use nearfield_sim::request_path::{PathCost, measure_request_paths};
 use nearfield_sim::scale::measure_cluster;
 use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
@@ -53,6 +54,8 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
+    /// Measure how long requests wait for a worker, and how many are handed off
+    Balance(BalancingLoad),
     /// Measure links, messages and memory per node, with 8 edge routers for every 3 compute nodes
     Scale {
         /// Compute node counts
@@ -88,6 +91,10 @@ fn main() -> ExitCode {
             let report = measure_request_paths(trace);
             print_path_costs("image request", report.image_requests);
             print_path_costs("stored result", report.stored_results);
+            true
+        }
+        Command::Balance(load) => {
+            println!("{:.2?}", measure_balancing(&load));
             true
         }
         Command::Scale { sizes, zones } => {

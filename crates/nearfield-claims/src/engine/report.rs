@@ -1,9 +1,10 @@
 //! What the engine tells operators about itself and about one identity.
 
 use nearfield_control::{Incarnation, Members, SHARD_COUNT};
-use nearfield_wire::{Key, Shard};
+use nearfield_wire::{Key, Shard, Time};
 
 use super::Engine;
+use crate::limits::RETRANSMIT_INTERVAL;
 use crate::outcome::Body;
 use crate::{Ballot, OutcomeKind, Storage, StorageError};
 
@@ -75,6 +76,22 @@ impl<S: Storage> Engine<S> {
     /// Returns whether this node votes on every shard that the map assigns to it.
     pub fn is_ready(&self) -> bool {
         self.storage_error.is_none() && self.count_joining_shards() == 0
+    }
+
+    /// Returns whether at least half of this node's copysets have another member that is connected,
+    /// and has not left a request unanswered past a retransmission.
+    pub fn reaches_most_quorums(&self, now: Time) -> bool {
+        let (topology, links) = (&self.shared.topology, &self.shared.links);
+        let is_reachable = |member: &Incarnation| {
+            let suspicion_start = links.get_suspicion_start(member.node);
+            links.is_responsive(member.node)
+                || suspicion_start.is_some_and(|start| now - start < RETRANSMIT_INTERVAL)
+        };
+        let copysets = topology.map.get_copysets().iter();
+        let votes = copysets
+            .filter(|copyset| copyset.has_member(topology.local))
+            .map(|copyset| copyset.current.members.iter().any(is_reachable));
+        votes.map(|vote| if vote { 1 } else { -1 }).sum::<i32>() >= 0
     }
 
     /// Takes time in proportion to the copysets and the claim records.

@@ -125,6 +125,7 @@ impl<S: Storage> Executor<S> {
     fn handle_grant(&mut self, now: Time, key: Key, attempt: u8, out: &mut impl Outbox) {
         let claim_latency = now - self.jobs.get_job(key).phase_started_at;
         self.scheduler.record_claim_latency(claim_latency);
+        self.load.record_claim(now, claim_latency);
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {

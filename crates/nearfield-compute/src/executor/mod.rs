@@ -7,6 +7,7 @@ mod admission;
 mod claims;
 mod execution;
 mod handoff;
+mod load;
 mod phases;
 mod queries;
 mod queueing;
@@ -28,6 +29,7 @@ use crate::catalog::Catalog;
 use crate::inputs::InputStore;
 use crate::job::Phase;
 use crate::job_table::JobTable;
+use crate::load::LoadMonitor;
 use crate::overload::OverloadDetector;
 use crate::queries::Queries;
 use crate::reply::Replier;
@@ -49,6 +51,7 @@ pub struct Executor<S> {
     balancer: Balancer,
     queries: Queries,
     overload: OverloadDetector,
+    pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     /// The job of each running execution.
     executions: HashMap<u64, Key>,
@@ -57,6 +60,8 @@ pub struct Executor<S> {
     last_batch_at: Time,
     next_sweep: Option<Time>,
     routers: Vec<FaceId>,
+    /// The zone routers that understand load reports.
+    load_subscribers: Vec<FaceId>,
     announcement: Announcement,
 }
 
@@ -80,6 +85,7 @@ impl<S: Storage> Executor<S> {
             balancer: Balancer::new(descriptor.name.clone(), descriptor.zone.clone()),
             queries: Queries::default(),
             overload: OverloadDetector::default(),
+            load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             executions: HashMap::default(),
             max_job_count: settings.max_pending_identities,
@@ -87,6 +93,7 @@ impl<S: Storage> Executor<S> {
             last_batch_at: Time::ZERO,
             next_sweep: None,
             routers: Vec::new(),
+            load_subscribers: Vec::new(),
             announcement: Announcement {
                 short_slots: settings.slots,
                 long_slots: settings.long_slots,
@@ -218,6 +225,7 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.balance_load(now, out);
+        self.report_load(now, out);
         self.engine.handle_batch_end(now, out);
     }
 }

@@ -105,8 +105,9 @@ impl<S: Storage> Executor<S> {
         self.rerun_gate.handle_job_finished(key);
         let (job, waiters) = self.jobs.remove_job(key);
         let identity = job.identity.as_ref();
+        let index = self.catalog.find_installed(identity);
         let header = ReplyHeader {
-            load: Some(self.compute_load(now, identity)),
+            load: index.map(|index| self.compute_delay_ms(now, index)),
             source: job.source,
             executor: job.remote_executor.as_deref(),
             stage_times: job.stage_times,
@@ -143,14 +144,6 @@ impl<S: Storage> Executor<S> {
             ReplyHeader::default(),
         );
         (self.replier).send_replies(now, identity, waiters, reply, header, out);
-    }
-
-    /// Returns how many more jobs of the function of `identity` this node would start at once.
-    fn compute_load(&self, now: Time, identity: IdentityRef<'_>) -> u32 {
-        let index = self.find_runnable_function(now, identity);
-        index.map_or(0, |index| {
-            self.scheduler.count_free_capacity(now, index) as u32
-        })
     }
 }
 

@@ -6,7 +6,9 @@ use nearfield_claims::Storage;
 use nearfield_control::{ClusterMap, Incarnation};
 use nearfield_transfer::send_to;
 use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
-use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
+use nearfield_wire::{
+    Capabilities, Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time,
+};
 
 use super::Executor;
 use crate::job::Phase;
@@ -71,6 +73,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         self.catalog.set_offered(function_index, is_offered);
+        self.load.request_check();
         if self.update_routes(map_version) {
             self.send_announcement(&self.routers, out);
         }
@@ -97,6 +100,9 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let previous_deadline = std::mem::replace(&mut self.claim_deadline, claim_deadline);
+        if previous_deadline <= now && claim_deadline > now {
+            self.load.request_check();
+        }
         if previous_deadline == Time::ZERO && claim_deadline > Time::ZERO {
             self.send_announcement(&self.routers, out);
         }
@@ -119,16 +125,25 @@ impl<S: Storage> Executor<S> {
             Role::ZoneRouter | Role::Edge => {
                 self.routers.push(face);
                 self.send_announcement(&[face], out);
+                if !peer.capabilities.contains(Capabilities::LOAD_REPORTS) {
+                    self.replier.faces_without_load.push(face);
+                } else if peer.role == Role::ZoneRouter {
+                    self.load_subscribers.push(face);
+                    self.send_load_report(&[face], out);
+                }
             }
             Role::Compute => self.balancer.add_peer(face, peer),
             _ => {}
         }
+        self.load.request_check();
         self.engine.handle_open(now, face, peer);
     }
 
     /// The work of a closed face continues: its Interests arrive again through another router.
     pub(crate) fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.routers.retain(|router| *router != face);
+        self.load_subscribers.retain(|router| *router != face);
+        (self.replier.faces_without_load).retain(|router| *router != face);
         self.jobs.remove_face(face);
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);

@@ -27,6 +27,9 @@ use crate::SlotUsage;
 /// A grant that has no worker after this long is released, so that another node may claim.
 const MAX_GRANT_WAIT: Duration = Duration::from_millis(50);
 
+/// A backlog of this age has outlasted the hand-offs.
+const MIN_LASTING_BACKLOG: Duration = Duration::from_millis(100);
+
 /// Covers the granularity of the driver's timers.
 const TIMER_SLACK: Duration = Duration::from_millis(1);
 
@@ -141,22 +144,21 @@ impl Scheduler {
         (slot_count * function.batch_size).saturating_sub(function.queue.count_jobs())
     }
 
-    /// Like [`Self::count_idle_capacity`], and at least 1 if a new job would hardly wait.
-    pub fn count_free_capacity(&self, now: Time, index: usize) -> usize {
+    /// Predicts a new job's wait, or returns `None` if the function has no ready worker. A short
+    /// function's backlog counts only once hand-offs have had time to remove it.
+    pub fn predict_lasting_wait(&self, now: Time, index: usize) -> Option<Duration> {
         let Some(function) = self.functions.get(&index) else {
-            return 1;
+            return Some(Duration::ZERO);
         };
-        match self.count_idle_capacity(now, index) {
-            0 if function.queue.count_jobs() == 0 => {
-                let share = self.get_share(now, function);
-                usize::from(
-                    share
-                        .admit_without_queueing(LOWEST_PRECEDENCE, 0, QueuePolicy::Never)
-                        .is_some(),
-                )
-            }
-            idle_count => idle_count,
-        }
+        let has_wait = match function.class {
+            FunctionClass::Short => (function.queue.get_backlog_start())
+                .is_some_and(|started_at| now - started_at >= MIN_LASTING_BACKLOG),
+            FunctionClass::Long => self.count_idle_capacity(now, index) == 0,
+        };
+        (function.get_slot_limit() > 0).then(|| match has_wait {
+            true => self.predict_retry_delay(now, index),
+            false => Duration::ZERO,
+        })
     }
 
     /// Predicts when the function's present queue will have emptied.

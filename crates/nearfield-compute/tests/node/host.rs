@@ -9,8 +9,8 @@ use nearfield_config::{ComputeSettings, FunctionConfig, FunctionKind};
 use nearfield_control::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
 use nearfield_transfer::serve_range;
 use nearfield_wire::link::{
-    Announcement, LinkMessage, ProgressReport, RangeRequest, RequestState, TransferMessage,
-    decode_token,
+    Announcement, LinkMessage, LoadReport, ProgressReport, RangeRequest, RequestState,
+    TransferMessage, decode_token,
 };
 use nearfield_wire::*;
 
@@ -37,6 +37,9 @@ pub struct Host {
     pub executors: BTreeMap<u64, String>,
     pub progress: Vec<ProgressReport>,
     pub announcement: Announcement,
+    pub load_reports: Vec<LoadReport>,
+    /// The load header of the latest result.
+    pub reply_delay_ms: Option<u32>,
     pub segments: Vec<u8>,
     pub executions: Vec<Execution>,
     pub batch_sizes: Vec<usize>,
@@ -101,6 +104,8 @@ impl Host {
             executors: BTreeMap::new(),
             progress: Vec::new(),
             announcement: Announcement::default(),
+            load_reports: Vec::new(),
+            reply_delay_ms: None,
             segments: Vec::new(),
             executions: Vec::new(),
             batch_sizes: Vec::new(),
@@ -124,7 +129,10 @@ impl Host {
             host.node.handle_open(
                 now,
                 get_face(index),
-                &Peer::new_node(get_name(index), role, ""),
+                &Peer {
+                    capabilities: Capabilities::SUPPORTED,
+                    ..Peer::new_node(get_name(index), role, "")
+                },
                 &mut host.out,
             );
         }
@@ -217,10 +225,12 @@ impl Host {
     pub fn record_packet(&mut self, packet: Packet<'_>) {
         if let Packet::Data(Data {
             token,
+            load,
             trace: Some(trace),
             ..
         }) = packet
         {
+            self.reply_delay_ms = load;
             self.executors
                 .insert(decode_token(token).unwrap(), trace.node.into());
         } else if let Packet::Nack(nack) = &packet {
@@ -254,6 +264,7 @@ impl Host {
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,
+            LinkMessage::Load(report) => self.load_reports.push(report),
             LinkMessage::Status(status) => {
                 self.record_reply(status.token, Reply::Status(status.state, status.fraction))
             }

@@ -8,6 +8,7 @@ mod endings;
 mod handoffs;
 mod host;
 mod lease;
+mod load;
 mod progress;
 mod queries;
 mod scheduling;
