@@ -17,6 +17,8 @@ pub struct RouterSettings {
     /// After SIGTERM, how long a router waits for its pending requests before it fails them.
     #[serde(with = "humantime_serde")]
     pub drain_timeout: Duration,
+    /// The disk space of an edge router's log of results. 0 turns that log off.
+    pub result_log_bytes: u64,
     pub limits: Limits,
 }
 
@@ -26,6 +28,7 @@ impl Default for RouterSettings {
             placement: Placement::default(),
             max_direct_links: nearfield_forwarder::DEFAULT_MAX_DIRECT_LINKS,
             drain_timeout: nearfield_wire::limits::DEFAULT_DEADLINE,
+            result_log_bytes: 1 << 30,
             limits: Limits::default(),
         }
     }

@@ -33,10 +33,11 @@ function chooseStep(maximum) {
 /**
  * @param {string} name Prefix of the ids of the chart and its legend.
  * @param {Sample[]} samples
+ * @param {number} endTime
  * @param {Series[]} seriesList
  * @param {(value: number) => string} formatValue
  */
-export function renderChart(name, samples, seriesList, formatValue) {
+export function renderChart(name, samples, endTime, seriesList, formatValue) {
   const chart = getElement(`${name}-chart`);
   const right = chart.clientWidth - MARGIN.right;
   const bottom = chart.clientHeight - MARGIN.bottom;
@@ -44,7 +45,6 @@ export function renderChart(name, samples, seriesList, formatValue) {
   const maximum = Math.max(0, ...values) || 1;
   const step = chooseStep(maximum);
   const stepCount = Math.ceil(maximum / step);
-  const endTime = samples.at(-1)?.time ?? 0;
   const getX = (/** @type {number} */ age) => right - (age / WINDOW_MS) * (right - MARGIN.left);
   const getY = (/** @type {number} */ value) => bottom - (value / (step * stepCount)) * (bottom - MARGIN.top);
 

@@ -1,6 +1,7 @@
 // The tables of function versions, of their stages, and of the slowest requests.
 
 import { createElement } from "./dom.js";
+import { describeEmptyList, findInterval } from "./edges.js";
 import { formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderRows } from "./tables.js";
 
@@ -16,13 +17,23 @@ export function countResults({ run, merged, cached, stored }) {
   return run + merged + cached + stored;
 }
 
-/** @param {RecentTraffic | undefined} traffic */
-function formatTraffic(traffic) {
-  if (!traffic) return ["0", "–", "–", "–", "–", "–"];
-  const { results, busy, failures, latency, window_seconds } = traffic;
+/** @param {VersionSummary} version */
+function createVersionCell({ version, is_active, gets_requests, share_ppm, is_failing }) {
+  const share = share_ppm < 1e6 ? `, ${share_ppm / 1e4}%` : "";
+  const text = `${version} (${gets_requests ? `${is_active ? "active" : "canary"}${share}` : "inactive"})`;
+  return is_failing ? createElement("span", "badge error", text) : text;
+}
+
+/**
+ * @param {RecentTraffic | undefined} traffic
+ * @param {boolean} isMeasured
+ */
+function formatTraffic(traffic, isMeasured) {
+  if (!traffic || !isMeasured) return [isMeasured ? "0" : "unknown", "–", "–", "–", "–", "–"];
+  const { results, busy, failures, latency, replies_per_second, window_seconds } = traffic;
   const replyCount = countResults(results) + busy + failures;
   return [
-    (replyCount / window_seconds).toLocaleString("en-US", { maximumSignificantDigits: 3 }),
+    replies_per_second.toLocaleString("en-US", { maximumSignificantDigits: 3 }),
     formatPercent(results.merged / (countResults(results) || 1)),
     latency ? formatDuration(latency.p99_ms) : "–",
     `${formatNumber((100 * failures) / replyCount)}%`,
@@ -32,20 +43,22 @@ function formatTraffic(traffic) {
 }
 
 /** @param {Overview} overview */
-export function renderVersions({ versions, recent_traffic }) {
+export function renderVersions(overview) {
+  const { versions, recent_traffic } = overview;
   const trafficByVersion = new Map(recent_traffic.map((traffic) => [formatVersion(traffic), traffic]));
   const rows = versions.map((version) => {
-    const workers = `${version.ready_workers} of ${version.expected_workers}`;
+    const workers = `${version.ready_workers} of ${version.expected_workers}${version.dead_workers ? `, ${version.dead_workers} dead` : ""}`;
+    const isDegraded = version.dead_workers > 0 || (version.gets_requests && version.ready_workers === 0);
     return [
       version.function,
-      version.gets_requests ? version.version : `${version.version} (inactive)`,
-      ...formatTraffic(trafficByVersion.get(formatVersion(version))),
-      version.dead_workers ? createElement("span", "badge error", `${workers}, ${version.dead_workers} dead`) : workers,
+      createVersionCell(version),
+      ...formatTraffic(trafficByVersion.get(formatVersion(version)), findInterval(overview) !== null),
+      isDegraded ? createElement("span", "badge error", workers) : workers,
       formatNumber(version.running),
       formatNumber(version.queued),
     ];
   });
-  renderRows("versions", rows, "No compute node reports a function.");
+  renderRows("versions", rows, "No function is deployed.");
 
   const stageRows = recent_traffic
     .filter(({ results }) => results.run > 0)
@@ -59,9 +72,9 @@ export function renderVersions({ versions, recent_traffic }) {
   renderRows("stages", stageRows, "Nothing has run recently.");
 }
 
-/** @param {SlowRequest[]} requests */
-export function renderSlowRequests(requests) {
-  const rows = requests.map((request) => {
+/** @param {Overview} overview */
+export function renderSlowRequests(overview) {
+  const rows = overview.slow_requests.map((request) => {
     const [stage, stageUs] = Object.entries(request.stage_us).sort(([, left], [, right]) => right - left)[0] ?? ["", 0];
     return [
       formatTime(request.unix_ms),
@@ -74,5 +87,5 @@ export function renderSlowRequests(requests) {
       stageUs ? `${stage}: ${formatDuration(stageUs / 1000)}` : "–",
     ];
   });
-  renderRows("slow-requests", rows, "No result in the last minute.");
+  renderRows("slow-requests", rows, describeEmptyList(overview, "No result in the last minute."));
 }

@@ -2,8 +2,9 @@
 
 import { renderChart, WINDOW_MS } from "./chart.js";
 import { getElement, getInputValue } from "./dom.js";
+import { findInterval } from "./edges.js";
 import { formatDuration, formatNumber, formatTime } from "./format.js";
-import { countResults, formatVersion, renderSlowRequests, renderVersions } from "./functions.js";
+import { formatVersion, renderSlowRequests, renderVersions } from "./functions.js";
 import { renderNodes } from "./nodes.js";
 import { computeSourceRates, renderHealth, renderTiles, setHealth } from "./summary.js";
 import { renderExecutions, renderFailures, renderSources } from "./tables.js";
@@ -15,20 +16,25 @@ const REQUEST_TIMEOUT_MS = 10_000;
 let samples = [];
 /** @type {Overview | undefined} */
 let overview;
+/** Until the viewer chooses a version, the latency is that of the busiest one. */
+let hasChosenVersion = false;
 
 /** @param {Overview} next */
 function recordOverview(next) {
   overview = next;
   samples = samples.filter(({ time }) => time >= next.unix_ms - WINDOW_MS && time < next.unix_ms);
-  if (!next.interval) return;
-  samples.push({ time: next.unix_ms, interval: next.interval, traffic: next.recent_traffic });
+  const interval = findInterval(next);
+  if (!interval) return;
+  samples.push({ time: next.unix_ms, interval, traffic: next.recent_traffic });
   const select = /** @type {HTMLSelectElement} */ (getElement("function"));
   const busiestFirst = [...next.recent_traffic].sort(
-    (left, right) => countResults(right.results) - countResults(left.results),
+    (left, right) => right.replies_per_second - left.replies_per_second,
   );
   for (const name of busiestFirst.map(formatVersion)) {
     if (![...select.options].some((option) => option.value === name)) select.add(new Option(name, name));
   }
+  const [busiest] = busiestFirst;
+  if (!hasChosenVersion && busiest?.replies_per_second) select.value = formatVersion(busiest);
 }
 
 function renderPage() {
@@ -37,11 +43,12 @@ function renderPage() {
   getElement("function").hidden = !versionName;
   getElement("updated").textContent = `Leader ${overview.leader ?? "none"} · updated ${formatTime(overview.unix_ms)}`;
   const findLatency = (/** @type {import("./chart.js").Sample} */ { traffic }) =>
-    traffic.find((version) => formatVersion(version) === versionName)?.latency;
+    traffic.find((version) => formatVersion(version) === versionName)?.current_latency;
   renderTiles(overview, versionName);
   renderChart(
     "rate",
     samples,
+    overview.unix_ms,
     [
       { label: "requests", color: "good", getValue: ({ interval: { totals, seconds } }) => totals.requests / seconds },
       {
@@ -60,6 +67,7 @@ function renderPage() {
   renderChart(
     "latency",
     samples,
+    overview.unix_ms,
     [
       { label: "p50", color: "primary", getValue: (sample) => findLatency(sample)?.p50_ms },
       { label: "p99", color: "warning", getValue: (sample) => findLatency(sample)?.p99_ms },
@@ -68,10 +76,10 @@ function renderPage() {
   );
   renderSources(computeSourceRates(overview.recent_traffic));
   renderVersions(overview);
-  renderSlowRequests(overview.slow_requests);
+  renderSlowRequests(overview);
   renderNodes(overview);
   renderExecutions(overview.executions);
-  renderFailures(overview.recent_failures);
+  renderFailures(overview);
 }
 
 async function refreshPage() {
@@ -97,7 +105,10 @@ async function refreshPage() {
 }
 
 getElement("filter").addEventListener("input", renderPage);
-getElement("function").addEventListener("change", renderPage);
+getElement("function").addEventListener("change", () => {
+  hasChosenVersion = true;
+  renderPage();
+});
 addEventListener("resize", renderPage);
 
 for (;;) {

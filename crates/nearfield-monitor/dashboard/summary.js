@@ -1,6 +1,7 @@
 // The health line and the headline figures.
 
 import { createElement, getElement } from "./dom.js";
+import { findInterval } from "./edges.js";
 import { formatDuration, formatNumber, formatPercent } from "./format.js";
 import { countResults, formatVersion } from "./functions.js";
 
@@ -16,16 +17,17 @@ export function setHealth(severity, text) {
 }
 
 /** @param {Overview} overview */
-export function renderHealth({ nodes, outages, under_replicated_shards }) {
+export function renderHealth({ nodes, outages, failing_versions, under_replicated_shards }) {
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const memberCount = nodes.filter((node) => node.state !== "removed").length;
+  const allOutages = [...outages, ...failing_versions];
   const problems = [
-    ...outages.map((outage) => `Outage: ${outage}`),
+    ...allOutages.map((outage) => `Outage: ${outage}`),
     readyCount < memberCount && `${readyCount} of ${memberCount} nodes ready`,
     under_replicated_shards && `${formatNumber(under_replicated_shards)} shards under-replicated`,
   ].filter(Boolean);
   if (problems.length === 0) setHealth("good", `All ${memberCount} nodes ready`);
-  else setHealth(outages.length ? "error" : "warning", problems.join(" · "));
+  else setHealth(allOutages.length ? "error" : "warning", problems.join(" · "));
 }
 
 /**
@@ -58,8 +60,9 @@ function createTile(label, value, detail) {
  * @param {string} versionName
  */
 export function renderTiles(overview, versionName) {
-  const { interval, totals, nodes, device_connections, pending_entries, recent_traffic } = overview;
-  const latency = recent_traffic.find((traffic) => formatVersion(traffic) === versionName)?.latency;
+  const interval = findInterval(overview);
+  const { totals, nodes, device_connections, pending_entries, recent_traffic } = overview;
+  const traffic = recent_traffic.find((version) => formatVersion(version) === versionName);
   const rates = computeSourceRates(recent_traffic);
   const [firstFull] = nodes
     .flatMap(({ name, disk_days_left }) => (disk_days_left === null ? [] : [{ name, days: disk_days_left }]))
@@ -72,7 +75,11 @@ export function renderTiles(overview, versionName) {
       interval && formatNumber(interval.totals.requests / interval.seconds),
       `${formatNumber(device_connections)} device connections`,
     ),
-    createTile("p99 latency", latency && formatDuration(latency.p99_ms), versionName),
+    createTile(
+      "p99 latency",
+      traffic?.latency && formatDuration(traffic.latency.p99_ms),
+      traffic ? `${versionName}, last ${formatDuration(Math.round(traffic.window_seconds) * 1000)}` : versionName,
+    ),
     createTile(
       "Work saved",
       countResults(rates) ? formatPercent(1 - rates.run / countResults(rates)) : null,

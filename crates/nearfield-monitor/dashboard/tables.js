@@ -1,14 +1,18 @@
 // The tables of answer sources, executions and failures.
 
 import { createElement, getElement } from "./dom.js";
+import { describeEmptyList, describeSilentEdges } from "./edges.js";
 import { formatDuration, formatPercent, formatTime } from "./format.js";
 
 /**
+ * Leaves the rows as they are while the viewer has selected text in them.
  * @param {string} id
  * @param {(Node | string)[][]} rows
  * @param {string} emptyText
  */
 export function renderRows(id, rows, emptyText) {
+  const selection = getSelection();
+  if (selection && !selection.isCollapsed && getElement(id).contains(selection.anchorNode)) return;
   const createCell = (/** @type {Node | string} */ content) => createElement("td", "", content);
   const placeholder = Object.assign(createElement("td", "muted", emptyText), { colSpan: 5 });
   const cellRows = rows.length ? rows.map((row) => row.map(createCell)) : [[placeholder]];
@@ -49,9 +53,10 @@ export function renderExecutions(executions) {
   renderRows("executions", rows, "Nothing has been running for more than a second.");
 }
 
-/** @param {FailureRecord[]} failures */
-export function renderFailures(failures) {
-  const rows = failures.map((failure) => [
+/** @param {Overview} overview */
+export function renderFailures(overview) {
+  getElement("failure-note").textContent = overview.recent_failures.length ? describeSilentEdges(overview) : "";
+  const rows = overview.recent_failures.map((failure) => [
     formatTime(failure.unix_ms),
     failure.device,
     failure.function,
@@ -59,5 +64,5 @@ export function renderFailures(failures) {
     failure.node,
     failure.message,
   ]);
-  renderRows("failures", rows, "No failures.");
+  renderRows("failures", rows, describeEmptyList(overview, "No failures."));
 }

@@ -1,4 +1,4 @@
-// The body of GET /v1/overview. It mirrors overview.rs, interval.rs, history.rs and traffic.rs.
+// The body of GET /v1/overview. It mirrors overview.rs, interval.rs, history.rs, versions.rs and requests.rs.
 
 interface NodeSummary {
   name: string;
@@ -62,6 +62,8 @@ interface ResultSources {
 interface RecentTraffic {
   function: string;
   version: string;
+  replies_per_second: number;
+  current_latency: LatencySummary | null;
   window_seconds: number;
   results: ResultSources;
   busy: number;
@@ -73,7 +75,10 @@ interface RecentTraffic {
 interface VersionSummary {
   function: string;
   version: string;
+  is_active: boolean;
   gets_requests: boolean;
+  share_ppm: number;
+  is_failing: boolean;
   ready_workers: number;
   expected_workers: number;
   dead_workers: number;
@@ -106,6 +111,7 @@ interface Overview {
   recent_failures: FailureRecord[];
   interval: Interval | null;
   outages: string[];
+  failing_versions: string[];
   versions: VersionSummary[];
   recent_traffic: RecentTraffic[];
   slow_requests: SlowRequest[];

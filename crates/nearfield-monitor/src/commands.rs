@@ -1,7 +1,7 @@
 //! The commands that observe a cluster.
 
-mod failures;
 mod inspect;
+mod requests;
 mod status;
 
 use std::io::{self, Write};
@@ -13,14 +13,18 @@ use nearfield_server::{AdminClient, create_runtime};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
-pub use failures::parse_time;
+use crate::requests::{FAILURES_PATH, REQUESTS_PATH};
+
+pub use requests::parse_time;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show the nodes, pending entries and under-replicated shards
     Status(status::Arguments),
-    /// Search the edge routers' logs of failures and busy refusals
-    Failures(failures::Arguments),
+    /// Search the edge routers' logs of every reply
+    Requests(requests::Arguments),
+    /// Search those logs for failures and busy refusals
+    Failures(requests::Arguments),
     /// Show the replicas, holder, attempts and outcome of one request, without running it
     Inspect(inspect::Arguments),
 }
@@ -30,7 +34,12 @@ impl Command {
         let output = create_runtime()?.block_on(async {
             match self {
                 Self::Status(arguments) => status::create_report(arguments).await,
-                Self::Failures(arguments) => failures::create_report(arguments).await,
+                Self::Requests(arguments) => {
+                    requests::create_report(arguments, REQUESTS_PATH).await
+                }
+                Self::Failures(arguments) => {
+                    requests::create_report(arguments, FAILURES_PATH).await
+                }
                 Self::Inspect(arguments) => inspect::create_report(arguments).await,
             }
         })?;

@@ -15,7 +15,7 @@ use nearfield_wire::{ErrorCode, Failure};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
-use crate::history::{History, RecentTraffic};
+use crate::history::{History, MAX_WINDOW, RecentTraffic};
 use crate::interval::Interval;
 use crate::overview::Overview;
 use crate::polling::poll_nodes_with_time;
@@ -24,8 +24,6 @@ use crate::status::{NodeStatus, STATUS_PATH};
 const OVERVIEW_PATH: &str = "/v1/overview";
 /// Viewers share a poll that ended less than this long ago.
 const CACHE_LIFETIME: Duration = Duration::from_millis(1500);
-/// Rates over a longer interval would not describe the present.
-const MAX_INTERVAL: Duration = Duration::from_secs(15);
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -113,7 +111,7 @@ async fn poll_cluster(
 ) -> ClusterPoll {
     let (responses, sample_time) = poll_nodes_with_time(client, nodes, STATUS_PATH).await;
     let (mut interval, mut history) = (None, History::default());
-    if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_INTERVAL) {
+    if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_WINDOW) {
         let duration = sample_time - poll.sample_time;
         let interval = interval.insert(Interval::new(duration, &poll.statuses, &responses));
         history = poll.history;
@@ -147,6 +145,7 @@ fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         }
         "/dashboard/chart.js" => include_str!("../dashboard/chart.js"),
         "/dashboard/dom.js" => include_str!("../dashboard/dom.js"),
+        "/dashboard/edges.js" => include_str!("../dashboard/edges.js"),
         "/dashboard/format.js" => include_str!("../dashboard/format.js"),
         "/dashboard/functions.js" => include_str!("../dashboard/functions.js"),
         "/dashboard/main.js" => include_str!("../dashboard/main.js"),

@@ -10,6 +10,8 @@ pub const FUNCTIONS_PATH: &str = "/v1/functions";
 /// `POST` of a manifest returns the hexadecimal digests of the chunks that the node lacks. `POST` of
 /// one of them to `PACKAGES_PATH/DIGEST` stores it.
 pub const PACKAGES_PATH: &str = "/v1/admin/packages";
+/// A version counts as failing after this many consecutive failed runs.
+pub const FAILED_RUN_COUNT: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -49,6 +51,10 @@ pub struct VersionStatus {
     pub error: Option<String>,
     /// Executions that ended in an error or a crash, since the node started.
     pub failed_executions: u64,
+    /// The time since the last execution that ended in a result.
+    pub success_age_ms: Option<u64>,
+    /// The times since the last [`FAILED_RUN_COUNT`] executions that did not.
+    pub failure_ages_ms: Vec<u64>,
     /// The runtimes of all executions.
     pub runtime: LatencyHistogram,
 }

@@ -2,6 +2,7 @@
 
 use nearfield_wire::Role;
 
+use crate::functions::FAILED_RUN_COUNT;
 use crate::overview::{NodeState, Overview};
 use crate::status::ComputeStatus;
 
@@ -75,4 +76,16 @@ pub(crate) fn list_outages(overview: &Overview) -> Vec<String> {
         }
     }
     outages
+}
+
+pub(crate) fn list_failing_versions(overview: &Overview) -> Vec<String> {
+    let versions = overview.versions.iter();
+    let versions = versions.filter(|summary| summary.gets_requests && summary.is_failing);
+    let descriptions = versions.map(|summary| {
+        format!(
+            "the last {FAILED_RUN_COUNT} runs of version {} of {} have failed",
+            summary.version, summary.function
+        )
+    });
+    descriptions.collect()
 }

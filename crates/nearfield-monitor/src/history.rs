@@ -1,6 +1,6 @@
 //! Summarizes each version's recent traffic, over a window that is longer when requests are rare.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -10,10 +10,13 @@ use crate::traffic::{ResultSources, VersionTraffic};
 
 /// A window grows until it has this many replies, which a p99 needs, or reaches [`MAX_WINDOW`].
 const MIN_REPLY_COUNT: u64 = 200;
-const MAX_WINDOW: Duration = Duration::from_secs(300);
+pub(crate) const MAX_WINDOW: Duration = Duration::from_secs(300);
+/// A rate describes at most this period, or else the last interval.
+const MAX_RATE_WINDOW: Duration = Duration::from_secs(10);
 
-/// By function and version.
-pub(crate) type Traffic = BTreeMap<(String, String), VersionTraffic>;
+/// A function and its version.
+type VersionKey = (String, String);
+pub(crate) type Traffic = BTreeMap<VersionKey, VersionTraffic>;
 
 /// The traffic of consecutive intervals, newest first.
 #[derive(Default)]
@@ -23,6 +26,10 @@ pub(crate) struct History(VecDeque<(Duration, Traffic)>);
 pub(crate) struct RecentTraffic {
     function: String,
     version: String,
+    replies_per_second: f64,
+    /// Of the last interval alone.
+    current_latency: Option<LatencySummary>,
+    /// The period that the remaining fields describe.
     window_seconds: f64,
     results: ResultSources,
     busy: u64,
@@ -56,24 +63,17 @@ impl History {
 
     /// Returns the versions that had a reply.
     pub fn summarize_versions(&self) -> Vec<RecentTraffic> {
-        let mut windows = BTreeMap::<_, (Option<Duration>, VersionTraffic)>::new();
-        let mut age = Duration::ZERO;
-        for (duration, traffic) in &self.0 {
-            age += *duration;
-            for (key, interval) in traffic {
-                if let (window @ None, sum) = windows.entry(key).or_default() {
-                    sum.add_traffic(interval);
-                    *window = (sum.count_replies() >= MIN_REPLY_COUNT).then_some(age);
-                }
-            }
-        }
-        windows.retain(|_, (_, sum)| sum.count_replies() > 0);
-        let summaries = windows
-            .into_iter()
-            .map(|((function, version), (window, mut sum))| RecentTraffic {
-                function: function.clone(),
-                version: version.clone(),
-                window_seconds: window.unwrap_or(age).as_secs_f64(),
+        let keys = BTreeSet::from_iter(self.0.iter().flat_map(|(_, traffic)| traffic.keys()));
+        let summaries = keys.into_iter().filter_map(|key| {
+            let (window, mut sum) = self.sum_window(key, MAX_WINDOW)?;
+            let (rate_window, rate_sum) = self.sum_window(key, MAX_RATE_WINDOW)?;
+            let current = self.0.front()?.1.get(key);
+            Some(RecentTraffic {
+                function: key.0.clone(),
+                version: key.1.clone(),
+                replies_per_second: rate_sum.count_replies() as f64 / rate_window.as_secs_f64(),
+                current_latency: current.and_then(|traffic| summarize_latency(&traffic.latency)),
+                window_seconds: window.as_secs_f64(),
                 results: sum.results,
                 busy: sum.failures_by_code.remove("busy").unwrap_or(0),
                 failures: sum.failures_by_code.values().sum(),
@@ -83,8 +83,34 @@ impl History {
                         Some((stage.clone(), summarize_latency(histogram)?))
                     })
                     .collect(),
-            });
+            })
+        });
         summaries.collect()
+    }
+
+    /// Sums a version's newest intervals until they have [`MIN_REPLY_COUNT`] replies, reach
+    /// `max_window`, or include its first reply. Returns `None` if it has no reply at all.
+    fn sum_window(
+        &self,
+        key: &VersionKey,
+        max_window: Duration,
+    ) -> Option<(Duration, VersionTraffic)> {
+        let oldest_index = self.0.iter().rposition(|(_, traffic)| {
+            traffic
+                .get(key)
+                .is_some_and(|traffic| traffic.count_replies() > 0)
+        })?;
+        let (mut window, mut sum) = (Duration::ZERO, VersionTraffic::default());
+        for (duration, traffic) in self.0.range(..=oldest_index) {
+            window += *duration;
+            if let Some(traffic) = traffic.get(key) {
+                sum.add_traffic(traffic);
+            }
+            if sum.count_replies() >= MIN_REPLY_COUNT || window >= max_window {
+                break;
+            }
+        }
+        Some((window, sum))
     }
 }
 
@@ -121,5 +147,21 @@ mod tests {
 
         history.add_interval(MAX_WINDOW, Traffic::new());
         assert!(history.summarize_versions().is_empty());
+    }
+
+    #[test]
+    fn a_rate_describes_the_present_after_an_idle_period() {
+        let (mut history, interval) = (History::default(), Duration::from_secs(2));
+        let mut add_intervals = |interval_count, function, result_count| {
+            for _ in 0..interval_count {
+                history.add_interval(interval, create_traffic(function, result_count, interval));
+            }
+            let summaries = history.summarize_versions().into_iter();
+            Vec::from_iter(summaries.map(|summary| summary.replies_per_second))
+        };
+        add_intervals(1, "/old", 1);
+        assert_eq!(add_intervals(60, "/old", 0), [0.0]);
+        assert_eq!(add_intervals(1, "/new", 10), [5.0, 0.0]);
+        assert_eq!(add_intervals(5, "/old", 2), [0.0, 1.0]);
     }
 }

@@ -6,7 +6,6 @@
 mod commands;
 mod dashboard;
 mod endpoints;
-pub mod failures;
 pub mod functions;
 mod health;
 mod history;
@@ -16,9 +15,11 @@ mod latency;
 mod metrics;
 mod overview;
 mod polling;
+pub mod requests;
 pub mod search;
 pub mod status;
 pub mod traffic;
+mod versions;
 
 pub use commands::{Command, format_table, parse_time};
 pub use dashboard::Dashboard;

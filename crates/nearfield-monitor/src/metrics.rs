@@ -106,6 +106,7 @@ impl MetricWriter<'_> {
         self.write_counter("results", "Results sent to devices.", edge.counters.results)?;
         self.write_counter("busy", "Busy refusals sent to devices.", edge.counters.busy)?;
         self.write_counter("unlogged_failures", "Records that the failure log lost.", edge.counters.unlogged_failures)?;
+        self.write_counter("unlogged_results", "Records that the result log lost.", edge.counters.unlogged_results)?;
         self.write_gauge("device_connections", "NDN connections and pending HTTP calls.", edge.device_connections)
     }
 

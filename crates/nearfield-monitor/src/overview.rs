@@ -8,12 +8,13 @@ use nearfield_server::AdminError;
 use nearfield_wire::Role;
 use serde::Serialize;
 
-use crate::failures::{FailureRecord, read_unix_ms};
-use crate::health::{find_degradation, list_outages};
-use crate::status::{ComputeStatus, ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
-use crate::traffic::SlowRequest;
+use crate::health::{find_degradation, list_failing_versions, list_outages};
+use crate::requests::{RequestRecord, read_unix_ms};
+use crate::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::versions::{VersionSummary, summarize_versions};
 
-const RECENT_FAILURE_COUNT: usize = 50;
+const RECENT_FAILURES_PER_FUNCTION: usize = 10;
+const MAX_RECENT_FAILURE_COUNT: usize = 100;
 const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
@@ -23,6 +24,8 @@ pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminEr
 pub(crate) struct Overview {
     pub unix_ms: i64,
     pub outages: Vec<String>,
+    /// Describes each serving version whose runs fail. The cluster itself may be healthy.
+    pub failing_versions: Vec<String>,
     /// PIT entries, over all routers.
     pub pending_entries: u64,
     pub device_connections: u64,
@@ -41,11 +44,11 @@ pub(crate) struct Overview {
     pub nodes: Vec<NodeSummary>,
     pub versions: Vec<VersionSummary>,
     /// Slowest first.
-    pub slow_requests: Vec<SlowRequest>,
+    pub slow_requests: Vec<RequestRecord>,
     /// Longest first.
     pub executions: Vec<Execution>,
     /// Newest first.
-    pub recent_failures: Vec<FailureRecord>,
+    pub recent_failures: Vec<RequestRecord>,
 }
 
 #[derive(Debug, Serialize)]
@@ -61,19 +64,6 @@ pub(crate) struct NodeSummary {
     pub total_slots: u64,
     /// `None` unless the node has a store that is growing.
     pub disk_days_left: Option<f64>,
-}
-
-/// A function version, summed over the compute nodes that answered.
-#[derive(Debug, Default, Serialize)]
-pub(crate) struct VersionSummary {
-    pub function: String,
-    pub version: String,
-    pub gets_requests: bool,
-    pub ready_workers: u32,
-    pub expected_workers: u32,
-    pub dead_workers: u32,
-    pub running: u64,
-    pub queued: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -144,6 +134,16 @@ impl Totals {
     }
 }
 
+/// Keeps the first `max_count` records of each function.
+fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
+    let mut counts = BTreeMap::<String, usize>::new();
+    records.retain(|record| {
+        let count = counts.entry(record.function.clone()).or_default();
+        *count += 1;
+        *count <= max_count
+    });
+}
+
 impl Overview {
     pub fn new(responses: &[StatusResponse<'_>]) -> Self {
         let mut overview = Self {
@@ -177,45 +177,18 @@ impl Overview {
         overview
             .executions
             .sort_by_key(|execution| Reverse(execution.detail.elapsed_ms));
-        overview
-            .recent_failures
-            .sort_by_key(|record| Reverse(record.unix_ms));
-        overview.recent_failures.truncate(RECENT_FAILURE_COUNT);
-        overview
-            .slow_requests
-            .sort_by_key(|request| Reverse(request.latency_us));
-        let mut listed_counts = BTreeMap::<String, usize>::new();
-        overview.slow_requests.retain(|request| {
-            let count = listed_counts.entry(request.function.clone()).or_default();
-            *count += 1;
-            *count <= SLOW_REQUESTS_PER_FUNCTION
-        });
+        (overview.recent_failures).sort_by_key(|record| Reverse(record.unix_ms));
+        limit_per_function(&mut overview.recent_failures, RECENT_FAILURES_PER_FUNCTION);
+        overview.recent_failures.truncate(MAX_RECENT_FAILURE_COUNT);
+        (overview.slow_requests).sort_by_key(|record| Reverse(record.latency_us));
+        limit_per_function(&mut overview.slow_requests, SLOW_REQUESTS_PER_FUNCTION);
+        let statuses = responses
+            .iter()
+            .filter_map(|(_, response)| response.as_ref().ok());
+        overview.versions = summarize_versions(statuses, &overview.function_versions);
+        overview.failing_versions = list_failing_versions(&overview);
         overview.outages = list_outages(&overview);
         overview
-    }
-
-    fn add_versions(&mut self, compute: &ComputeStatus) {
-        for status in &compute.functions.versions {
-            let key = (&status.function, &status.version);
-            let index = (self.versions)
-                .binary_search_by(|summary| (&summary.function, &summary.version).cmp(&key))
-                .unwrap_or_else(|index| {
-                    let summary = VersionSummary {
-                        function: status.function.clone(),
-                        version: status.version.clone(),
-                        ..VersionSummary::default()
-                    };
-                    self.versions.insert(index, summary);
-                    index
-                });
-            let summary = &mut self.versions[index];
-            summary.gets_requests |= status.gets_requests;
-            summary.ready_workers += status.ready_workers;
-            summary.expected_workers += status.expected_workers;
-            summary.dead_workers += status.dead_workers;
-            summary.running += status.running;
-            summary.queued += status.queued;
-        }
     }
 
     fn add_node(&mut self, node: &NodeConfig, response: &Result<NodeStatus, AdminError>) {
@@ -264,7 +237,6 @@ impl Overview {
                     {
                         (summary.state, summary.reason) = (NodeState::NotReady, Some(reason));
                     }
-                    self.add_versions(compute);
                     summary.disk_days_left = compute
                         .disk_seconds_left
                         .map(|seconds| seconds as f64 / SECONDS_PER_DAY);

@@ -9,9 +9,9 @@ pub use nearfield_compute::{Counters as ComputeCounters, SlotUsage};
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
-use crate::failures::FailureRecord;
 use crate::functions::FunctionsStatus;
-use crate::traffic::{SlowRequest, VersionTraffic};
+use crate::requests::RequestRecord;
+use crate::traffic::VersionTraffic;
 
 pub const STATUS_PATH: &str = "/v1/status";
 
@@ -47,8 +47,9 @@ pub struct RouterStatus {
     /// Failure notices to devices, by error code. Busy refusals are only in `counters`.
     pub failures_by_code: BTreeMap<String, u64>,
     pub traffic: Vec<VersionTraffic>,
-    pub slow_requests: Vec<SlowRequest>,
-    pub recent_failures: Vec<FailureRecord>,
+    /// The slowest results of the last minute or two.
+    pub slow_requests: Vec<RequestRecord>,
+    pub recent_failures: Vec<RequestRecord>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,8 +66,9 @@ pub struct RouterCounters {
     pub failovers: u64,
     pub slow_next_hops: u64,
     pub shed: u64,
-    /// Failures that the failure log lost to its rate limit, or to a slow or full disk.
+    /// Records that the request logs lost to a slow or full disk.
     pub unlogged_failures: u64,
+    pub unlogged_results: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

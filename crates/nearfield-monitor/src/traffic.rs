@@ -72,19 +72,3 @@ impl VersionTraffic {
         }
     }
 }
-
-/// One of the slowest results of the last minute or two.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct SlowRequest {
-    pub unix_ms: i64,
-    pub latency_us: u64,
-    pub device: String,
-    pub function: String,
-    pub params_sha256: String,
-    pub edge: String,
-    /// The node that ran the function, or had the result.
-    pub node: String,
-    pub source: String,
-    pub stage_us: BTreeMap<String, u64>,
-}

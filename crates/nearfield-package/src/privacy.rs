@@ -16,13 +16,14 @@ use regex::bytes::Regex;
 pub(crate) const MAX_CREDENTIAL_BYTES: usize = 32 << 10;
 
 /// A directory that has all the entries of one row is private, with everything below it.
-const PRIVATE_DIRECTORY_MARKERS: [&[&str]; 7] = [
+const PRIVATE_DIRECTORY_MARKERS: [&[&str]; 8] = [
     &["authority.key", "token.key"],
     &["authority.pem", "token.pub"],
     &["host-lock.json"],
     &["raft-state"],
     &["revocations-v1.txt"],
     &["failures-v1.0.jsonl"],
+    &["request-logs"],
     &["format", "log-0", "tree"],
 ];
 /// `nearfield up` and `nearfield init` create one of these beside the cluster file.

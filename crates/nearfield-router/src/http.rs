@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
-use nearfield_monitor::failures::{FAILURES_PATH, FailureQuery};
+use nearfield_monitor::requests::{FAILURES_PATH, REQUESTS_PATH, RequestQuery};
 use nearfield_monitor::serve_node_endpoint;
 use nearfield_server::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use budget::UploadBudget;
 pub(crate) use downloads::DownloadTable;
 
-use crate::failure_log::search_log;
+use crate::request_log::RequestLogs;
 use crate::router::Router;
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
@@ -59,7 +59,12 @@ async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>)
             Ok(websocket::accept_upgrade(router, request, caller))
         }
         (&Method::POST, CLEAR_CACHE_PATH) => clear_cache(&router, request).await,
-        (&Method::GET, FAILURES_PATH) if is_edge => serve_failures(&router, &request).await,
+        (&Method::GET, FAILURES_PATH) if is_edge => {
+            search_logs(router.logs.without_results(), &request).await
+        }
+        (&Method::GET, REQUESTS_PATH) if is_edge => {
+            search_logs(router.logs.clone(), &request).await
+        }
         _ => Ok(
             serve_node_endpoint(&request, &router.context, || router.get_status())
                 .unwrap_or_else(|| create_not_found_response(&request)),
@@ -103,15 +108,14 @@ async fn clear_cache(router: &Router, request: Request) -> Result<Response, Fail
     Ok(create_json_response(StatusCode::OK, &true))
 }
 
-async fn serve_failures(router: &Router, request: &Request) -> Result<Response, Failure> {
-    let query: FailureQuery = parse_query(request.uri())?;
-    let directory = router.context.directory.clone();
-    let records = offload_work(usize::MAX, move || search_log(&directory, &query))
+async fn search_logs(logs: RequestLogs, request: &Request) -> Result<Response, Failure> {
+    let query: RequestQuery = parse_query(request.uri())?;
+    let records = offload_work(usize::MAX, move || logs.search_records(&query))
         .await
         .map_err(|error| {
             Failure::new(
                 ErrorCode::Unavailable,
-                format!("cannot read the failure log: {error}"),
+                format!("cannot read the request logs: {error}"),
             )
         })?;
     Ok(create_json_response(StatusCode::OK, &records))

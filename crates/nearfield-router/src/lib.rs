@@ -5,10 +5,10 @@
 
 mod call;
 mod endpoint;
-mod failure_log;
 mod http;
 mod large_frames;
 mod recorder;
+mod request_log;
 mod router;
 mod saturation;
 mod traffic;

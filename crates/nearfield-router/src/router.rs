@@ -13,9 +13,9 @@ use nearfield_wire::{Failure, Outbox, Role};
 use tokio::time::sleep;
 
 use crate::endpoint::RouterEndpoint;
-use crate::failure_log::FailureLog;
 use crate::http::{DownloadTable, UploadBudget};
 use crate::recorder::ReplyRecorder;
+use crate::request_log::RequestLogs;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time for the last replies to reach their sockets.
@@ -26,6 +26,7 @@ pub(crate) struct Router {
     pub reactor: Reactor<RouterEndpoint>,
     pub upload_budget: UploadBudget,
     pub downloads: DownloadTable,
+    pub logs: RequestLogs,
     /// Each HTTP call holds a clone until its response is written.
     pub drain_guard: Arc<()>,
     pub drain_start_time: Cell<Option<Instant>>,
@@ -39,7 +40,8 @@ impl Router {
             directory,
             ..
         } = &*context;
-        let recorder = ReplyRecorder::new(node.name.clone(), FailureLog::new(directory));
+        let logs = RequestLogs::open(directory, config.router.result_log_bytes);
+        let recorder = ReplyRecorder::new(node.name.clone(), logs.clone());
         let forwarder = Forwarder::new(
             ForwarderConfig {
                 neighbour_count: count_neighbours(config, node),
@@ -56,6 +58,7 @@ impl Router {
             reactor,
             upload_budget: UploadBudget::new(&config.router.limits),
             downloads: DownloadTable::new(config.router.limits.max_transfer_bytes),
+            logs,
             drain_guard: Arc::default(),
             drain_start_time: Cell::new(None),
             context,
@@ -127,6 +130,7 @@ impl Router {
         }
         self.reactor.with(|endpoint, _, _| endpoint.shut_down());
         sleep(FLUSH_DELAY).await;
+        self.logs.list_logs().for_each(|log| log.write_batch());
         Ok(())
     }
 

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use nearfield_forwarder::ReplyRecord;
 use nearfield_monitor::LatencyHistogram;
-use nearfield_monitor::failures::read_unix_ms;
+use nearfield_monitor::requests::RequestRecord;
 use nearfield_monitor::status::RouterStatus;
-use nearfield_monitor::traffic::{SlowRequest, VersionTraffic};
+use nearfield_monitor::traffic::VersionTraffic;
 use nearfield_wire::binding::strip_binding;
-use nearfield_wire::{ErrorCode, IdentityRef, Source, Stage, Time, Trace};
+use nearfield_wire::{ErrorCode, Source, Stage, Time, Trace};
 
 /// Versions accumulate as they are deployed, so the oldest are forgotten.
 const MAX_VERSION_COUNT: usize = 256;
@@ -23,7 +23,7 @@ struct VersionRecord {
     stages: [LatencyHistogram; Stage::ALL.len()],
     period_index: u64,
     /// The current period's and the previous one's, each slowest first.
-    slow_requests: [Vec<SlowRequest>; 2],
+    slow_requests: [Vec<RequestRecord>; 2],
 }
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ fn compute_period_index(now: Time) -> u64 {
 }
 
 impl TrafficRecorder {
-    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, edge_name: &str) {
+    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RequestRecord) {
         // Only deployed versions get a record, so that devices cannot create any.
         let is_unknown = record.class.is_none()
             || record
@@ -55,7 +55,7 @@ impl TrafficRecorder {
             }
         } else if let Some(trace) = record.trace {
             version.record_result(record.latency, trace);
-            version.record_if_slow(record, identity, trace, edge_name);
+            version.record_if_slow(record.sent_at, logged);
         }
     }
 
@@ -109,41 +109,17 @@ impl VersionRecord {
         }
     }
 
-    fn record_if_slow(
-        &mut self,
-        record: &ReplyRecord<'_>,
-        identity: IdentityRef<'_>,
-        trace: Trace<'_>,
-        edge_name: &str,
-    ) {
+    fn record_if_slow(&mut self, now: Time, record: &RequestRecord) {
         let [current, previous] = &mut self.slow_requests;
-        let period_index = compute_period_index(record.sent_at);
+        let period_index = compute_period_index(now);
         for _ in 0..period_index.saturating_sub(self.period_index).min(2) {
             *previous = std::mem::take(current);
         }
         self.period_index = period_index;
-        let latency_us = record.latency.as_micros() as u64;
-        let rank = current.partition_point(|request| request.latency_us >= latency_us);
+        let rank = current.partition_point(|slow| slow.latency_us >= record.latency_us);
         if rank < SLOW_REQUEST_COUNT {
-            let get_stage_us = |stage: Stage| {
-                (
-                    stage.as_str().to_owned(),
-                    trace.stage_times.get_duration(stage).as_micros() as u64,
-                )
-            };
             current.truncate(SLOW_REQUEST_COUNT - 1);
-            let request = SlowRequest {
-                unix_ms: read_unix_ms(),
-                latency_us,
-                device: record.peer.name.clone(),
-                function: record.function.into(),
-                params_sha256: hex::encode(identity.compute_params_sha256()),
-                edge: edge_name.into(),
-                node: trace.node.into(),
-                source: trace.source.as_str().into(),
-                stage_us: Stage::ALL.into_iter().map(get_stage_us).collect(),
-            };
-            current.insert(rank, request);
+            current.insert(rank, record.clone());
         }
     }
 }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 
 use super::{CommonArguments, format_table};
-use crate::overview::{NodeState, NodeSummary, Overview, Totals, VersionSummary};
+use crate::overview::{NodeState, NodeSummary, Overview, Totals};
 use crate::poll_nodes;
 use crate::status::STATUS_PATH;
+use crate::versions::VersionSummary;
 
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
@@ -87,6 +88,7 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
         overview
             .outages
             .iter()
+            .chain(&overview.failing_versions)
             .map(|outage| format!("OUTAGE: {outage}\n")),
     );
     sections.join("\n")
@@ -159,14 +161,9 @@ fn format_disk_forecast(nodes: &[NodeSummary]) -> String {
 
 fn format_versions(versions: &[VersionSummary]) -> String {
     let rows = versions.iter().map(|summary| {
-        let suffix = if summary.gets_requests {
-            ""
-        } else {
-            " (inactive)"
-        };
         [
             summary.function.clone(),
-            format!("{}{suffix}", summary.version),
+            format!("{} ({})", summary.version, summary.describe_role()),
             format!("{}/{}", summary.ready_workers, summary.expected_workers),
             summary.dead_workers.to_string(),
             summary.running.to_string(),

@@ -134,6 +134,38 @@ fn inspect_follows_an_identity_through_a_crash_to_its_outcome() -> Result<()> {
 }
 
 #[test]
+fn every_reply_is_found_by_function_and_digest_after_a_restart() -> Result<()> {
+    let cluster = start_cluster()?;
+    let params = build_ocr_params(1, 1).to_string();
+    for _ in 0..2 {
+        cluster.call("edge-0", OCR_FUNCTION, &params)?;
+    }
+    cluster.call("edge-1", "/port/absent", "{}")?;
+    let search = |filter: &[&str]| -> Result<Vec<Value>> {
+        let arguments = [&["requests"], filter].concat();
+        Ok(serde_json::from_value(run_json(&cluster, &arguments)?)?)
+    };
+    assert_eq!(search(&[])?.len(), 3);
+    cluster.apply_fault(FaultAction::Kill, "edge-0")?;
+    cluster.apply_fault(FaultAction::Restart, "edge-0")?;
+    cluster.wait_until_ready("edge-0")?;
+
+    let digest = compute_params_sha256(&params)?;
+    let records = search(&["--function", OCR_FUNCTION, "--at", "0s"])?;
+    let describe =
+        |record: &Value| ["code", "source", "params_sha256"].map(|key| record[key].clone());
+    assert_eq!(
+        Vec::from_iter(records.iter().map(describe)),
+        [["result", "run", &digest], ["result", "cached", &digest]]
+    );
+    assert!(records[0]["node"].as_str().unwrap().starts_with("compute-"));
+    assert!(records[0]["stage_us"]["run"].as_u64() >= Some(5000));
+    assert_eq!(search(&["--params-sha256", &digest[..16]])?, records);
+    assert_eq!(search(&["--code", "unknown-function"])?.len(), 1);
+    Ok(())
+}
+
+#[test]
 fn the_failure_log_is_searched_across_edges_and_survives_a_crash() -> Result<()> {
     let cluster = start_cluster()?;
     cluster.call("edge-0", OCR_FUNCTION, "{}")?;

@@ -1,0 +1,38 @@
+# A log of every reply
+
+## Problem
+
+Only failures left a record, so nobody could say what a camera got at 03:12. The log has to fit a disk limit, and 2% of an edge
+router's CPU, which is about 3 µs a request.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| One log for results and failures | At 150 requests/s results displace a failure within a day or two, where the failure log kept it for months. A search for failures would read a gigabyte on each of 400 routers. Rejected by calculation. |
+| Plain JSON Lines | A record has about 380 bytes, so 1 GiB holds five hours. Last night's request would be gone by morning. |
+| A binary record | About 115 bytes by calculation, and no standard tool reads it. Not built. |
+| JSON Lines, one Zstandard frame per batch, in two logs with the same code | Built. The digest's 32 bytes are most of what remains. |
+
+A process never appends to an older segment, so a torn frame is always the last of its file. Segment names carry their start time,
+and a search with a time opens only the segments that overlap it. Without a time, a substring search skips lines before any is parsed.
+
+The writer sleeps 2 s between batches of results, so it wakes about once a second instead of once per request. A search writes the queue
+first, so that an operator finds the request that they have just sent.
+
+The router-wide limit of 10,000 failure records a second is gone: the bounded queue does its job.
+
+## A version that fails every call
+
+`status` polls once, so it cannot compute a recent failure rate from counters.
+
+| Option | Finding |
+|---|---|
+| Edge routers report the last minute's failures | One bad image that a camera retries looks like an outage, and so does the minute after any real one. |
+| Consecutive failures per node | At 150 nodes and 1% errors, some node's last run has always failed. |
+| Nodes report the age of their last success and last three failures | Built. Three failed runs after the newest success anywhere are an outage. A saved error never runs again, so retries do not count. |
+
+## Rates
+
+A version's window grew until it held 200 replies, idle time included, so a new canary's rate was up to 20 times too low. A rate now covers
+at most ten seconds, and no window reaches back before the version's first reply.
