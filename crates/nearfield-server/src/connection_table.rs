@@ -4,15 +4,12 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Shutdown};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex};
 
 use nix::sys::resource::{Resource, getrlimit};
 use socket2::SockRef;
-use tokio::net::TcpStream;
-use tokio_util::io::InspectReader;
 
-use crate::{BoxedStream, read_clock};
+use crate::socket::{BoxedStream, LastArrival, Socket};
 
 /// Bounds the memory of connections where the descriptor limit is very high.
 const MAX_CONNECTIONS: usize = 131_072;
@@ -26,11 +23,8 @@ static TABLE: LazyLock<Mutex<ConnectionTable>> = LazyLock::new(|| {
     ))
 });
 
-/// The time of a connection's last input, in nanoseconds.
-type Activity = Arc<AtomicU64>;
-
 struct ConnectionTable {
-    connections_by_ip: HashMap<IpAddr, HashMap<RawFd, Activity>>,
+    connections_by_ip: HashMap<IpAddr, HashMap<RawFd, LastArrival>>,
     connection_count: usize,
     limit: usize,
 }
@@ -45,15 +39,14 @@ impl ConnectionTable {
     }
 
     /// Returns the connections to close: the least recently active of the address that has the most.
-    fn insert(&mut self, ip: IpAddr, descriptor: RawFd, activity: Activity) -> Vec<RawFd> {
+    fn insert(&mut self, ip: IpAddr, descriptor: RawFd, arrival: LastArrival) -> Vec<RawFd> {
         let mut evicted = Vec::new();
         if self.connection_count >= self.limit
             && let Some((&evicted_ip, connections)) =
                 (self.connections_by_ip.iter()).max_by_key(|(_, connections)| connections.len())
         {
             evicted.extend(connections.keys());
-            evicted
-                .sort_by_cached_key(|descriptor| connections[descriptor].load(Ordering::Relaxed));
+            evicted.sort_by_cached_key(|descriptor| connections[descriptor].get_time());
             evicted.truncate(connections.len().div_ceil(EVICTION_DIVISOR));
             for &descriptor in &evicted {
                 self.remove(evicted_ip, descriptor);
@@ -62,7 +55,7 @@ impl ConnectionTable {
         self.connections_by_ip
             .entry(ip)
             .or_default()
-            .insert(descriptor, activity);
+            .insert(descriptor, arrival);
         self.connection_count += 1;
         evicted
     }
@@ -78,17 +71,9 @@ impl ConnectionTable {
 }
 
 /// Keeps a connection in the table until it is dropped together with its stream.
-struct Entry {
+pub(crate) struct Entry {
     ip: IpAddr,
     descriptor: RawFd,
-    activity: Activity,
-}
-
-impl Entry {
-    fn record_activity(&self) {
-        self.activity
-            .store(read_clock().as_nanos(), Ordering::Relaxed);
-    }
 }
 
 impl Drop for Entry {
@@ -102,19 +87,10 @@ impl Drop for Entry {
 
 /// Adds `stream` to the table. If that is full, it shuts other connections down, and waits for their
 /// tasks to close them.
-pub(crate) async fn register_connection(stream: TcpStream, ip: IpAddr) -> BoxedStream {
-    let entry = Entry {
-        ip,
-        descriptor: stream.as_raw_fd(),
-        activity: Activity::default(),
-    };
-    entry.record_activity();
-    let evicted = (TABLE.lock().expect("a panic aborts")).insert(
-        ip,
-        entry.descriptor,
-        entry.activity.clone(),
-    );
-    let stream = Box::new(InspectReader::new(stream, move |_| entry.record_activity()));
+pub(crate) async fn register_connection(mut socket: Socket, ip: IpAddr) -> BoxedStream {
+    let (descriptor, arrival) = (socket.stream.as_raw_fd(), socket.last_arrival.clone());
+    let evicted = (TABLE.lock().expect("a panic aborts")).insert(ip, descriptor, arrival);
+    socket.table_entry = Some(Entry { ip, descriptor });
     for &descriptor in &evicted {
         // SAFETY: a descriptor leaves the table when its stream is dropped, which happens on this thread.
         let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
@@ -127,7 +103,7 @@ pub(crate) async fn register_connection(stream: TcpStream, ip: IpAddr) -> BoxedS
         );
         tokio::task::yield_now().await;
     }
-    stream
+    Box::new(socket)
 }
 
 #[cfg(test)]
@@ -137,13 +113,14 @@ mod tests {
     #[test]
     fn a_full_table_evicts_the_idle_connections_of_the_busiest_address() {
         let [crane, flooder] = [1, 2].map(|host| IpAddr::from([127, 0, 0, host]));
+        let create_arrival = |millis| LastArrival::new(nearfield_wire::Time::from_millis(millis));
         let mut table = ConnectionTable::new(33);
-        assert!(table.insert(crane, 100, Arc::new(0.into())).is_empty());
+        assert!(table.insert(crane, 100, create_arrival(0)).is_empty());
         for descriptor in 0..32 {
-            let activity = Arc::new((1000 - descriptor as u64).into());
-            assert!(table.insert(flooder, descriptor, activity).is_empty());
+            let arrival = create_arrival(1000 - descriptor as u64);
+            assert!(table.insert(flooder, descriptor, arrival).is_empty());
         }
-        assert_eq!(table.insert(crane, 101, Arc::default()), [31, 30]);
+        assert_eq!(table.insert(crane, 101, create_arrival(0)), [31, 30]);
         table.remove(flooder, 31);
         assert_eq!(table.connection_count, 32);
     }

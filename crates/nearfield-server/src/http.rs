@@ -37,7 +37,8 @@ pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
 /// Serves `handler` on the node's `http_address`, in background tasks.
 ///
 /// `handler` sees only permitted requests: `/healthz` and `/readyz` from anyone, `/v1/call/` and
-/// `/v1/ndn` from devices, other reads from monitors, and the rest from administrators.
+/// `/v1/ndn` from devices, other reads from monitors, and the rest from administrators. Each has
+/// its connection's [`LastArrival`](crate::LastArrival) as an extension.
 pub fn serve<F>(
     context: &Rc<NodeContext>,
     handler: impl Fn(Request, Rc<Caller>) -> F + 'static,
@@ -111,6 +112,8 @@ impl Connection {
         stream: BoxedStream,
         handler: &impl Fn(Request, Rc<Caller>) -> F,
     ) -> anyhow::Result<()> {
+        let socket = stream.get_socket().expect("the stream was accepted");
+        let last_arrival = &socket.last_arrival.clone();
         let stream: BoxedStream = match &self.context.authenticator {
             None => stream,
             Some(authenticator) => {
@@ -123,7 +126,8 @@ impl Connection {
                 Box::new(stream)
             }
         };
-        let service = service_fn(|request| async move {
+        let service = service_fn(|mut request: Request| async move {
+            request.extensions_mut().insert(last_arrival.clone());
             Ok::<_, Infallible>(self.respond(request, handler).await)
         });
         let builder = hyper::server::conn::http1::Builder::new();

@@ -15,6 +15,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -28,7 +29,7 @@ use timer::Timer;
 
 use crate::authenticator::Authenticator;
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{Stream, Task, read_clock, spawn_scoped_task};
+use crate::{LastArrival, Stream, Task, read_clock, spawn_scoped_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -125,9 +126,19 @@ impl<E: Endpoint + 'static> Reactor<E> {
 
     /// Serves `stream` as a face of `peer` until it closes. Dropping the future closes the face.
     pub async fn attach(&self, stream: impl Stream + 'static, peer: &Peer) {
-        self.open_face(Box::new(stream), peer, None)
-            .read_until_closed()
-            .await;
+        self.attach_relayed(stream, peer, None).await;
+    }
+
+    /// Like [`attach`](Self::attach), for a pipe that relays the input of the socket of `last_arrival`.
+    pub async fn attach_relayed(
+        &self,
+        stream: impl Stream + 'static,
+        peer: &Peer,
+        last_arrival: Option<LastArrival>,
+    ) {
+        let mut reader = self.open_face(Box::new(stream), peer, None);
+        reader.last_arrival = last_arrival.or(reader.last_arrival.take());
+        reader.read_until_closed().await;
     }
 
     /// A link between nodes has a `node_preamble`, which precedes the endpoint's frames.
@@ -138,6 +149,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         node_preamble: Option<Vec<u8>>,
     ) -> FaceReader<E> {
         let is_node = node_preamble.is_some();
+        let last_arrival = (stream.get_socket()).map(|socket| socket.last_arrival.clone());
         let face = self.with(|endpoint, now, links| {
             let face = links.insert(stream, is_node);
             links.send(face, |buffer| {
@@ -151,6 +163,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             face,
             is_node,
             framer: Framer::default(),
+            last_arrival,
         }
     }
 
@@ -205,6 +218,7 @@ struct FaceReader<E: Endpoint + 'static> {
     face: FaceId,
     is_node: bool,
     framer: Framer,
+    last_arrival: Option<LastArrival>,
 }
 
 impl<E: Endpoint + 'static> FaceReader<E> {
@@ -225,6 +239,7 @@ impl<E: Endpoint + 'static> FaceReader<E> {
             face,
             is_node,
             ref mut framer,
+            ref last_arrival,
         } = *self;
         let core = &mut *reactor.0.core.borrow_mut();
         core.schedule_driver();
@@ -251,22 +266,28 @@ impl<E: Endpoint + 'static> FaceReader<E> {
             }
         };
         let now = read_clock();
-        framer.split_frames(input.filled(), partial_frame_bytes, |event| match event {
-            _ if links.get_open_stream(face).is_none() => {}
-            FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                reactor.handle_hello(&frame, links)
+        let arrival = last_arrival.as_ref().map_or(now, LastArrival::get_time);
+        let handle_event = |event: FramerEvent<'_>, start: Time| {
+            links.input_delay = now - start;
+            match event {
+                _ if links.get_open_stream(face).is_none() => {}
+                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                    reactor.handle_hello(&frame, links)
+                }
+                FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                    endpoint.handle_frame(now, face, frame, links)
+                }
+                FramerEvent::Frame(Cow::Owned(frame)) => {
+                    endpoint.handle_owned_frame(now, face, frame, links)
+                }
+                FramerEvent::Refused { .. } if is_node => links.close(face),
+                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                    framer::encode_refusal(buffer, head, &failure)
+                }),
             }
-            FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                endpoint.handle_frame(now, face, frame, links)
-            }
-            FramerEvent::Frame(Cow::Owned(frame)) => {
-                endpoint.handle_owned_frame(now, face, frame, links)
-            }
-            FramerEvent::Refused { .. } if is_node => links.close(face),
-            FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
-                framer::encode_refusal(buffer, head, &failure)
-            }),
-        });
+        };
+        framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
+        links.input_delay = Duration::ZERO;
         match links.get_open_stream(face) {
             Some(_) => outcome,
             None => Poll::Ready(false),

@@ -24,6 +24,10 @@ impl<S> ReadAhead<S> {
             consumed_count: 0,
         }
     }
+
+    pub fn get_inner(&self) -> &S {
+        &self.stream
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {

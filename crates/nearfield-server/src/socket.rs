@@ -1,5 +1,7 @@
 //! TCP sockets and their options.
 
+mod stream;
+
 use std::error::Error;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -9,11 +11,12 @@ use std::time::Duration;
 use hyper_util::client::legacy::connect::HttpConnector;
 use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tower_service::Service;
 
+pub use self::stream::{BoxedStream, LastArrival, Socket, Stream};
 use crate::connection_table::register_connection;
 
 /// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
@@ -30,13 +33,6 @@ const MIN_RECEIVE_BUFFER_BYTES: c_int = 1 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// A byte stream: TCP, TLS or an in-process pipe.
-pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
-
-pub type BoxedStream = Box<dyn Stream + Send>;
-
 /// Raising the low-water mark grows the buffer, and restoring it does not shrink it. `SO_RCVBUF` would
 /// end the kernel's automatic tuning, and is capped by `rmem_max`.
 fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
@@ -50,7 +46,7 @@ fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<TcpStream> {
+fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -61,7 +57,8 @@ fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<
             .with_interval(silence_timeout / 2),
     )?;
     socket.set_tcp_user_timeout(Some(silence_timeout))?;
-    Ok(stream)
+    setsockopt(&stream, sockopt::ReceiveTimestampns, &true)?;
+    Ok(Socket::new(stream))
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -71,6 +68,8 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    // The kernel then also stamps the input of a connection that has yet to be accepted.
+    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
@@ -102,7 +101,7 @@ pub(crate) async fn connect_stream(
     source_ip: Option<IpAddr>,
     connect_timeout: Duration,
     silence_timeout: Duration,
-) -> io::Result<TcpStream> {
+) -> io::Result<Socket> {
     let mut connector = HttpConnector::new();
     connector.set_local_address(source_ip);
     connector.set_connect_timeout(Some(connect_timeout));
@@ -136,11 +135,32 @@ mod tests {
                 connect_stream(&address, None, DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT)
                     .await?;
             let (mut reader, _) = accept_stream(&listener, NODE_SILENCE_TIMEOUT).await;
-            let buffer_bytes = SockRef::from(&writer).recv_buffer_size()?;
+            let buffer_bytes = SockRef::from(&writer.stream).recv_buffer_size()?;
             assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
             writer.write_u8(7).await?;
             let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;
             assert_eq!(byte, 7);
+            Ok(())
+        })
+    }
+
+    #[test]
+    fn arrival_precedes_a_late_read() -> anyhow::Result<()> {
+        crate::create_runtime()?.block_on(async {
+            let (timeout, pause) = (DEVICE_SILENCE_TIMEOUT, Duration::from_millis(200));
+            let listener = bind_listener("127.0.0.1:0".parse()?)?;
+            let address = listener.local_addr()?.to_string();
+            let mut writer = connect_stream(&address, None, timeout, timeout).await?;
+            // The kernel starts its timestamps shortly after the first socket asks for them.
+            tokio::time::sleep(pause).await;
+            let sent_at = crate::read_clock();
+            writer.write_u8(7).await?;
+            tokio::time::sleep(pause).await;
+            let accepted_at = crate::read_clock();
+            let (mut reader, _) = accept_stream(&listener, timeout).await;
+            reader.read_u8().await?;
+            let arrival = reader.get_socket().unwrap().last_arrival.get_time();
+            assert!((sent_at..accepted_at - pause / 2).contains(&arrival));
             Ok(())
         })
     }

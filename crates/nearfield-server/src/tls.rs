@@ -10,11 +10,17 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
-use crate::Stream;
 use crate::read_ahead::ReadAhead;
+use crate::socket::{Socket, Stream};
 use crate::yielding_stream::BYTES_PER_TURN;
 
 pub(crate) type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
+
+impl<S: Stream> Stream for TlsStream<S> {
+    fn get_socket(&self) -> Option<&Socket> {
+        self.get_ref().0.get_inner().get_socket()
+    }
+}
 
 /// rustls's default of 64 KiB would send an Interest with its image in two writes.
 const MAX_UNSENT_RECORD_BYTES: Option<usize> = Some(BYTES_PER_TURN);

@@ -1,6 +1,7 @@
 //! The interface between a protocol state machine and the driver of its connections.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -147,6 +148,23 @@ pub trait Outbox {
 
     /// Returns the number of bytes queued on `face` that the socket has not yet accepted.
     fn get_queued_bytes(&self, face: FaceId) -> usize;
+
+    /// Returns the number of bytes sent on `face` that the peer's transport has not acknowledged,
+    /// including the queued ones. It may cost a system call.
+    fn get_unacknowledged_bytes(&self, face: FaceId) -> usize {
+        self.get_queued_bytes(face)
+    }
+
+    /// Returns how long ago the frame that is being handled began to arrive at this host. That is a
+    /// lower bound: the kernel keeps only the latest time for input that has waited together.
+    fn get_input_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Like [`close`](Self::close), but discards the unacknowledged output.
+    fn abort(&mut self, face: FaceId) {
+        self.close(face);
+    }
 
     /// Closes `face` after one attempt to write its queue. [`Endpoint::handle_close`] follows, and
     /// no frame arrives in between.

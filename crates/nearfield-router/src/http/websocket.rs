@@ -14,7 +14,7 @@ use hyper::header::SEC_WEBSOCKET_VERSION;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use nearfield_server::http::{Request, Response, create_failure_response};
-use nearfield_server::{Caller, spawn_task};
+use nearfield_server::{Caller, LastArrival, spawn_task};
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{ErrorCode, Failure, tlv};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -46,15 +46,21 @@ pub(super) fn accept_upgrade(router: Rc<Router>, request: Request, caller: Rc<Ca
             return response;
         }
     };
+    let last_arrival = request.extensions().get().cloned();
     spawn_task(async move {
         if let Ok(upgraded) = hyper::upgrade::on(request).await {
-            serve_connection(&router, upgraded, &caller).await;
+            serve_connection(&router, upgraded, &caller, last_arrival).await;
         }
     });
     response
 }
 
-async fn serve_connection(router: &Router, upgraded: Upgraded, caller: &Caller) {
+async fn serve_connection(
+    router: &Router,
+    upgraded: Upgraded,
+    caller: &Caller,
+    last_arrival: Option<LastArrival>,
+) {
     let buffered_bytes = Cell::new(0);
     let mut socket = InspectReader::new(TokioIo::new(upgraded), |bytes| {
         buffered_bytes.update(|count| count + bytes.len())
@@ -74,7 +80,7 @@ async fn serve_connection(router: &Router, upgraded: Upgraded, caller: &Caller) 
         biased;
         () = caller.wait_until_revoked() => create_close_frame(CloseCode::Policy, "the credential is revoked"),
         close_frame = receive_packets(messages, pipe_writer, &buffered_bytes, create_reservation) => close_frame,
-        () = router.reactor.attach(face_stream, &caller.peer) => None,
+        () = router.reactor.attach_relayed(face_stream, &caller.peer, last_arrival) => None,
         _ = send_packets(pipe_reader, &mut sink) => None,
     };
 

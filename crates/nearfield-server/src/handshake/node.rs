@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use nearfield_security::{NodeCertificate, get_role_name};
 use nearfield_wire::{Capabilities, Peer, Sha256Digest};
-use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::Hello;
 use crate::authenticator::Authenticator;
 use crate::socket::{NODE_SILENCE_TIMEOUT, connect_stream};
 use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
-use crate::{BoxedStream, NodeContext, Stream};
+use crate::{BoxedStream, NodeContext, Socket, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
 const NODE_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,7 +33,7 @@ pub(crate) async fn dial_node(
     context: &NodeContext,
     address: &str,
     known_address: Option<SocketAddr>,
-) -> io::Result<TcpStream> {
+) -> io::Result<Socket> {
     let connect = async |address: &str| {
         connect_stream(
             address,

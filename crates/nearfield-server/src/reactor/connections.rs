@@ -98,7 +98,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             Dialer::Node(context) => {
                 let stream =
                     Box::pin(handshake::dial_node(context, address, *known_address)).await?;
-                let peer_address = stream.peer_addr()?;
+                let peer_address = stream.stream.peer_addr()?;
                 // Another node may have taken the address over, which only the handshake shows.
                 *known_address = None;
                 let handshake = handshake::connect_node(context, name, address, Box::new(stream));
@@ -176,7 +176,8 @@ impl<E: Endpoint + 'static> Reactor<E> {
             {
                 tracing::warn!(peer = name, address, %error, "cannot connect; retrying");
             }
-            sleep(delay).await;
+            // Jitter keeps the peers of a restarted node from dialing it in step.
+            sleep(delay.mul_f64(rand::random_range(0.5..=1.0))).await;
             delay = (delay * 2).min(MAX_REDIAL_DELAY);
         }
     }

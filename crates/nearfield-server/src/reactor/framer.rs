@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use nearfield_wire::limits::MAX_FRAME_BYTES;
-use nearfield_wire::{ErrorCode, Failure, Nack, Packet, Signature, tlv};
+use nearfield_wire::{ErrorCode, Failure, Nack, Packet, Signature, Time, tlv};
 
 use crate::yielding_stream::{BYTES_PER_TURN, grow_buffer};
 
@@ -24,6 +24,8 @@ pub(super) enum FramerEvent<'a> {
 #[derive(Default)]
 pub(super) struct Framer {
     partial: Vec<u8>,
+    /// When the first bytes of `partial` arrived.
+    partial_arrival: Time,
     /// The bytes of a refused frame that have yet to arrive.
     discard_count: usize,
 }
@@ -33,16 +35,21 @@ impl Framer {
         self.partial.len()
     }
 
-    /// Emits every frame that `input` completes. Only a frame that spans two reads is copied.
+    /// Emits every frame that `input` completes, with the `arrival` of its first bytes. Only a frame
+    /// that spans two reads is copied.
     #[inline]
     pub fn split_frames(
         &mut self,
         mut input: &[u8],
+        arrival: Time,
         total_partial_bytes: &mut usize,
-        mut emit: impl FnMut(FramerEvent<'_>),
+        mut emit: impl FnMut(FramerEvent<'_>, Time),
     ) {
         *total_partial_bytes -= self.partial.len();
         while !input.is_empty() {
+            if self.partial.is_empty() {
+                self.partial_arrival = arrival;
+            }
             let consumed = match tlv::get_frame_length(input) {
                 _ if self.discard_count > 0 => {
                     let count = self.discard_count.min(input.len());
@@ -50,7 +57,7 @@ impl Framer {
                     count
                 }
                 Some(length) if self.partial.is_empty() && length <= input.len() => {
-                    emit(FramerEvent::Frame(input[..length].into()));
+                    emit(FramerEvent::Frame(input[..length].into()), arrival);
                     length
                 }
                 _ => self.extend_partial(input, *total_partial_bytes, &mut emit),
@@ -65,7 +72,7 @@ impl Framer {
         &mut self,
         input: &[u8],
         other_partial_bytes: usize,
-        emit: &mut impl FnMut(FramerEvent<'_>),
+        emit: &mut impl FnMut(FramerEvent<'_>, Time),
     ) -> usize {
         let missing_count =
             tlv::get_frame_length(&self.partial).map_or(1, |length| length - self.partial.len());
@@ -75,16 +82,15 @@ impl Framer {
             return count;
         };
         if self.partial.len() == length {
-            emit(FramerEvent::Frame(std::mem::take(&mut self.partial).into()));
+            let frame = std::mem::take(&mut self.partial).into();
+            emit(FramerEvent::Frame(frame), self.partial_arrival);
         } else if let Some(failure) = check_frame_length(length, other_partial_bytes)
             && (self.partial.len() >= HEAD_BYTES
                 || !Packet::recover_token_and_name(&self.partial).1.is_empty())
         {
             self.discard_count = length - self.partial.len();
-            emit(FramerEvent::Refused {
-                head: &std::mem::take(&mut self.partial),
-                failure,
-            });
+            let head = &std::mem::take(&mut self.partial);
+            emit(FramerEvent::Refused { head, failure }, self.partial_arrival);
         } else {
             let next_read_bytes = (length - self.partial.len()).min(BYTES_PER_TURN);
             grow_buffer(&mut self.partial, next_read_bytes, length);
@@ -138,7 +144,7 @@ mod tests {
     ) -> Vec<Result<Vec<u8>, ErrorCode>> {
         let (mut framer, mut total, mut events) = (Framer::default(), other_bytes, Vec::new());
         for chunk in stream.chunks(chunk_size) {
-            framer.split_frames(chunk, &mut total, |event| {
+            framer.split_frames(chunk, Time::ZERO, &mut total, |event, _| {
                 events.push(match event {
                     FramerEvent::Frame(frame) => Ok(frame.to_vec()),
                     FramerEvent::Refused { failure, .. } => Err(failure.code),
@@ -158,6 +164,17 @@ mod tests {
                 frames.clone().map(Ok)
             );
         }
+    }
+
+    #[test]
+    fn frame_has_the_arrival_of_its_first_bytes() {
+        let (mut framer, mut total, mut arrivals) = (Framer::default(), 0, Vec::new());
+        for (chunk, millis) in create_frame(8).repeat(3).chunks(12).zip(1..) {
+            framer.split_frames(chunk, Time::from_millis(millis), &mut total, |_, time| {
+                arrivals.push(time.as_millis())
+            });
+        }
+        assert_eq!(arrivals, [1, 1, 2]);
     }
 
     #[test]

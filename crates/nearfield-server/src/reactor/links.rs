@@ -10,8 +10,8 @@ use nearfield_wire::{ChunkedData, FaceId, Outbox, Time};
 use slotmap::SlotMap;
 use tokio::io::AsyncWrite;
 
-use crate::Stream;
 use crate::yielding_stream::BYTES_PER_TURN;
+use crate::{Socket, Stream};
 
 /// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
 const LAZY_PERIOD: Duration = Duration::from_millis(25);
@@ -33,6 +33,8 @@ pub struct Links {
     lazy: Vec<(FaceId, Option<Time>)>,
     /// Shared by all faces, so that an idle face holds no buffer and a busy one gets a cached one.
     spare_buffers: Vec<Vec<u8>>,
+    /// See [`Outbox::get_input_delay`].
+    pub(super) input_delay: Duration,
     pub(super) dial_requests: Vec<(String, Option<String>)>,
 }
 
@@ -274,6 +276,25 @@ impl Outbox for Links {
     #[inline]
     fn get_queued_bytes(&self, face: FaceId) -> usize {
         self.links.get(face).map_or(0, Link::get_queued_bytes)
+    }
+
+    fn get_unacknowledged_bytes(&self, face: FaceId) -> usize {
+        let socket = (self.links.get(face)).and_then(|link| link.stream.get_socket());
+        self.get_queued_bytes(face) + socket.map_or(0, Socket::get_unacknowledged_bytes)
+    }
+
+    #[inline]
+    fn get_input_delay(&self) -> Duration {
+        self.input_delay
+    }
+
+    fn abort(&mut self, face: FaceId) {
+        if let Some(link) = find_open_link(&mut self.links, face) {
+            (link.stream.get_socket()).inspect(|socket| socket.discard_output_on_close());
+            (link.writing, link.queued, link.bulk) = Default::default();
+            (link.written_count, link.bulk_bytes) = (0, 0);
+            link.begin_close();
+        }
     }
 
     fn close(&mut self, face: FaceId) {

@@ -1,0 +1,178 @@
+//! A TCP stream that reports when its input arrived and how much of its output is unacknowledged.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, SystemTime};
+
+use nearfield_wire::Time;
+use nix::libc::{self, c_int};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
+use tokio::net::{TcpStream, UnixStream};
+
+use crate::connection_table::Entry;
+use crate::read_clock;
+
+/// Room for one `SCM_TIMESTAMPNS` message.
+const CONTROL_BUFFER_BYTES: usize = 64;
+
+/// A byte stream: TCP, TLS or an in-process pipe.
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {
+    /// Returns the socket underneath, which a pipe lacks.
+    fn get_socket(&self) -> Option<&Socket> {
+        None
+    }
+}
+
+pub type BoxedStream = Box<dyn Stream + Send>;
+
+impl Stream for DuplexStream {}
+
+impl Stream for UnixStream {}
+
+impl<S: Stream + ?Sized> Stream for Box<S> {
+    fn get_socket(&self) -> Option<&Socket> {
+        (**self).get_socket()
+    }
+}
+
+/// When the kernel received the last byte that has been read from a socket. Clones share the value.
+#[derive(Clone, Debug)]
+pub struct LastArrival(Arc<AtomicU64>);
+
+impl LastArrival {
+    pub(crate) fn new(time: Time) -> Self {
+        Self(Arc::new(time.as_nanos().into()))
+    }
+
+    pub fn get_time(&self) -> Time {
+        Time::from_nanos(self.0.load(Ordering::Relaxed))
+    }
+}
+
+pub struct Socket {
+    /// It precedes `stream`, so that the descriptor leaves the table before it is closed.
+    pub(crate) table_entry: Option<Entry>,
+    pub(crate) stream: TcpStream,
+    pub(crate) last_arrival: LastArrival,
+}
+
+impl Socket {
+    /// `stream` must have `SO_TIMESTAMPNS`.
+    pub(super) fn new(stream: TcpStream) -> Self {
+        Self {
+            table_entry: None,
+            stream,
+            last_arrival: LastArrival::new(read_clock()),
+        }
+    }
+
+    /// Returns the bytes in the kernel that the peer's TCP has not acknowledged.
+    pub(crate) fn get_unacknowledged_bytes(&self) -> usize {
+        let mut byte_count: c_int = 0;
+        // SAFETY: `TIOCOUTQ` writes one `c_int`. On an error it leaves the zero.
+        unsafe { libc::ioctl(self.stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+        byte_count as usize
+    }
+
+    /// Makes the close a reset, after which the kernel retransmits nothing.
+    pub(crate) fn discard_output_on_close(&self) {
+        let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+    }
+
+    fn receive_bytes(&self, output: &mut ReadBuf<'_>) -> io::Result<()> {
+        // SAFETY: only the kernel accesses the slice, and it only writes.
+        let bytes = unsafe { &mut *(output.unfilled_mut() as *mut [MaybeUninit<u8>] as *mut [u8]) };
+        let mut slices = [IoSliceMut::new(bytes)];
+        let mut control = ControlBuffer([0; CONTROL_BUFFER_BYTES]);
+        let (descriptor, flags) = (self.stream.as_raw_fd(), MsgFlags::empty());
+        let message = recvmsg::<()>(descriptor, &mut slices, Some(&mut control.0), flags)?;
+        // The timestamp is on the wall clock, which may step. Only its age is used.
+        let age = match message.cmsgs()?.next() {
+            Some(ControlMessageOwned::ScmTimestampns(timestamp)) => {
+                let arrival = SystemTime::UNIX_EPOCH + Duration::from(timestamp);
+                arrival.elapsed().unwrap_or_default()
+            }
+            _ => Duration::ZERO,
+        };
+        let arrival = read_clock() - age;
+        (self.last_arrival.0).store(arrival.as_nanos(), Ordering::Relaxed);
+        let byte_count = message.bytes;
+        // SAFETY: the kernel has written `byte_count` bytes.
+        unsafe { output.assume_init(byte_count) };
+        output.advance(byte_count);
+        Ok(())
+    }
+}
+
+/// Aligned for a `cmsghdr`.
+#[repr(align(8))]
+struct ControlBuffer([u8; CONTROL_BUFFER_BYTES]);
+
+impl Stream for Socket {
+    fn get_socket(&self) -> Option<&Socket> {
+        Some(self)
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let capacity = output.remaining();
+        loop {
+            ready!(self.stream.poll_read_ready(context))?;
+            let outcome = self.stream.try_io(Interest::READABLE, || {
+                self.receive_bytes(output)?;
+                // A short read has emptied the socket. Clearing its readiness saves a system call.
+                match (1..capacity).contains(&output.remaining()) {
+                    true => Err(io::ErrorKind::WouldBlock.into()),
+                    false => Ok(()),
+                }
+            });
+            match outcome {
+                Err(_) if output.remaining() < capacity => return Poll::Ready(Ok(())),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
