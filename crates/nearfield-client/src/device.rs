@@ -1,6 +1,7 @@
 //! The sans-IO core of a device. The async client, the load generator and the simulator all run it.
 
 mod call;
+mod connection;
 mod links;
 mod replies;
 mod uploads;
@@ -17,9 +18,10 @@ use nearfield_wire::{
 };
 
 use self::call::Call;
-use self::links::Links;
+use self::connection::Connection;
+use self::links::{Links, Routes};
 use self::replies::Source;
-use self::uploads::UploadPolicy;
+use self::uploads::{Uploads, is_backlogged};
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
 
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
@@ -27,9 +29,11 @@ const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
-    /// In order of preference. The device connects to a later one only while the earlier ones fail.
+    /// In order of preference. The device connects to a later one only while the earlier ones fail
+    /// or are slow.
     pub edges: Vec<Edge>,
-    /// Pending calls move to another edge router when theirs is silent this long despite a probe.
+    /// Pending calls move to another edge router when theirs is silent this long despite a probe,
+    /// and the other answers. The time grows while probes are slow.
     pub silence_timeout: Duration,
     /// If not zero, a call that times out on a healthy edge gets [`Event::Overdue`] and stays pending
     /// this much longer. A checker sets it to see whether the edge's reply is late or missing.
@@ -99,11 +103,11 @@ pub struct Device {
     calls: HashMap<u64, Call, FixedState>,
     /// No call expires before this time.
     next_expiry: Time,
-    /// Whether the active edge was healthy, and had every call, after the last event.
-    is_routed: bool,
+    /// The routes that the calls follow. `None` if a call may need another Interest.
+    routes: Option<Routes>,
     deadline_grace: Duration,
     fetcher: Fetcher<FaceId, u64>,
-    upload_policy: UploadPolicy,
+    uploads: Uploads,
     events: VecDeque<Event>,
     /// The replies to lookups and cancellations that are neither a result nor a failure.
     statuses: VecDeque<(u64, RequestStatus)>,
@@ -123,11 +127,11 @@ impl Device {
             links: Links::new(config.edges, config.silence_timeout),
             calls: HashMap::default(),
             next_expiry: Time::MAX,
-            is_routed: false,
+            routes: None,
             deadline_grace: config.deadline_grace,
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
             fetcher: Fetcher::new(u64::MAX, config.work_spawner),
-            upload_policy: UploadPolicy::default(),
+            uploads: Uploads::default(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),
         }
@@ -138,9 +142,9 @@ impl Device {
         self.links.dial_edge(now, out);
     }
 
-    /// Returns whether the device has a healthy connection.
+    /// Returns whether the device has a connection to an edge router that is not draining.
     pub fn is_connected(&self) -> bool {
-        self.is_routed
+        self.links.get_active().is_some()
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -150,27 +154,22 @@ impl Device {
     /// Starts a call. The caller chooses `id` and never reuses it.
     pub fn submit(&mut self, now: Time, id: u64, request: Request, out: &mut impl Outbox) {
         if self.calls.is_empty() {
-            self.links.end_idle_period(now, out);
             self.next_expiry = Time::MAX;
-            self.route_calls(now, out);
         }
-        self.observe_send_queue(now, out);
-        let mut call = Call {
-            deadline: now + request.get_deadline(),
-            attachments: self.upload_policy.select_attachments(now, &request),
-            has_sent_attachments: false,
-            upload_count: 0,
-            offered_edges: 0,
-            request,
-            last_progress: now,
-            fraction: None,
-            asked_edges: 0,
-            was_sent: false,
-            is_displaced: !self.is_routed || self.links.is_probe_overdue(),
-            grace: Duration::ZERO,
-            download: None,
-        };
-        call.send_interest(now, id, &self.links, out);
+        self.links.prepare_call(now, !self.calls.is_empty(), out);
+        self.route_calls(now, out);
+        let attachments = self.uploads.select_attachments(now, &request);
+        let mut call = Call::new(now, request, attachments);
+        (self.links.retry_budget).record_request(call.count_attached_bytes());
+        call.is_displaced = !self
+            .links
+            .get_active()
+            .is_some_and(Connection::is_responsive);
+        if self.is_connected() && !(self.uploads.is_empty() && self.is_uplink_free(out)) {
+            call.has_met_backlog = true;
+            call.withhold_inputs();
+        }
+        call.send_interest(now, id, &self.links, &mut self.events, out);
         self.next_expiry = self.next_expiry.min(call.get_expiry());
         assert!(
             self.calls.insert(id, call).is_none(),
@@ -178,18 +177,11 @@ impl Device {
         );
     }
 
-    fn observe_send_queue(&mut self, now: Time, out: &impl Outbox) {
-        let face = self.links.get_active_face();
-        let queued_bytes = face.map_or(0, |face| out.get_queued_bytes(face));
-        self.upload_policy.record_queue_length(now, queued_bytes);
-        self.links.record_queue_length(now, queued_bytes);
-    }
-
     /// Forgets a call without a reply. An execution that has started continues, and its result is
     /// saved. Queued work is dropped if no other caller waits for it, unless it is detached.
     pub fn cancel(&mut self, id: u64, out: &mut impl Outbox) {
-        if let Some(face) = self.links.get_active_face()
-            && self.calls.contains_key(&id)
+        if let Some(open) =
+            (self.calls.get(&id)).and_then(|call| self.links.get_connection(call.edge))
         {
             let update = InterestUpdate {
                 token: id,
@@ -197,7 +189,7 @@ impl Device {
                 priority: Priority::Low,
                 flags: InterestFlags::ABANDONED,
             };
-            LinkMessage::Update(update).send(face, out);
+            LinkMessage::Update(update).send(open.face, out);
         }
         self.remove_call(id, out);
     }
@@ -233,35 +225,40 @@ impl Device {
         self.events.push_back(Event::Reply { id, reply, origin });
     }
 
-    /// Reacts to a change in the active edge's health: displaces the calls when it fails, and sends
-    /// them to the next healthy edge. The old edge's result is still accepted if it comes first.
+    /// Moves the calls whose edge has closed, drains or is lost. Its result is still accepted if it
+    /// comes first. An edge that is merely slow keeps its calls, and gets no new ones.
     fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.is_routed && !self.links.is_healthy(self.links.get_active_edge()) {
-            self.is_routed = false;
-            self.displace_calls();
-        }
-        if !self.is_routed && self.links.activate_healthy_edge(now) {
-            self.is_routed = true;
+        let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
+        (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
+        let routes = self.links.get_routes();
+        if self.routes.replace(routes) != Some(routes) {
             for (&id, call) in &mut self.calls {
-                if call.send_interest(now, id, &self.links, out) {
-                    self.events.push_back(Event::Resent { id });
+                if routes.responsive_edges & (1 << call.edge) == 0 {
+                    call.is_displaced = true;
+                    self.next_expiry = self.next_expiry.min(call.get_expiry());
+                }
+                if routes.serving_edges & (1 << call.edge) == 0
+                    || !(call.is_asked(call.edge) || call.is_upload_queued)
+                {
+                    if routes
+                        .active_face
+                        .is_some_and(|face| is_backlogged(face, out))
+                    {
+                        call.withhold_inputs();
+                    }
+                    call.send_interest(now, id, &self.links, &mut self.events, out);
                 }
             }
         }
-        if !self.calls.is_empty() {
-            self.links.dial_next_edge(now, out);
-        }
-    }
-
-    fn displace_calls(&mut self) {
-        for call in self.calls.values_mut() {
-            call.is_displaced = true;
-            self.next_expiry = self.next_expiry.min(call.get_expiry());
-        }
+        self.send_uploads(now, out);
     }
 
     /// Scans the calls. While replies arrive in time, this runs once per deadline interval.
     fn expire_calls(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_routed = self
+            .links
+            .get_active()
+            .is_some_and(Connection::is_responsive);
         let horizon = now + 2 * EXPIRY_MARGIN;
         let mut expired = Vec::new();
         self.next_expiry = Time::MAX;
@@ -276,7 +273,7 @@ impl Device {
                 continue;
             };
             let is_past_deadline = call.get_reply_time() <= horizon && call.was_sent;
-            let (code, message) = match (self.is_routed, is_past_deadline) {
+            let (code, message) = match (is_routed, is_past_deadline) {
                 (false, false) => (ErrorCode::Unavailable, "no edge router is reachable"),
                 (_, true) => (
                     ErrorCode::DeadlineExceeded,
@@ -291,7 +288,7 @@ impl Device {
                 && call.last_progress == call.get_submit_time()
                 && call.last_progress + PROGRESS_TIMEOUT <= horizon
             {
-                self.upload_policy.record_upload_timeout(now);
+                self.uploads.record_upload_timeout(now);
             }
             let origin = if call.is_displaced {
                 ReplyOrigin::EdgeLost
@@ -318,7 +315,6 @@ impl Endpoint for Device {
         let Some(edge) = self.links.find_edge(face) else {
             return;
         };
-        self.links.record_frame(edge);
         self.handle_packet(now, Source { edge, face }, frame, out);
         self.route_calls(now, out);
     }
@@ -339,14 +335,7 @@ impl Endpoint for Device {
     }
 
     fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.calls.is_empty() {
-            return;
-        }
-        self.observe_send_queue(now, out);
-        self.links.handle_timeout(now, out);
-        if self.links.is_probe_overdue() {
-            self.displace_calls();
-        }
+        (self.links).handle_timeout(now, !self.calls.is_empty(), out);
         self.route_calls(now, out);
         self.fetcher.handle_timeout(now, &mut send_to(out));
         self.handle_fetch_events(now, out);
@@ -355,14 +344,15 @@ impl Endpoint for Device {
         }
     }
 
-    /// An idle device has no timer and sends nothing.
+    /// From 10 s after its last call, a device has no timer and sends nothing.
     fn poll_timeout(&self) -> Option<Time> {
-        (!self.calls.is_empty()).then(|| {
-            let fetch_timeout = self.fetcher.poll_timeout().unwrap_or(Time::MAX);
-            self.links
-                .get_timeout()
-                .min(fetch_timeout)
-                .min(self.next_expiry - EXPIRY_MARGIN)
-        })
+        let has_calls = !self.calls.is_empty();
+        let timeouts = [
+            self.links.poll_timeout(has_calls),
+            self.fetcher.poll_timeout(),
+            self.uploads.poll_timeout(),
+            has_calls.then(|| self.next_expiry - EXPIRY_MARGIN),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 }

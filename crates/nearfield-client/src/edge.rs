@@ -57,36 +57,9 @@ pub fn select_spread_edges(preferred: usize, locations: &[EdgeLocation], seed: u
     indexes
 }
 
-/// Returns the indexes of a device's failover list among `edge_count` edge routers: `preferred`,
-/// a near one, then distant ones. Consecutive edge routers share a machine and a zone, so the near
-/// one covers the loss of a machine, and the distant ones that of a zone.
-///
-/// All devices of a lost zone may move to one other zone. Use [`select_spread_edges`] if the zones
-/// are known.
-pub fn select_edges(preferred: usize, edge_count: usize) -> Vec<usize> {
-    let mut indexes = Vec::new();
-    for eighths in [0, 1, 4, 2, 6] {
-        let offset = (edge_count * eighths).div_ceil(8);
-        let Some(index) = (preferred + offset).checked_rem(edge_count) else {
-            break;
-        };
-        if !indexes.contains(&index) {
-            indexes.push(index);
-        }
-    }
-    indexes
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn failover_list_is_spread_and_has_no_duplicate() {
-        assert_eq!(select_edges(390, 400), [390, 40, 190, 90, 290]);
-        assert_eq!(select_edges(1, 3), [1, 2, 0]);
-        assert!(select_edges(0, 0).is_empty());
-    }
 
     /// Returns the zone and address of each edge router. Hosts are assigned to zones in rotation.
     fn create_edges(host_count: usize, zone_count: usize) -> Vec<(String, String)> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_checker::{ProcessExit, ProcessId};
-use nearfield_client::{Device, DeviceConfig, Edge, select_edges};
+use nearfield_client::{Device, DeviceConfig, Edge, EdgeLocation, select_spread_edges};
 use nearfield_compute::ComputeConfig;
 use nearfield_control::{Launch, NodeDescriptor};
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
@@ -149,7 +149,10 @@ impl Simulation {
     pub fn list_device_edges(&self, host: HostId) -> Vec<HostId> {
         let (devices, edges) = (self.list_hosts(Role::Device), self.list_hosts(Role::Edge));
         let preferred = (host - devices.start) * edges.len() / devices.len();
-        let indexes = select_edges(preferred, edges.len()).into_iter();
+        let locations: Vec<_> = (self.peers[edges.clone()].iter())
+            .map(|peer| EdgeLocation::new(&peer.zone, &peer.name))
+            .collect();
+        let indexes = select_spread_edges(preferred, &locations, host as u64).into_iter();
         indexes.map(|index| edges.start + index).collect()
     }
 

@@ -1,18 +1,20 @@
 //! The state and the timeouts of one pending call.
 
-use super::links::Links;
-use crate::Request;
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use bytes::Bytes;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{Attachments, Outbox, Sha256Digest, Time};
-use std::time::Duration;
+
+use super::Event;
+use super::links::Links;
+use crate::Request;
 
 /// The most by which a device's own `deadline-exceeded` precedes the deadline.
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
 /// An Interest with more attached bytes is sent at low priority.
-const MAX_URGENT_BYTES: usize = 8 << 10;
-/// After this many uploads a call's inputs are left to be pulled, which only an executor does.
-const MAX_UPLOAD_COUNT: u8 = 2;
+pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 
 /// How long a device waits for a healthy edge's progress timeout, which names the silent node.
 pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(150);
@@ -22,14 +24,22 @@ pub(super) struct Call {
     pub deadline: Time,
     pub last_progress: Time,
     pub fraction: Option<f32>,
+    /// The edge that was asked last. Earlier ones may still supply the result.
+    pub edge: usize,
     /// One bit per edge that owes a reply.
     pub asked_edges: u64,
     pub was_sent: bool,
     /// The attachments of the next Interest. After a failover the inputs are offered.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub has_sent_attachments: bool,
-    /// The Interests so far that carried the content of an input.
-    pub upload_count: u8,
+    /// An Interest has carried the content of an input.
+    pub has_uploaded: bool,
+    /// The call has used its free second upload.
+    pub has_moved: bool,
+    /// An edge router has asked for the inputs, and they wait for the uplink.
+    pub is_upload_queued: bool,
+    /// The uplink has delayed the inputs.
+    pub has_met_backlog: bool,
     /// One bit per edge whose Interest offered an input, and whose `missing-blob` thus asks for it.
     pub offered_edges: u64,
     /// The call has been without a healthy edge, so no router has timed it from its start.
@@ -46,6 +56,28 @@ pub(super) struct Download {
 }
 
 impl Call {
+    pub fn new(now: Time, request: Request, attachments: Vec<(Sha256Digest, Bytes)>) -> Self {
+        Self {
+            deadline: now + request.get_deadline(),
+            request,
+            last_progress: now,
+            fraction: None,
+            edge: 0,
+            asked_edges: 0,
+            was_sent: false,
+            attachments,
+            has_sent_attachments: false,
+            has_uploaded: false,
+            has_moved: false,
+            is_upload_queued: false,
+            has_met_backlog: false,
+            offered_edges: 0,
+            is_displaced: false,
+            grace: Duration::ZERO,
+            download: None,
+        }
+    }
+
     pub fn is_asked(&self, edge: usize) -> bool {
         self.asked_edges & (1 << edge) != 0
     }
@@ -65,12 +97,15 @@ impl Call {
         self.offered_edges &= !(1 << edge);
     }
 
-    /// Replaces the offers of the next Interest, after an edge router has asked for the inputs.
-    pub fn attach_inputs(&mut self) {
-        self.attachments = match self.upload_count {
-            ..MAX_UPLOAD_COUNT => self.request.list_inputs(),
-            _ => Vec::new(),
-        };
+    pub fn count_attached_bytes(&self) -> usize {
+        (self.attachments.iter())
+            .map(|(_, content)| content.len())
+            .sum()
+    }
+
+    /// Makes the next Interest only offer its inputs.
+    pub fn withhold_inputs(&mut self) {
+        (self.attachments.iter_mut()).for_each(|(_, content)| *content = Bytes::new());
     }
 
     pub fn get_submit_time(&self) -> Time {
@@ -94,27 +129,27 @@ impl Call {
         }
     }
 
-    /// Sends the Interest to the active edge unless it has it. Returns whether this was a resend.
+    /// Sends the Interest to the active edge unless it has it.
     pub fn send_interest(
         &mut self,
         now: Time,
         id: u64,
         links: &Links,
+        events: &mut VecDeque<Event>,
         out: &mut impl Outbox,
-    ) -> bool {
-        let edge = links.get_active_edge();
-        let Some(face) = links.get_active_face().filter(|_| !self.is_asked(edge)) else {
-            return false;
+    ) {
+        self.is_upload_queued = false;
+        let Some(connection) = links.get_active() else {
+            return;
         };
-        let offers = self
-            .attachments
-            .iter()
-            .map(|(digest, _)| (*digest, Bytes::new()))
-            .collect();
-        let inputs = std::mem::replace(&mut self.attachments, offers);
-        let attachments = Attachments::new(&inputs).unwrap_or_default();
+        let (edge, face) = (links.get_active_edge(), connection.face);
+        self.edge = edge;
+        if self.is_asked(edge) {
+            return;
+        }
+        self.has_uploaded |= self.count_attached_bytes() > 0;
+        let attachments = Attachments::new(&self.attachments).unwrap_or_default();
         self.has_sent_attachments |= !attachments.is_empty();
-        self.upload_count += u8::from(inputs.iter().any(|(_, content)| !content.is_empty()));
         let has_offer = attachments
             .iter()
             .any(|(digest, content)| Attachments::is_offer(digest, content));
@@ -129,6 +164,9 @@ impl Call {
             _ => out.send_bulk(face, encode),
         }
         self.asked_edges |= 1 << edge;
-        std::mem::replace(&mut self.was_sent, true)
+        self.withhold_inputs();
+        if std::mem::replace(&mut self.was_sent, true) {
+            events.push_back(Event::Resent { id });
+        }
     }
 }

@@ -1,29 +1,46 @@
-//! A device's connections: which edge router is active, when to probe it, and when to dial another.
+//! A device's connections: which edge router is active, when to probe, and when to dial another.
+//!
+//! A device leaves an edge router that closes or drains, or for one that answers probes sooner. See
+//! `journal/device-failover.md`.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{FaceId, Outbox, Time};
+use foldhash::quality::FixedState;
+use nearfield_wire::limits::MAX_ATTACHED_BYTES;
+use nearfield_wire::{FaceId, Outbox, RetryBudget, SilenceDetector, Time};
 
+use super::connection::{Connection, is_slower};
 use crate::Edge;
 
-/// While calls wait without a healthy edge router, the device dials one more at this interval.
+/// While the device needs another edge router, it dials one more at this interval. The interval
+/// doubles with each dial that an open connection's slowness has caused.
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
-/// A restarted edge router gets this long to learn its routes before its devices return to it.
-const FAILBACK_DELAY: Duration = Duration::from_secs(2);
-/// A connection that stays silent this long is closed and dialed again, because TCP's
-/// retransmission back-off would notice a healed partition much later.
-const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A NAT or firewall may have dropped the state of a connection that was idle this long.
-const IDLE_PROBE_THRESHOLD: Duration = Duration::from_secs(2);
-/// The time for the answer to an idle probe, in probe intervals. It is 1 s by default.
-const IDLE_PROBE_INTERVAL_COUNT: u32 = 10;
-/// A timer this late shows that the device, and not its edge router, is behind.
-const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(20);
-/// A probe and its answer wait for the device's event loop up to this many times.
-const LATENESS_FACTOR: u32 = 4;
-/// The limit of [`Links::timeout_extension`]. It leaves a call time to move before a 2 s deadline.
-const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(1);
+/// A device that is in use probes after this long without a reply, so that it has usually left a
+/// silent zone before its next call.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A probe precedes a call, in the same write, if none has been sent for this long.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
+/// The probe interval while the active edge router has recently been slow.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
+/// A device is in use for this long after its last call. A spare connection stays open this long
+/// after its last cause, which bounds the rate of dials.
+const RETENTION_PERIOD: Duration = Duration::from_secs(10);
+/// A device returns to an edge router that has been healthy for one to four times this long.
+const RETURN_DELAY: Duration = Duration::from_secs(2);
+/// Each departure for slowness doubles the return delay, up to this many times.
+const MAX_RETURN_BACKOFF_COUNT: u32 = 3;
+/// A device with one edge router redials it if the probe after an idle period is unanswered for this
+/// many probe timeouts. A NAT or firewall may have dropped the connection's state.
+const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
+
+/// The part of the connections' state that decides where calls go. Masks have one bit per edge.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Routes {
+    pub active_face: Option<FaceId>,
+    pub serving_edges: u64,
+    pub responsive_edges: u64,
+}
 
 pub(super) struct Links {
     /// In order of preference.
@@ -32,40 +49,15 @@ pub(super) struct Links {
     connections: Vec<Option<Connection>>,
     /// The index of the edge that gets new Interests.
     active: usize,
+    probe_timeout: Duration,
+    pub retry_budget: RetryBudget,
     next_dial: Time,
-    /// The silence before a probe, and the time allowed for its answer.
-    probe_interval: Duration,
-    /// Further time for a probe's answer. It grows with a late timer and with each false suspicion,
-    /// and the next prompt reply resets it. See `journal/zone-loss.md`.
-    timeout_extension: Duration,
-    /// The active connection's unsent bytes at the last observation.
-    queued_bytes: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Connection {
-    face: FaceId,
-    opened: Time,
-    liveness: Liveness,
-    liveness_changed: Time,
-    is_draining: bool,
-    /// When a probe ended an idle period, if no frame has arrived since.
-    idle_probe_sent: Option<Time>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Liveness {
-    Responsive,
-    Probed,
-    /// The probe is unanswered after `probe_interval`, and the timeout extension is running.
-    Overdue,
-    Silent,
-}
-
-impl Connection {
-    fn is_healthy(self) -> bool {
-        self.liveness != Liveness::Silent && !self.is_draining
-    }
+    dial_interval: Duration,
+    last_probe: Time,
+    /// `None` while the device is idle, and so has no timer and sends nothing.
+    in_use_until: Option<Time>,
+    keep_spares_until: Time,
+    return_backoff_count: u32,
 }
 
 impl Links {
@@ -74,10 +66,14 @@ impl Links {
             edges,
             connections: vec![None],
             active: 0,
+            probe_timeout: silence_timeout / 2,
+            retry_budget: RetryBudget::new(MAX_ATTACHED_BYTES),
             next_dial: Time::ZERO,
-            probe_interval: silence_timeout / 2,
-            timeout_extension: Duration::ZERO,
-            queued_bytes: 0,
+            dial_interval: DIAL_INTERVAL,
+            last_probe: Time::ZERO,
+            in_use_until: None,
+            keep_spares_until: Time::ZERO,
+            return_backoff_count: 0,
         }
     }
 
@@ -85,7 +81,7 @@ impl Links {
     pub fn dial_edge(&mut self, now: Time, out: &mut impl Outbox) {
         let edge = &self.edges[self.connections.len() - 1];
         out.connect(&edge.name, &edge.address);
-        self.next_dial = now + DIAL_INTERVAL;
+        self.next_dial = now + self.dial_interval;
     }
 
     pub fn get_name(&self, edge: usize) -> &str {
@@ -96,225 +92,290 @@ impl Links {
         self.active
     }
 
-    /// Returns the face for new Interests. A silent edge still gets them, as it may only be slow.
-    pub fn get_active_face(&self) -> Option<FaceId> {
-        let connection = self.connections[self.active]?;
-        (!connection.is_draining).then_some(connection.face)
+    /// Returns the connection for new Interests. A silent edge still gets them, as it may only be slow.
+    pub fn get_active(&self) -> Option<&Connection> {
+        (self.get_connection(self.active)).filter(|open| !open.is_draining)
     }
 
-    pub fn is_healthy(&self, edge: usize) -> bool {
-        self.connections[edge].is_some_and(Connection::is_healthy)
+    pub fn get_connection(&self, edge: usize) -> Option<&Connection> {
+        self.connections.get(edge)?.as_ref()
     }
 
-    pub fn is_probe_overdue(&self) -> bool {
-        self.connections[self.active].is_some_and(|open| open.liveness == Liveness::Overdue)
+    pub fn get_connection_mut(&mut self, edge: usize) -> Option<&mut Connection> {
+        self.connections.get_mut(edge)?.as_mut()
+    }
+
+    fn iter_connections(&self) -> impl Iterator<Item = (usize, &Connection)> {
+        (self.connections.iter().enumerate())
+            .filter_map(|(edge, entry)| Some((edge, entry.as_ref()?)))
     }
 
     pub fn find_edge(&self, face: FaceId) -> Option<usize> {
-        self.connections
-            .iter()
-            .position(|entry| entry.is_some_and(|open| open.face == face))
+        (self.iter_connections()).find_map(|(edge, open)| (open.face == face).then_some(edge))
+    }
+
+    pub fn get_routes(&self) -> Routes {
+        let mut routes = Routes {
+            active_face: self.get_active().map(|open| open.face),
+            ..Routes::default()
+        };
+        for (edge, open) in self.iter_connections() {
+            routes.serving_edges |= u64::from(open.is_serving()) << edge;
+            routes.responsive_edges |= u64::from(open.is_responsive()) << edge;
+        }
+        routes
     }
 
     pub fn handle_open(&mut self, now: Time, face: FaceId, name: &str, out: &mut impl Outbox) {
-        let mut dialed = self.connections.iter_mut().zip(&self.edges);
-        let Some((entry, _)) = dialed.find(|(entry, edge)| entry.is_none() && edge.name == name)
-        else {
+        let is_dialed =
+            |&edge: &usize| self.connections[edge].is_none() && self.get_name(edge) == name;
+        let Some(edge) = (0..self.connections.len()).find(is_dialed) else {
             return out.close(face);
         };
-        *entry = Some(Connection {
-            face,
-            opened: now,
-            liveness: Liveness::Responsive,
-            liveness_changed: now,
-            is_draining: false,
-            idle_probe_sent: None,
-        });
-        self.next_dial = now;
+        let open = self.connections[edge].insert(Connection::new(face, self.probe_timeout));
+        open.silence.start_waiting(now);
+        open.send_probe(now, out);
+        if edge < self.active {
+            self.postpone_return(now, edge);
+        }
     }
 
     pub fn handle_close(&mut self, edge: usize) {
         self.connections[edge] = None;
     }
 
-    pub fn record_frame(&mut self, edge: usize) {
-        if let Some(connection) = &mut self.connections[edge] {
-            connection.idle_probe_sent = None;
-        }
-    }
-
-    /// Records that the link worked in both directions at `time`. Frames that the edge sends unasked,
-    /// such as progress, do not show that.
-    pub fn record_round_trip(&mut self, time: Time, edge: usize) {
-        if let Some(connection) = &mut self.connections[edge]
-            && connection.liveness_changed <= time
-        {
-            let previous = std::mem::replace(&mut connection.liveness, Liveness::Responsive);
-            connection.liveness_changed = time;
-            if previous == Liveness::Silent {
-                self.extend_timeout(2 * self.timeout_extension + self.probe_interval);
-            }
-        }
-    }
-
-    /// Records the time from a call's submission to its reply.
-    pub fn record_latency(&mut self, latency: Duration) {
-        if latency < self.probe_interval {
-            self.timeout_extension = Duration::ZERO;
-        }
-    }
-
-    /// Call it before [`Self::record_round_trip`].
-    pub fn record_probe_reply(&mut self, now: Time, edge: usize) {
-        if let Some(connection) = self.connections[edge]
-            && connection.liveness == Liveness::Probed
-        {
-            // Unlike a call, a prompt probe includes no execution time.
-            self.record_latency(2 * (now - connection.liveness_changed));
-        }
-    }
-
-    /// A probe waits behind the uploads in the socket. A backlog that shrinks after the probe shows
-    /// that the edge router acknowledges them.
-    pub fn record_queue_length(&mut self, now: Time, queued_bytes: usize) {
-        let previous = std::mem::replace(&mut self.queued_bytes, queued_bytes);
-        if (1..previous).contains(&queued_bytes)
-            && self.connections[self.active]
-                .is_some_and(|open| matches!(open.liveness, Liveness::Probed | Liveness::Overdue))
-        {
-            self.record_round_trip(now, self.active);
-        }
-    }
-
-    fn extend_timeout(&mut self, extension: Duration) {
-        self.timeout_extension = extension.clamp(self.timeout_extension, MAX_TIMEOUT_EXTENSION);
-    }
-
-    pub fn set_draining(&mut self, edge: usize, is_draining: bool) {
-        if let Some(connection) = &mut self.connections[edge] {
-            connection.is_draining = is_draining;
-        }
-    }
-
-    /// Activates the most preferred healthy edge. Returns whether there is one.
-    pub fn activate_healthy_edge(&mut self, now: Time) -> bool {
-        let Some(edge) = (0..self.connections.len()).find(|&edge| self.is_healthy(edge)) else {
-            return false;
+    /// The probe reply arrived `input_delay` before `now`, which is the device's own delay.
+    pub fn record_probe_reply(
+        &mut self,
+        now: Time,
+        edge: usize,
+        sent_at: Time,
+        input_delay: Duration,
+    ) {
+        let round_trip = now - input_delay - sent_at;
+        let other_round_trip = (self.iter_connections())
+            .filter(|&(other, _)| other != edge)
+            .filter_map(|(_, open)| Some(open.get_sample()?.1))
+            .min();
+        let Some(open) = &mut self.connections[edge] else {
+            return;
         };
-        self.active = edge;
-        self.record_round_trip(now, edge);
-        true
+        if open.record_probe_reply(now, sent_at, round_trip, other_round_trip) || !open.is_ready {
+            self.postpone_return(now, edge);
+        }
+        if edge == self.active && is_slower(round_trip, Duration::ZERO) {
+            self.keep_spares_until = now + RETENTION_PERIOD;
+        }
     }
 
-    /// Ends a period without calls: returns to the preferred edge if it has recovered, closes the
-    /// spare connections, and restarts the silence timer, since an idle link is silent by right.
-    pub fn end_idle_period(&mut self, now: Time, out: &mut impl Outbox) {
-        let is_settled = |entry: &Option<Connection>| {
-            entry.is_some_and(|open| open.is_healthy() && open.opened + FAILBACK_DELAY <= now)
+    /// The jitter spreads the return of an edge router's, or a zone's, devices.
+    fn postpone_return(&mut self, now: Time, edge: usize) {
+        let jitter = FixedState::default().hash_one((now, self.get_name(edge))) as u32;
+        let min_delay = RETURN_DELAY * (1 << self.return_backoff_count);
+        if let Some(open) = &mut self.connections[edge] {
+            open.avoid_until = now + min_delay + 3 * min_delay * jitter / u32::MAX;
+        }
+    }
+
+    /// Call it before a call's first Interest. `has_calls` excludes that call.
+    pub fn prepare_call(&mut self, now: Time, has_calls: bool, out: &mut impl Outbox) {
+        let was_idle = self.in_use_until.replace(now + RETENTION_PERIOD).is_none();
+        if was_idle || !self.is_waiting(has_calls) {
+            self.start_waiting(now);
+        }
+        if self.last_probe + MAX_SAMPLE_AGE <= now {
+            self.send_probes(now, out);
+            if was_idle
+                && let [Some(open)] = &mut self.connections[..]
+                && self.edges.len() == 1
+            {
+                open.redial_time = now + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
+            }
+        }
+    }
+
+    /// While the active edge router owes a reply, the others are probed too, for comparison.
+    fn is_waiting(&self, has_calls: bool) -> bool {
+        has_calls || (self.get_connection(self.active)).is_some_and(|open| open.is_probed)
+    }
+
+    fn start_waiting(&mut self, now: Time) {
+        (self.connections.iter_mut().flatten()).for_each(|open| open.silence.start_waiting(now));
+    }
+
+    fn send_probes(&mut self, now: Time, out: &mut impl Outbox) {
+        self.last_probe = now;
+        for open in self.connections.iter_mut().flatten() {
+            if open.silence.get_unanswered_probe().is_none() {
+                open.send_probe(now, out);
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, has_calls: bool, out: &mut impl Outbox) {
+        self.in_use_until = self.in_use_until.filter(|&time| has_calls || now < time);
+        if self.in_use_until.is_none() {
+            return;
+        }
+        if self.get_heartbeat_time() <= now {
+            if !has_calls {
+                self.start_waiting(now);
+            }
+            self.send_probes(now, out);
+        }
+        let is_waiting = self.is_waiting(has_calls);
+        (self.connections.iter_mut().flatten())
+            .for_each(|open| open.handle_timeout(now, is_waiting, out));
+    }
+
+    pub fn poll_timeout(&self, has_calls: bool) -> Option<Time> {
+        let idle_time = self
+            .in_use_until
+            .map(|time| if has_calls { Time::MAX } else { time })?;
+        let is_waiting = self.is_waiting(has_calls);
+        let timeouts = (self.iter_connections()).map(|(_, open)| open.poll_timeout(is_waiting));
+        let timeouts = timeouts.chain([self.get_heartbeat_time(), self.get_dial_time()]);
+        Some(timeouts.fold(idle_time, Time::min))
+    }
+
+    fn get_heartbeat_time(&self) -> Time {
+        match self
+            .get_connection(self.active)
+            .filter(|open| !open.is_probed)
+        {
+            None => Time::MAX,
+            Some(open) if open.slowness > 0 => self.last_probe + COMPARISON_INTERVAL,
+            Some(open) => open.silence.get_silence_start() + HEARTBEAT_INTERVAL,
+        }
+    }
+
+    /// Reacts to the last event. `get_used_edges` returns the edges that have calls, as a mask.
+    pub fn update(
+        &mut self,
+        now: Time,
+        has_calls: bool,
+        get_used_edges: impl FnOnce() -> u64,
+        out: &mut impl Outbox,
+    ) {
+        if has_calls {
+            self.in_use_until = Some(now + RETENTION_PERIOD);
+        }
+        if self.connections.len() > 1 {
+            self.mark_lost_edges(now, out);
+            self.activate_best_edge(now);
+        }
+        if self.get_active().is_none_or(Connection::needs_comparison) {
+            self.keep_spares_until = now + RETENTION_PERIOD;
+            self.dial_next_edge(now, out);
+        } else {
+            (self.next_dial, self.dial_interval) = (now, DIAL_INTERVAL);
+            if self.connections.len() > self.active + 1
+                && (self.keep_spares_until <= now || self.in_use_until.is_none())
+            {
+                self.keep_spares_until = now + RETENTION_PERIOD;
+                if get_used_edges() >> (self.active + 1) == 0 {
+                    self.close_spares(out);
+                }
+            }
+        }
+    }
+
+    fn mark_lost_edges(&mut self, now: Time, out: &mut impl Outbox) {
+        for edge in 0..self.connections.len() {
+            let Some(open) = self
+                .get_connection(edge)
+                .filter(|open| open.silence.is_suspected())
+            else {
+                continue;
+            };
+            let is_lost = open.is_serving()
+                && (self.iter_connections())
+                    .filter_map(|(_, other)| other.get_sample())
+                    .any(|sample| open.is_outpaced_by(now, sample));
+            self.postpone_return(now, edge);
+            if is_lost && let Some(open) = &mut self.connections[edge] {
+                open.set_lost(out);
+            }
+        }
+    }
+
+    fn activate_best_edge(&mut self, now: Time) {
+        let compute_rank = |&(edge, open): &(usize, &Connection)| {
+            let is_active = edge == self.active;
+            let is_avoided = if is_active {
+                open.is_slow()
+            } else {
+                now < open.avoid_until
+            };
+            (
+                !open.is_serving(),
+                !is_active && open.get_sample().is_none(),
+                !open.is_ready,
+                (is_avoided, is_avoided && !is_active),
+                edge,
+            )
         };
-        let preferred = self.connections[..self.active].iter().position(is_settled);
-        self.active = preferred.unwrap_or(self.active);
-        if self.is_healthy(self.active) {
-            for edge in &self.edges[self.active + 1..self.connections.len()] {
-                out.disconnect(&edge.name);
-            }
-            self.connections.truncate(self.active + 1);
-            self.send_idle_probe(now, out);
-            self.record_round_trip(now, self.active);
+        let candidates = self
+            .iter_connections()
+            .filter(|(_, open)| !open.is_draining);
+        let best = (candidates.min_by_key(compute_rank)).map_or(self.active, |(edge, _)| edge);
+        let previous = std::mem::replace(&mut self.active, best);
+        if previous == best {
+            return;
+        }
+        if self
+            .get_connection(previous)
+            .is_some_and(Connection::is_slow)
+        {
+            self.return_backoff_count = MAX_RETURN_BACKOFF_COUNT.min(self.return_backoff_count + 1);
+        }
+        self.postpone_return(now, previous);
+        self.keep_spares_until = now + RETENTION_PERIOD;
+    }
+
+    fn close_spares(&mut self, out: &mut impl Outbox) {
+        for edge in &self.edges[self.active + 1..self.connections.len()] {
+            out.disconnect(&edge.name);
+        }
+        self.connections.truncate(self.active + 1);
+        if self.active == 0 {
+            self.return_backoff_count = 0;
         }
     }
 
-    /// A device without a second edge can only dial the same one again. This probe precedes the
-    /// call's upload, so a missing answer means a dead connection rather than a slow one.
-    fn send_idle_probe(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.edges.len() == 1
-            && let Some(connection) = &mut self.connections[self.active]
-            && connection.liveness_changed + IDLE_PROBE_THRESHOLD <= now
-        {
-            LinkMessage::Probe(0).send(connection.face, out);
-            connection.idle_probe_sent = Some(now);
+    fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.in_use_until.is_none() || now < self.get_dial_time() {
+            return;
         }
-    }
-
-    /// Probes and suspects the active edge. The device calls it only while it has calls pending.
-    pub fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
-        let timeout = self.get_liveness_timeout();
-        let lateness = now - timeout;
-        // Lateness during the extension does not prolong it, so a late device still fails over.
-        if lateness > LATE_TIMER_THRESHOLD
-            && self.is_healthy(self.active)
-            && !self.is_probe_overdue()
-        {
-            self.extend_timeout(LATENESS_FACTOR * lateness);
-        }
-        if self.get_idle_probe_timeout() <= now
-            && let Some(connection) = &mut self.connections[self.active]
-        {
-            connection.idle_probe_sent = None;
-            return out.close(connection.face);
-        }
-        if timeout <= now
-            && let Some(connection) = &mut self.connections[self.active]
-        {
-            connection.liveness_changed = now;
-            match connection.liveness {
-                Liveness::Responsive => {
-                    LinkMessage::Probe(0).send(connection.face, out);
-                    connection.liveness = Liveness::Probed;
-                }
-                Liveness::Probed if !self.timeout_extension.is_zero() => {
-                    connection.liveness = Liveness::Overdue
-                }
-                Liveness::Probed | Liveness::Overdue => connection.liveness = Liveness::Silent,
-                Liveness::Silent => out.close(connection.face),
-            }
-        }
-    }
-
-    /// Dials the next edge, if the previous dial has had its time and each edge is unhealthy or has
-    /// used half of the time for its probe. The handshake thus overlaps the rest of that time.
-    /// With a timeout extension the dial follows the suspicion, as handshakes add to an overload.
-    pub fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.get_dial_timeout() <= now {
+        // Without budget, a device still leaves an edge router that is gone.
+        let is_gone = |open: &Connection| {
+            (open.silence.get_unanswered_probe())
+                .is_some_and(|sent_at| sent_at + SilenceDetector::MAX_TIMEOUT <= now)
+        };
+        if self.get_active().is_none_or(is_gone) || self.retry_budget.try_dial() {
             self.connections.push(None);
             self.dial_edge(now, out);
         }
+        self.next_dial = now + self.dial_interval;
+        if self.get_active().is_some() {
+            self.dial_interval = SilenceDetector::MAX_TIMEOUT.min(2 * self.dial_interval);
+        }
     }
 
-    pub fn get_timeout(&self) -> Time {
-        self.get_liveness_timeout()
-            .min(self.get_dial_timeout())
-            .min(self.get_idle_probe_timeout())
-    }
-
-    fn get_idle_probe_timeout(&self) -> Time {
-        let timeout = IDLE_PROBE_INTERVAL_COUNT * self.probe_interval + self.timeout_extension;
-        self.connections[self.active]
-            .and_then(|connection| connection.idle_probe_sent)
-            .map_or(Time::MAX, |sent| sent + timeout)
-    }
-
-    fn get_liveness_timeout(&self) -> Time {
-        self.connections[self.active].map_or(Time::MAX, |connection| match connection.liveness {
-            Liveness::Silent => connection.liveness_changed + REDIAL_TIMEOUT,
-            Liveness::Overdue => connection.liveness_changed + self.timeout_extension,
-            _ => connection.liveness_changed + self.probe_interval,
-        })
-    }
-
-    fn get_dial_timeout(&self) -> Time {
-        if self.connections.len() == self.edges.len() {
+    fn get_dial_time(&self) -> Time {
+        if self.connections.len() == self.edges.len()
+            || self
+                .get_active()
+                .is_some_and(|open| !open.needs_comparison())
+        {
             return Time::MAX;
         }
-        let open_connections = self.connections.iter().flatten();
-        open_connections
-            .filter(|connection| connection.is_healthy())
-            .map(|connection| match connection.liveness {
-                Liveness::Probed if self.timeout_extension.is_zero() => {
-                    connection.liveness_changed + self.probe_interval / 2
-                }
-                _ => Time::MAX,
-            })
-            .fold(self.next_dial, Time::max)
+        let is_alternative = |(edge, open): (usize, &Connection)| {
+            edge != self.active && open.is_ready && open.get_sample().is_some()
+        };
+        match self.iter_connections().any(is_alternative) {
+            true => Time::MAX,
+            false => self.next_dial,
+        }
     }
 }

@@ -9,21 +9,17 @@ use nearfield_wire::link::{
     LinkMessage, ProgressReport, RequestState, TransferMessage, decode_token,
 };
 use nearfield_wire::{
-    Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, Time,
+    Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, SilenceDetector,
+    Time,
 };
 
 use super::call::{Call, Download, NOTICE_MARGIN};
+use super::connection::Connection;
 use super::{Device, Event, ReplyOrigin};
 use crate::{CallResult, Progress, RequestStatus};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
 const REPORT_JITTER: Duration = Duration::from_millis(20);
-
-/// A reply shows that the uplink works only this long after its Interest was sent. The allowance
-/// keeps a device on an edge router that answers steadily but has a backlog ahead of the probe.
-const MAX_REPLY_EVIDENCE_AGE: Duration = Duration::from_secs(1);
-
-const UPLINK_RETRY_AFTER_MS: u32 = 250;
 
 /// The connection on which a packet arrived.
 #[derive(Clone, Copy)]
@@ -72,10 +68,12 @@ impl Device {
             self.events.push_back(Event::ExtraReply { id });
             return None;
         };
-        let submitted = call.get_submit_time();
-        self.links
-            .record_round_trip(now.min(submitted + MAX_REPLY_EVIDENCE_AGE), source.edge);
-        self.links.record_latency(now - submitted);
+        // The reply to an old Interest says nothing about the uplink now.
+        if now - call.get_submit_time() <= SilenceDetector::MAX_TIMEOUT
+            && let Some(open) = self.links.get_connection_mut(source.edge)
+        {
+            open.record_reply(now, call.get_submit_time());
+        }
         Some(id)
     }
 
@@ -101,7 +99,7 @@ impl Device {
                 self.deliver_result(id, version, Bytes::copy_from_slice(content), out)
             }
             // The call has left `source`, which is probably about to exit.
-            Content::Reference(_) if call.is_downloading_from(self.links.get_active_edge()) => {
+            Content::Reference(_) if call.is_downloading_from(call.edge) => {
                 call.forget_edge(source.edge)
             }
             Content::Reference(reference) => {
@@ -142,25 +140,17 @@ impl Device {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
-        self.observe_send_queue(now, out);
         if failure.code == ErrorCode::Busy {
-            self.upload_policy.record_busy();
+            self.uploads.record_busy();
         }
         if failure.code == ErrorCode::MissingBlob
             && let Some(call) = self.calls.get_mut(&id)
             && call.has_offered_inputs(edge)
         {
             call.forget_edge(edge);
-            if self.upload_policy.is_uplink_overloaded(now, &call.request) {
-                let failure = Failure::new_busy(
-                    "the device's uplink cannot carry its uploads in time",
-                    UPLINK_RETRY_AFTER_MS,
-                );
-                return self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
-            }
-            call.attach_inputs();
-            if call.send_interest(now, id, &self.links, out) {
-                self.events.push_back(Event::Resent { id });
+            if edge == call.edge {
+                call.is_upload_queued = true;
+                self.uploads.push_call(id);
             }
         } else if failure.code == ErrorCode::ProgressTimeout
             && let Some(call) = self.calls.get_mut(&id)
@@ -169,9 +159,7 @@ impl Device {
             && now + NOTICE_MARGIN < call.last_progress + PROGRESS_TIMEOUT
         {
             call.forget_edge(edge);
-            if call.send_interest(now, id, &self.links, out) {
-                self.events.push_back(Event::Resent { id });
-            }
+            self.routes = None;
         } else {
             self.handle_failure(edge, id, failure, out);
         }
@@ -186,11 +174,16 @@ impl Device {
     /// An edge that the call has left, or is leaving, may report its own trouble: a paused router
     /// times its entries out when it resumes. Only a permanent failure from there is final.
     fn handle_failure(&mut self, edge: usize, id: u64, failure: Failure, out: &mut impl Outbox) {
-        let is_serving = edge == self.links.get_active_edge() && self.links.is_healthy(edge);
+        let Some(call) = self.calls.get_mut(&id) else {
+            return;
+        };
+        let is_serving = edge == call.edge
+            && (self.links.get_connection(edge)).is_some_and(Connection::is_responsive);
         if is_serving || !failure.retryable {
             self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
-        } else if let Some(call) = self.calls.get_mut(&id) {
+        } else {
             call.forget_edge(edge);
+            self.routes = None;
         }
     }
 
@@ -201,19 +194,19 @@ impl Device {
         message: LinkMessage,
         out: &mut impl Outbox,
     ) {
-        if matches!(message, LinkMessage::ProbeReply(_)) {
-            self.links.record_probe_reply(now, source.edge);
-        }
+        let Some(open) = self.links.get_connection_mut(source.edge) else {
+            return;
+        };
         // A transfer advances only by round trips, and on a slow link a probe queues behind it.
-        if matches!(
-            message,
-            LinkMessage::ProbeReply(_) | LinkMessage::Transfer(_)
-        ) {
-            self.links.record_round_trip(now, source.edge);
+        if matches!(message, LinkMessage::Transfer(_)) {
+            open.record_reply(now, Time::ZERO);
         }
         match message {
-            LinkMessage::Announcement(announcement) => {
-                self.links.set_draining(source.edge, announcement.draining);
+            LinkMessage::Announcement(announcement) => open.is_draining = announcement.draining,
+            LinkMessage::NotReady => open.has_not_ready_notice = true,
+            LinkMessage::ProbeReply(sent_at) => {
+                let (sent_at, input_delay) = (Time::from_nanos(sent_at), out.get_input_delay());
+                (self.links).record_probe_reply(now, source.edge, sent_at, input_delay);
             }
             LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
             LinkMessage::Progress(reports) => {

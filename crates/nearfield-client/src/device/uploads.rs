@@ -1,11 +1,15 @@
-//! Decides which small inputs travel with an Interest. See `journal/small-inputs.md`.
+//! Decides when a call's small inputs travel with its Interest. See `journal/small-inputs.md`.
+//!
+//! An upload that the uplink cannot carry now waits on the device, where it can still be dropped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{Attachments, Method, Sha256Digest, Time};
+use nearfield_wire::limits::{MAX_ATTACHED_BYTES, PROGRESS_TIMEOUT};
+use nearfield_wire::{Attachments, FaceId, Failure, Method, Outbox, Sha256Digest, Time};
 
+use super::{Device, ReplyOrigin};
 use crate::Request;
 
 /// The edge router probably still has this many of the device's latest blobs.
@@ -15,22 +19,21 @@ const OFFERS_AFTER_BUSY: u32 = 8;
 /// After a call with attachments has timed out, inputs are left to be pulled for this long. A pull
 /// reports progress, so it also succeeds on an uplink too slow to send the inputs in 3 s.
 const PULL_PERIOD: Duration = Duration::from_secs(30);
-
-/// With more than this unsent, inputs are offered, which lets the Interest overtake the backlog.
-const MAX_QUEUED_BYTES: usize = 128 << 10;
-/// An upload is refused if the backlog has lasted for this fraction of the call's deadline.
-const BACKLOG_DEADLINE_DIVISOR: u32 = 4;
+/// No event reports that a send queue has drained, so waiting uploads check it at this interval.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const UPLINK_RETRY_AFTER_MS: u32 = 250;
 
 #[derive(Default)]
-pub(super) struct UploadPolicy {
+pub(super) struct Uploads {
     recent_digests: VecDeque<Sha256Digest>,
     remaining_offer_count: u32,
     pull_until: Time,
-    /// Since when every observation of the send queue has exceeded [`MAX_QUEUED_BYTES`].
-    backlog_since: Option<Time>,
+    /// The calls whose inputs an edge router has asked for, oldest first.
+    queue: VecDeque<u64>,
+    next_poll: Time,
 }
 
-impl UploadPolicy {
+impl Uploads {
     /// Returns the attachments of the first Interest of `request`. An offered input is empty.
     pub fn select_attachments(
         &mut self,
@@ -45,9 +48,7 @@ impl UploadPolicy {
         {
             return Vec::new();
         }
-        let is_offered = request.is_uploaded_on_demand
-            || self.remaining_offer_count > 0
-            || self.backlog_since.is_some();
+        let is_offered = request.is_uploaded_on_demand || self.remaining_offer_count > 0;
         self.remaining_offer_count = self.remaining_offer_count.saturating_sub(1);
         for (digest, content) in &mut inputs {
             let is_recent = self.recent_digests.contains(digest);
@@ -62,22 +63,68 @@ impl UploadPolicy {
         inputs
     }
 
-    pub fn record_queue_length(&mut self, now: Time, queued_bytes: usize) {
-        self.backlog_since =
-            (queued_bytes > MAX_QUEUED_BYTES).then(|| self.backlog_since.unwrap_or(now));
-    }
-
-    /// Whether the device offers more than its uplink carries, so that `request` would only be late.
-    pub fn is_uplink_overloaded(&self, now: Time, request: &Request) -> bool {
-        (self.backlog_since)
-            .is_some_and(|since| now - since > request.get_deadline() / BACKLOG_DEADLINE_DIVISOR)
-    }
-
     pub fn record_busy(&mut self) {
         self.remaining_offer_count = OFFERS_AFTER_BUSY;
     }
 
     pub fn record_upload_timeout(&mut self, now: Time) {
         self.pull_until = now + PULL_PERIOD;
+    }
+
+    pub fn push_call(&mut self, id: u64) {
+        self.queue.push_back(id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        (!self.is_empty()).then_some(self.next_poll)
+    }
+}
+
+pub(super) fn is_backlogged(face: FaceId, out: &impl Outbox) -> bool {
+    out.get_queued_bytes(face) >= MAX_ATTACHED_BYTES
+}
+
+impl Device {
+    pub(super) fn is_uplink_free(&self, out: &impl Outbox) -> bool {
+        (self.links.get_active())
+            .is_some_and(|open| open.is_responsive() && !is_backlogged(open.face, out))
+    }
+
+    /// Sends the uploads that the uplink has room for, and ends the wait of those that are too old.
+    pub(super) fn send_uploads(&mut self, now: Time, out: &mut impl Outbox) {
+        self.uploads.next_poll = now + QUEUE_POLL_INTERVAL;
+        while let Some(&id) = self.uploads.queue.front() {
+            let is_uplink_free = self.is_uplink_free(out);
+            let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_upload_queued) else {
+                self.uploads.queue.pop_front();
+                continue;
+            };
+            call.has_met_backlog |= !is_uplink_free;
+            let age = now - call.get_submit_time();
+            if call.has_met_backlog && age >= call.request.get_deadline() / 2 {
+                let message = "the device's uplink cannot carry its uploads in time";
+                let failure = Failure::new_busy(message, UPLINK_RETRY_AFTER_MS);
+                self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
+            } else if is_uplink_free || now - call.last_progress >= PROGRESS_TIMEOUT / 2 {
+                // Inputs that are not attached are pulled, and only if an executor needs them.
+                call.attachments = call.request.list_inputs();
+                let (byte_count, budget) =
+                    (call.count_attached_bytes(), &mut self.links.retry_budget);
+                if !is_uplink_free
+                    || (call.has_uploaded && !budget.try_move(byte_count, &mut call.has_moved))
+                {
+                    call.attachments.clear();
+                }
+                call.send_interest(now, id, &self.links, &mut self.events, out);
+                // The socket may accept the whole send queue when this batch ends.
+                self.uploads.next_poll = now + Duration::from_micros(100);
+            } else {
+                break;
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use crate::*;
 
 #[test]
-fn leaves_a_closed_edge_at_once_and_returns_when_idle() {
+fn leaves_a_closed_edge_at_once() {
     let (mut harness, first) = Harness::start();
     harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
     harness.advance_to(30);
@@ -13,28 +13,25 @@ fn leaves_a_closed_edge_at_once_and_returns_when_idle() {
     assert_eq!(parse_interest(&interest).lifetime_ms, 1_970);
     harness.send_data(second, build_data(&interest));
     assert_eq!(harness.take_content(), b"answer");
-
-    let first = harness.accept_dial("a");
-    harness.advance_to(5_000);
-    harness.submit(2, build_request());
-    harness.take_interest(first);
-    assert_eq!(harness.out.dials.last(), Some(&("b".into(), None)));
 }
 
 #[test]
-fn connects_to_a_spare_edge_but_stays_if_the_probe_is_answered() {
+fn dials_only_after_a_suspicion_and_stays_if_the_probe_is_answered_first() {
     let (mut harness, first) = Harness::start();
     harness.submit(1, build_request());
     let interest = harness.take_interest(first);
-    harness.advance_to(150);
-    let second = harness.accept_dial("b");
     harness.advance_to(199);
-    harness.advance_responsively_to(first, 1_000);
+    assert_eq!(harness.out.dials.len(), 1);
+    harness.advance_to(200);
+    let second = harness.open_face("b");
+    harness.answer_probes(first);
+    harness.advance_with_delays(&[(first, 0), (second, 0)], 1_000);
     assert!(harness.out.take_frames(second).is_empty());
     harness.send_data(first, build_data(&interest));
     assert_eq!(harness.take_content(), b"answer");
-    harness.submit(2, build_request());
-    assert_eq!(harness.out.dials.last(), Some(&("b".into(), None)));
+    harness.advance_with_delays(&[(first, 0), (second, 0)], 12_000);
+    assert_eq!(harness.out.dials[2..], [("b".into(), None)]);
+    assert_eq!(harness.device.poll_timeout(), None);
 }
 
 #[test]
@@ -42,9 +39,9 @@ fn leaves_two_silent_edges_within_300_ms_and_ignores_a_stale_failure() {
     let (mut harness, first) = Harness::start();
     harness.advance_to(10_000);
     harness.submit(1, build_request());
-    harness.advance_to(10_149);
+    harness.advance_to(10_199);
     assert_eq!(harness.out.dials.len(), 1);
-    harness.advance_to(10_200);
+    harness.advance_to(10_250);
     let third = harness.accept_dial("c");
     let interest = harness.take_interest(third);
     harness.send_nack(first, &interest, ErrorCode::ProgressTimeout);
@@ -143,34 +140,48 @@ fn fails_after_3_s_without_any_edge() {
 }
 
 #[test]
-fn late_device_waits_longer_before_it_dials_or_moves() {
+fn late_device_waits_longer_before_it_dials() {
     let (mut harness, _) = Harness::start();
     harness.submit(1, build_request());
-    // The probe's timer is 60 ms late, which extends its timeout by 240 ms.
-    harness.now = Time::from_millis(160);
-    harness.advance_to(499);
+    harness.advance_to(100);
+    // The probe's timer is 60 ms late.
+    harness.now = Time::from_millis(260);
+    harness.advance_to(319);
     assert_eq!(harness.out.dials.len(), 1);
-    harness.advance_to(500);
+    harness.advance_to(320);
     let second = harness.accept_dial("b");
     harness.take_interest(second);
 }
 
 #[test]
-fn false_suspicion_extends_the_timeout_until_a_prompt_reply() {
-    let (mut harness, face) = Harness::start();
-    // Returns the number of dials that a call causes, if its reply takes `latency_ms`.
-    let mut count_dials = |id, latency_ms| {
+fn device_whose_own_link_is_slow_keeps_its_edge_and_resends_nothing() {
+    let (mut harness, first) = Harness::start_with_edges(&["a", "b"]);
+    harness.submit(0, build_request());
+    harness.advance_with_delays(&[(first, 400)], 200);
+    let second = harness.open_face("b");
+    for id in 1..=5 {
+        harness.advance_with_delays(&[(first, 400), (second, 350)], 500 * id);
         harness.submit(id, build_request());
-        harness.out.dials.clear();
-        let interest = harness.take_interest(face);
-        harness.advance_to(harness.now.as_millis() + latency_ms);
-        harness.send_data(face, build_data(&interest));
-        assert_eq!(harness.take_content(), b"answer");
-        harness.out.dials.len()
-    };
-    assert!(count_dials(1, 400) > 0 && count_dials(2, 400) > 0);
-    assert!((3..10).all(|id| count_dials(id, 400) == 0));
-    assert_eq!((count_dials(10, 30), count_dials(11, 160)), (0, 1));
+    }
+    assert_eq!(
+        (harness.take_events(), harness.out.dials.len()),
+        (vec![], 2)
+    );
+    harness.take_probes(second);
+    assert!(harness.out.take_frames(second).is_empty());
+}
+
+#[test]
+fn superseded_upload_is_aborted() {
+    let (mut harness, first) = Harness::start();
+    let blob = Blob::new(vec![7; 65_536]).unwrap();
+    harness.submit(1, build_request().with_blob(blob).unwrap());
+    harness.advance_to(200);
+    let second = harness.open_face("b");
+    assert_eq!(harness.out.closed, []);
+    harness.answer_probes(second);
+    assert_eq!(harness.out.closed, [first]);
+    assert!(harness.take_interest(second).len() < 1000);
 }
 
 #[test]
@@ -212,7 +223,7 @@ fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe(
     harness.submit(1, build_request());
     let frames = harness.out.take_frames(face);
     assert!(matches!(Packet::parse(&frames[0]), Ok(Packet::Message(..))));
-    harness.send_message(face, LinkMessage::ProbeReply(0));
+    harness.send_message(face, LinkMessage::ProbeReply(harness.now.as_nanos()));
     harness.advance_to(5_900);
     assert_eq!(harness.out.closed, []);
     harness.send_data(face, build_data(&frames[1]));

@@ -2,6 +2,7 @@
 
 mod failover;
 mod replies;
+mod selection;
 mod transfers;
 
 use std::time::Duration;
@@ -23,6 +24,8 @@ struct Harness {
     out: MemoryOutbox,
     faces: slotmap::SlotMap<FaceId, ()>,
     now: Time,
+    /// The time in milliseconds, the face and the value of each delayed reply.
+    probe_replies: Vec<(u64, FaceId, u64)>,
 }
 
 impl Harness {
@@ -41,13 +44,41 @@ impl Harness {
             out: MemoryOutbox::default(),
             faces: slotmap::SlotMap::with_key(),
             now: Time::ZERO,
+            probe_replies: Vec::new(),
         };
         harness.device.start(harness.now, &mut harness.out);
         let face = harness.accept_dial(names[0]);
         (harness, face)
     }
 
+    /// Opens a connection, and answers its first probe.
     fn accept_dial(&mut self, name: &str) -> FaceId {
+        let face = self.open_face(name);
+        self.answer_probes(face);
+        face
+    }
+
+    fn take_probes(&mut self, face: FaceId) -> Vec<u64> {
+        let mut values = Vec::new();
+        self.out.frames.retain(|(target, frame)| {
+            if let (true, Ok(Packet::Message(_, payload))) = (*target == face, Packet::parse(frame))
+                && let Ok(LinkMessage::Probe(value)) = LinkMessage::decode(payload)
+            {
+                values.push(value);
+                return false;
+            }
+            true
+        });
+        values
+    }
+
+    fn answer_probes(&mut self, face: FaceId) {
+        for value in self.take_probes(face) {
+            self.send_message(face, LinkMessage::ProbeReply(value));
+        }
+    }
+
+    fn open_face(&mut self, name: &str) -> FaceId {
         assert!(
             self.out.dials.contains(&(name.into(), Some(name.into()))),
             "{name} was not dialed"
@@ -75,16 +106,43 @@ impl Harness {
         while let Some(timeout) = self.device.poll_timeout().filter(|&timeout| timeout <= end) {
             self.now = self.now.max(timeout);
             self.device.handle_timeout(self.now, &mut self.out);
+            assert!(
+                self.device
+                    .poll_timeout()
+                    .is_none_or(|next| next > self.now)
+            );
         }
         self.now = end;
     }
 
-    /// Advances while `face` shows signs of life.
+    /// Advances while `face` answers probes.
     fn advance_responsively_to(&mut self, face: FaceId, millis: u64) {
-        for step in (self.now.as_millis()..millis).step_by(50).chain([millis]) {
+        self.advance_with_delays(&[(face, 0)], millis);
+    }
+
+    /// Advances while each face answers probes after its delay in milliseconds.
+    fn advance_with_delays(&mut self, delays: &[(FaceId, u64)], millis: u64) {
+        for step in self.now.as_millis()..=millis {
             self.advance_to(step);
-            self.send_message(face, LinkMessage::ProbeReply(0));
+            for &(face, delay_ms) in delays {
+                for value in self.take_probes(face) {
+                    self.probe_replies.push((step + delay_ms, face, value));
+                }
+            }
+            let due_replies = self.probe_replies.extract_if(.., |reply| reply.0 <= step);
+            for (_, face, value) in Vec::from_iter(due_replies) {
+                self.send_message(face, LinkMessage::ProbeReply(value));
+            }
         }
+    }
+
+    /// Makes a call that is answered at once, and returns the face that it used.
+    fn complete_call(&mut self) -> FaceId {
+        self.submit(1000 + self.now.as_nanos(), build_request());
+        let (face, interest) = self.out.frames.pop().unwrap();
+        self.send_data(face, build_data(&interest));
+        assert_eq!(self.take_content(), b"answer");
+        face
     }
 
     fn take_interest(&mut self, face: FaceId) -> Vec<u8> {

@@ -13,6 +13,7 @@ fn delivers_one_reply_and_then_idles() {
 
     harness.send_data(face, build_data(&interest));
     assert_eq!(harness.take_events(), [Event::ExtraReply { id: 1 }]);
+    harness.advance_responsively_to(face, 10_000);
     assert_eq!(harness.device.poll_timeout(), None);
     assert_eq!(harness.out.dials.len(), 1);
 }

@@ -159,14 +159,29 @@ fn upload_behind_a_lasting_backlog_is_refused_on_the_device() {
             .with_blob(blob)
             .unwrap()
     };
-    // The first upload stays in the send queue, so the second is only offered.
-    harness.submit(1, build_upload(1));
-    harness.submit(2, build_upload(2));
+    // The first uploads stay in the send queue, so the third is only offered.
+    (1..=3).for_each(|id| harness.submit(id.into(), build_upload(id)));
     let (_, offer) = harness.out.frames.pop().unwrap();
     assert!(offer.len() < 1000);
-    harness.advance_responsively_to(face, 600);
     harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    harness.advance_responsively_to(face, 990);
+    assert_eq!((harness.take_reply(), harness.out.frames.len()), (None, 2));
+    harness.advance_responsively_to(face, 1_010);
     assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Busy));
+}
+
+#[test]
+fn upload_waits_on_the_device_while_a_probe_is_overdue() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.submit(1, build_request());
+    harness.take_interest(face);
+    harness.advance_to(200);
+    let blob = Blob::new(vec![7; 65_536]).unwrap();
+    harness.submit(2, build_request().with_blob(blob).unwrap());
+    let offer = harness.take_interest(face);
+    assert!(offer.len() < 1000);
+    harness.send_nack(face, &offer, ErrorCode::MissingBlob);
+    assert!(harness.take_interest(face).len() > 65_536);
 }
 
 #[test]
@@ -194,18 +209,24 @@ fn each_edge_that_was_offered_a_blob_may_ask_for_it() {
 }
 
 #[test]
-fn inputs_are_uploaded_at_most_twice() {
-    let (mut harness, mut face) = Harness::start();
-    let blob = Blob::new("image").unwrap();
+fn inputs_are_uploaded_again_once_free_and_then_within_the_budget() {
+    let (mut harness, mut face) = Harness::start_with_edges(&["a"]);
+    let blob = Blob::new(vec![7; 200_000]).unwrap();
     harness.submit(1, build_request().with_blob(blob).unwrap());
     harness.take_interest(face);
-    let uploaded_bytes = ["b", "c"].map(|name| {
+    let uploaded_bytes = [(); 4].map(|()| {
         harness.close_face(face);
-        face = harness.accept_dial(name);
+        face = harness.accept_dial("a");
+        let attachments = |frame: &[u8]| parse_interest(frame).options.attachments.count_bytes();
         let offer = harness.take_interest(face);
+        if parse_interest(&offer).options.attachments.is_empty() {
+            return 0;
+        }
         harness.send_nack(face, &offer, ErrorCode::MissingBlob);
-        let interest = harness.take_interest(face);
-        parse_interest(&interest).options.attachments.count_bytes()
+        attachments(&harness.take_interest(face))
     });
-    assert_eq!((uploaded_bytes, harness.take_reply()), ([5, 0], None));
+    assert_eq!(
+        (uploaded_bytes, harness.take_reply()),
+        ([200_000, 200_000, 0, 0], None)
+    );
 }

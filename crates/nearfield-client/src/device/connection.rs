@@ -1,0 +1,185 @@
+//! What a device knows about its connection to one edge router.
+
+use std::time::Duration;
+
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
+
+use super::call::MAX_URGENT_BYTES;
+
+/// A connection that stays silent this long is closed and dialed again, because TCP's
+/// retransmission back-off would notice a healed partition much later.
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A round trip is slow if it exceeds twice that to another edge router by this much.
+const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
+/// What a slow probe adds to [`Connection::slowness`]. A prompt one subtracts 1.
+const SLOW_PROBE_WEIGHT: u8 = 4;
+/// Three slow probes in close succession reach this, and the device leaves.
+const MAX_SLOWNESS: u8 = 2 * SLOW_PROBE_WEIGHT + 1;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Liveness {
+    Responsive,
+    /// A probe is overdue. The cause may be the device's own uplink, so calls stay and uploads wait.
+    Stalled,
+    /// Another edge router answers meanwhile, so calls move.
+    Lost,
+}
+
+pub(super) struct Connection {
+    pub face: FaceId,
+    pub silence: SilenceDetector,
+    /// The time for a probe's answer on a healthy link.
+    probe_timeout: Duration,
+    liveness: Liveness,
+    pub is_draining: bool,
+    /// The last probe reply followed no [`LinkMessage::NotReady`].
+    pub is_ready: bool,
+    pub has_not_ready_notice: bool,
+    /// A probe has been sent since the last reply.
+    pub is_probed: bool,
+    /// The unacknowledged bytes that the last probe followed.
+    backlog_bytes: usize,
+    /// The time and the round trip of the last probe reply.
+    last_sample: Option<(Time, Duration)>,
+    pub slowness: u8,
+    /// Until then, the device makes it the active connection only for lack of another.
+    pub avoid_until: Time,
+    pub redial_time: Time,
+}
+
+impl Connection {
+    pub fn new(face: FaceId, probe_timeout: Duration) -> Self {
+        Self {
+            face,
+            silence: SilenceDetector::new(probe_timeout),
+            probe_timeout,
+            liveness: Liveness::Responsive,
+            is_draining: false,
+            is_ready: true,
+            has_not_ready_notice: false,
+            is_probed: false,
+            backlog_bytes: 0,
+            last_sample: None,
+            slowness: 0,
+            avoid_until: Time::ZERO,
+            redial_time: Time::MAX,
+        }
+    }
+
+    /// Whether calls may stay with this edge router.
+    pub fn is_serving(&self) -> bool {
+        !self.is_draining && self.liveness != Liveness::Lost
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        !self.is_draining && self.liveness == Liveness::Responsive
+    }
+
+    /// Returns the time and the round trip of the last probe reply, if the edge router is responsive.
+    pub fn get_sample(&self) -> Option<(Time, Duration)> {
+        self.last_sample.filter(|_| self.is_responsive())
+    }
+
+    /// Whether the device should compare this edge router with another.
+    pub fn needs_comparison(&self) -> bool {
+        self.slowness > SLOW_PROBE_WEIGHT || self.silence.is_suspected() || !self.is_ready
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slowness == MAX_SLOWNESS
+    }
+
+    /// Whether the edge router that gave `sample` has answered during this one's silence, and so
+    /// much sooner that the device's own link or CPU cannot be the cause.
+    pub fn is_outpaced_by(&self, now: Time, (answered_at, round_trip): (Time, Duration)) -> bool {
+        let silence_start = self.silence.get_silence_start();
+        answered_at > silence_start
+            && (self.silence.get_unanswered_probe())
+                .is_some_and(|sent_at| is_slower(now - sent_at, round_trip))
+    }
+
+    /// Aborts the connection if it still carries an upload, which the next edge router will get.
+    pub fn set_lost(&mut self, out: &mut impl Outbox) {
+        self.liveness = Liveness::Lost;
+        if out.get_unacknowledged_bytes(self.face) > MAX_URGENT_BYTES {
+            out.abort(self.face);
+        }
+    }
+
+    pub fn send_probe(&mut self, now: Time, out: &mut impl Outbox) {
+        self.backlog_bytes = out.get_unacknowledged_bytes(self.face);
+        self.is_probed = true;
+        LinkMessage::Probe(now.as_nanos()).send(self.face, out);
+    }
+
+    /// Records that the link worked in both directions after `sent_at`.
+    pub fn record_reply(&mut self, now: Time, sent_at: Time) {
+        self.silence.record_reply(now, sent_at);
+        (self.liveness, self.is_probed) = (Liveness::Responsive, false);
+        self.redial_time = Time::MAX;
+    }
+
+    /// `other_round_trip` is the best one to another edge router. Returns whether this one was slow.
+    pub fn record_probe_reply(
+        &mut self,
+        now: Time,
+        sent_at: Time,
+        round_trip: Duration,
+        other_round_trip: Option<Duration>,
+    ) -> bool {
+        self.record_reply(now, sent_at);
+        self.silence.record_probe_reply(now, sent_at);
+        self.is_ready = !std::mem::take(&mut self.has_not_ready_notice);
+        self.last_sample = Some((now, round_trip));
+        // A probe behind an upload measures the device's own uplink.
+        let is_slow = self.backlog_bytes <= MAX_URGENT_BYTES
+            && is_slower(round_trip, other_round_trip.unwrap_or_default());
+        let max_slowness = MAX_SLOWNESS - u8::from(other_round_trip.is_none());
+        self.slowness = match is_slow {
+            true => (self.slowness + SLOW_PROBE_WEIGHT).min(max_slowness),
+            false => self.slowness.saturating_sub(1),
+        };
+        is_slow
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, is_waiting: bool, out: &mut impl Outbox) {
+        if self.redial_time <= now {
+            self.redial_time = Time::MAX;
+            return out.abort(self.face);
+        }
+        if self.get_stall_time() <= now {
+            self.liveness = Liveness::Stalled;
+        }
+        let Some(event) = self.silence.handle_timeout(now, is_waiting) else {
+            return;
+        };
+        let previous_backlog_bytes = self.backlog_bytes;
+        self.send_probe(now, out);
+        if previous_backlog_bytes > MAX_URGENT_BYTES.max(self.backlog_bytes) {
+            // The edge router acknowledges the upload ahead of the probe.
+            self.silence.record_reply(now, Time::ZERO);
+            self.silence.record_probe(now);
+            self.redial_time = Time::MAX;
+        } else if event == SilenceEvent::Suspect {
+            self.redial_time = self.redial_time.min(now + REDIAL_TIMEOUT);
+        }
+    }
+
+    pub fn poll_timeout(&self, is_waiting: bool) -> Time {
+        (self.silence.poll_timeout(is_waiting))
+            .min(self.get_stall_time())
+            .min(self.redial_time)
+    }
+
+    fn get_stall_time(&self) -> Time {
+        match (self.liveness, self.silence.get_unanswered_probe()) {
+            (Liveness::Responsive, Some(sent_at)) => sent_at + self.probe_timeout,
+            _ => Time::MAX,
+        }
+    }
+}
+
+pub(super) fn is_slower(round_trip: Duration, other_round_trip: Duration) -> bool {
+    round_trip > 2 * other_round_trip + MIN_ROUND_TRIP_GAIN
+}

@@ -1,0 +1,88 @@
+//! Which edge router gets new calls: heartbeats, comparisons and returns.
+
+use crate::*;
+
+#[test]
+fn leaves_a_silent_edge_between_calls() {
+    let (mut harness, first) = Harness::start();
+    assert_eq!(harness.complete_call(), first);
+    harness.advance_to(1_200);
+    let second = harness.accept_dial("b");
+    assert_eq!(harness.complete_call(), second);
+}
+
+#[test]
+fn leaves_an_edge_that_is_50_ms_slower_without_resending() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_with_delays(&[(first, 52)], 310);
+    let second = harness.open_face("b");
+    harness.advance_with_delays(&[(first, 52), (second, 2)], 1_000);
+    assert_eq!(harness.take_events(), []);
+    harness.device.cancel(1, &mut harness.out);
+    for step in 3..60 {
+        assert_eq!(harness.complete_call(), second);
+        harness.advance_with_delays(&[(first, 52), (second, 2)], 500 * step);
+    }
+    assert_eq!(harness.out.dials.len(), 2);
+}
+
+#[test]
+fn one_slow_probe_causes_no_dial() {
+    let (mut harness, first) = Harness::start();
+    harness.complete_call();
+    harness.advance_with_delays(&[(first, 90)], 1_100);
+    harness.advance_with_delays(&[(first, 2)], 9_000);
+    assert_eq!(harness.out.dials.len(), 1);
+}
+
+/// Returns the milliseconds from the first ready probe reply of the preferred edge to its first call.
+fn measure_return_delay(start_ms: u64) -> u64 {
+    let (mut harness, first) = Harness::start();
+    harness.advance_to(start_ms);
+    harness.complete_call();
+    harness.close_face(first);
+    let second = harness.accept_dial("b");
+    let first = harness.open_face("a");
+    let ready_ms = start_ms + 12_000;
+    let is_returned = |&now_ms: &u64| {
+        harness.advance_responsively_to(second, now_ms);
+        let face = harness.complete_call();
+        for value in harness.take_probes(first) {
+            if now_ms < ready_ms {
+                harness.send_message(first, LinkMessage::NotReady);
+            }
+            harness.send_message(first, LinkMessage::ProbeReply(value));
+        }
+        face == first
+    };
+    let mut times = (start_ms + 1..ready_ms + 10_000).step_by(100);
+    times.find(is_returned).unwrap() - ready_ms
+}
+
+#[test]
+fn devices_return_gradually_once_the_edge_is_ready() {
+    let mut counts_by_two_seconds = [0; 5];
+    for device in 0..60 {
+        counts_by_two_seconds[measure_return_delay(100 + device) as usize / 2000] += 1;
+    }
+    let counts = counts_by_two_seconds;
+    assert!(counts.iter().all(|&count| count < 30), "{counts:?}");
+}
+
+#[test]
+fn leaves_an_edge_that_is_not_ready_only_for_one_that_is() {
+    let (mut harness, first) = Harness::start();
+    harness.advance_to(2_000);
+    harness.complete_call();
+    harness.send_message(first, LinkMessage::NotReady);
+    harness.answer_probes(first);
+    let second = harness.open_face("b");
+    harness.send_message(second, LinkMessage::NotReady);
+    harness.answer_probes(second);
+    harness.advance_to(2_050);
+    assert_eq!(harness.complete_call(), first);
+    harness.advance_to(2_051);
+    let third = harness.accept_dial("c");
+    assert_eq!(harness.complete_call(), third);
+}
