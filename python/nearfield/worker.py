@@ -23,6 +23,7 @@ import inspect
 import json
 import os
 import re
+import select
 import socket
 import stat
 import sys
@@ -394,6 +395,8 @@ class _Connection:
         self._reader = open(  # noqa: SIM115
             self._socket.fileno(), "rb", buffering=_READ_BUFFER_BYTES, closefd=False
         )
+        self._poller = select.poll()
+        self._poller.register(self._socket, select.POLLIN)
         # Any thread may report progress, even after the handler has returned.
         self._send_lock = threading.Lock()
         self._requests: dict[int, Request] = {}
@@ -402,13 +405,16 @@ class _Connection:
         if reconfigure := getattr(sys.stdout, "reconfigure", None):
             reconfigure(line_buffering=True)
         sys.stdout.flush()
-        ready = {"type": "ready", "protocol": _PROTOCOL_VERSION}
+        ready = {"type": "ready", "protocol": _PROTOCOL_VERSION, "pipeline": True}
         self._socket.sendall(_encode_line(ready | {"batch": True} if accepts_batches else ready))
 
     def receive_batch(self) -> list[_RequestMessage]:
         """Returns no request at end of file."""
         batch: list[_RequestMessage] = []
         batch_size = 1
+        # A blocked `read` would also wake when the node reads the last reply. The reader's buffer
+        # is empty here, because the node sends nothing while a request is being read.
+        self._poller.poll()
         while len(batch) < batch_size:
             line = self._reader.readline()
             if not line.endswith(b"\n"):

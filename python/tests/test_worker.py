@@ -12,6 +12,7 @@ import pytest
 
 from nearfield import worker
 
+_READY_MESSAGE = {"type": "ready", "protocol": 1, "pipeline": True}
 _SCRIPT = """
 import asyncio, errno, socket, subprocess, urllib.error
 import numpy
@@ -120,7 +121,7 @@ def start_worker(script: str) -> Iterator[Node]:
 @pytest.fixture
 def node() -> Iterator[Node]:
     with start_worker(_SCRIPT) as node:
-        assert node.ready_message == {"type": "ready", "protocol": 1}
+        assert node.ready_message == _READY_MESSAGE
         yield node
 
 
@@ -217,7 +218,7 @@ def test_only_errors_that_a_retry_may_avoid_are_transient(node: Node) -> None:
 
 def test_each_request_of_a_batch_has_its_own_outcome() -> None:
     with start_worker(_BATCH_SCRIPT) as node:
-        assert node.ready_message == {"type": "ready", "protocol": 1, "batch": True}
+        assert node.ready_message == _READY_MESSAGE | {"batch": True}
         assert node.run_batch(1, None, 3) == [b"[6,3]", "KeyError: 1", b"[2,3]"]
         first, error, third = node.run_batch(1, 0, 3)
         assert (first, third) == (b"[6,1]", b"[2,1]")

@@ -1,5 +1,7 @@
 //! What a compute node asks of its driver.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_wire::{Failure, Identity, Key, Sha256Digest, Time};
@@ -43,6 +45,9 @@ pub struct Execution {
     pub blobs: Vec<(Sha256Digest, Bytes)>,
     /// 1, or 2 after a crash.
     pub attempt: u8,
+    /// The execution whose worker runs this one next, and for how long this one may wait for it.
+    /// After that time the driver ends it as [`Ending::NotStarted`].
+    pub predecessor: Option<(u64, Duration)>,
 }
 
 /// How an execution has ended. No process works on it any more.

@@ -6,6 +6,8 @@ use bytes::Bytes;
 pub enum Event {
     /// `fraction` is from 0 to 1, and is present once the function has reported one.
     Progress { id: u64, fraction: Option<f32> },
+    /// An execution that waited for its predecessor has its worker now.
+    Started { id: u64, function_index: usize },
     /// The last event of each execution. The function has stopped working on it.
     Ended { id: u64, ending: Ending },
     /// A function's status has changed. The loss of a worker precedes its executions' endings.

@@ -16,7 +16,7 @@ const _: () =
 
 /// An execution that has not ended. [`Self::end`] consumes it.
 pub(crate) struct Run {
-    id: u64,
+    pub id: u64,
     pub params: Bytes,
     pub blobs: Vec<([u8; 32], Bytes)>,
     context: Rc<RunnerContext>,

@@ -6,6 +6,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
@@ -90,6 +91,11 @@ impl FunctionContext {
             function_index: self.index,
             status,
         });
+    }
+
+    pub fn report_start(&self, run: &Run) {
+        let (id, function_index) = (run.id, self.index);
+        (self.runner.on_event)(Event::Started { id, function_index });
     }
 
     /// Sets the status of a function that has no workers.
@@ -235,6 +241,26 @@ impl Runner {
             Implementation::StandIn(stand_in) => {
                 runs.for_each(|run| spawn_task(stand_in.clone().run_execution(run)))
             }
+        }
+    }
+
+    /// Makes `execution` the next of the worker that runs `predecessor_id`. It ends as `NotStarted`,
+    /// before that one ends, if the worker dies, retires or does not get to it within `timeout`. If
+    /// `predecessor_id` has ended, this is like [`Self::start`].
+    pub fn start_after(
+        &self,
+        function_index: usize,
+        execution: Execution,
+        predecessor_id: u64,
+        timeout: Duration,
+    ) {
+        let is_pending = (self.context.is_cancelled_by_id.borrow()).contains_key(&predecessor_id);
+        match &self.functions[&function_index].implementation {
+            Implementation::Workers(pool) if is_pending => {
+                let run = Run::new(execution, self.context.clone());
+                pool.submit_successor(run, predecessor_id, timeout)
+            }
+            _ => self.start(function_index, [execution]),
         }
     }
 

@@ -46,30 +46,20 @@ impl Driver {
         self.functions.get_status(&self.runner, &self.node)
     }
 
-    fn start_batch(
-        &mut self,
-        now: Time,
-        function_index: usize,
-        executions: impl IntoIterator<Item = nearfield_compute::Execution>,
-    ) {
-        let executions = executions.into_iter().map(|execution| {
-            if execution.attempt > 1 {
-                tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
-            }
-            self.functions.record_start(now, execution.id, function_index);
-            let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
-            Execution { id, params, blobs }
-        });
-        self.runner.start(function_index, executions);
-    }
-
     fn perform_action(&mut self, now: Time, action: Action) {
         match action {
             Action::StartExecution(execution) => {
-                self.start_batch(now, execution.function_index, [execution])
+                let (index, predecessor) = (execution.function_index, execution.predecessor);
+                let execution = record_start(&mut self.functions, now, execution);
+                match predecessor {
+                    Some((id, timeout)) => self.runner.start_after(index, execution, id, timeout),
+                    None => self.runner.start(index, [execution]),
+                }
             }
             Action::StartBatch(executions) => {
-                self.start_batch(now, executions[0].function_index, executions)
+                let index = executions[0].function_index;
+                let record_start = |execution| record_start(&mut self.functions, now, execution);
+                (self.runner).start(index, executions.into_iter().map(record_start))
             }
             Action::CancelExecution(id) => self.runner.cancel(id),
             Action::RunTask(task) => {
@@ -89,6 +79,20 @@ impl Driver {
             Action::Exit(reason) => exit_process(&reason, &self.node_directory),
         }
     }
+}
+
+/// Returns the part of `execution` that the runner needs.
+fn record_start(
+    functions: &mut FunctionTable,
+    now: Time,
+    execution: nearfield_compute::Execution,
+) -> Execution {
+    if execution.attempt > 1 {
+        tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
+    }
+    functions.record_start(now, execution.id, execution.function_index);
+    let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
+    Execution { id, params, blobs }
 }
 
 /// Exits without running destructors, which could block on a failed disk or delete the kill timer

@@ -162,6 +162,9 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
+        Event::Started { id, function_index } => {
+            reactor.with(|driver, now, _| driver.functions.record_start(now, id, function_index))
+        }
         Event::Ended { id, ending } => {
             match reactor.inspect(|driver| driver.functions.find_reply_check(id)) {
                 None => end_execution(reactor, id, ending),

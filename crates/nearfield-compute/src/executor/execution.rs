@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use nearfield_claims::{Notice, Outcome, Storage};
-use nearfield_wire::{ErrorCode, Key, Outbox, Source, Time};
+use nearfield_wire::{ErrorCode, Key, Outbox, Source, Stage, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
+use super::admission::Preparation;
 use crate::job::{Phase, Running};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::Answer;
 use crate::reply::{Refusal, Reply};
-use crate::scheduler::RunId;
+use crate::scheduler::{RunId, Succession};
 use crate::{Action, Ending, Execution};
 
 /// Other nodes are told of a first measurement that is at least this long. They measure a faster
@@ -45,7 +46,17 @@ impl<S: Storage> Executor<S> {
         let Phase::Running(running) = self.leave_phase(now, key, out) else {
             unreachable!("only the end of its execution ends a running phase");
         };
-        self.release_slot(now, &running, &ending, out);
+        if !(self.scheduler).remove_successor(running.work.function_index, running.run_id) {
+            self.release_slot(now, &running, &ending, out);
+        } else if !matches!(ending, Ending::NotStarted(_)) {
+            self.count_started_execution(running.attempt);
+        } else if running.cancellers.is_empty() {
+            // Its predecessor is late, so it queues again, as after an expired grant.
+            self.engine.cancel_operation(now, key);
+            self.jobs.get_job_mut(key).source = Source::Stored;
+            self.admit_job(now, key, Some(running.work), Preparation::None, out);
+            return self.process_events(now, out);
+        }
         self.jobs.get_job_mut(key).record_advance(now, None);
         let Running {
             mut work,
@@ -127,7 +138,11 @@ impl<S: Storage> Executor<S> {
         let has_completed = ending.is_outcome();
         let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
         let was_measured = self.scheduler.get_runtime(index).is_some();
-        (self.scheduler).end_execution(now, index, running.run_id, completed_flow);
+        if let Some(key) =
+            (self.scheduler).end_execution(now, index, running.run_id, completed_flow)
+        {
+            self.handle_successor_started(now, key);
+        }
         if let Some(runtime) = self.scheduler.get_runtime(index)
             && !was_measured
             && runtime >= MIN_SHARED_RUNTIME
@@ -146,14 +161,48 @@ impl<S: Storage> Executor<S> {
         members: &[Key],
         out: &mut impl Outbox,
     ) {
-        let executions = members
-            .iter()
-            .map(|key| self.create_execution(now, *key, run_id, out));
+        let executions = members.iter().map(|key| {
+            let execution = self.create_execution(now, *key, run_id, out);
+            self.count_started_execution(execution.attempt);
+            execution
+        });
         let action = match SmallVec::<[_; 1]>::from_iter(executions).into_inner() {
             Ok([execution]) => Action::StartExecution(execution),
             Err(executions) => Action::StartBatch(executions.into_vec()),
         };
         self.actions.push_back(action);
+    }
+
+    /// Gives a granted job to the worker of a run that is about to end.
+    pub(super) fn start_successor(
+        &mut self,
+        now: Time,
+        succession: Succession,
+        out: &mut impl Outbox,
+    ) {
+        let Phase::Running(running) = &self.jobs.get_job(succession.predecessor).phase else {
+            unreachable!("the only member of a run is running");
+        };
+        let predecessor = Some((running.execution_id, succession.expires_at - now));
+        let execution = Execution {
+            predecessor,
+            ..self.create_execution(now, succession.key, succession.run_id, out)
+        };
+        self.actions.push_back(Action::StartExecution(execution));
+    }
+
+    fn handle_successor_started(&mut self, now: Time, key: Key) {
+        let job = self.jobs.get_job_mut(key);
+        (job.stage_times).add_duration(Stage::Queue, now - job.phase_started_at);
+        job.phase_started_at = now;
+        // A second attempt is never a successor.
+        self.count_started_execution(1);
+    }
+
+    fn count_started_execution(&mut self, attempt: u8) {
+        let counters = &mut self.replier.counters;
+        counters.executions_started += 1;
+        counters.reruns += u64::from(attempt > 1);
     }
 
     fn create_execution(
@@ -167,10 +216,8 @@ impl<S: Storage> Executor<S> {
             unreachable!("the scheduler starts only granted jobs");
         };
         self.engine.leave_upload_election(key, true);
-        let counters = &mut self.replier.counters;
-        counters.executions_started += 1;
-        counters.reruns += u64::from(attempt > 1);
-        let id = counters.executions_started;
+        self.last_execution_id += 1;
+        let id = self.last_execution_id;
         self.executions.insert(id, key);
 
         let job = self.jobs.get_job_mut(key);
@@ -183,6 +230,7 @@ impl<S: Storage> Executor<S> {
             params: work.inputs.params.clone(),
             blobs: work.inputs.blobs.clone(),
             attempt,
+            predecessor: None,
         };
         let running = Running {
             work,

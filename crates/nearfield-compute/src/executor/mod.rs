@@ -55,6 +55,7 @@ pub struct Executor<S> {
     rerun_gate: RerunGate,
     /// The job of each running execution.
     executions: HashMap<u64, Key>,
+    last_execution_id: u64,
     max_job_count: usize,
     claim_deadline: Time,
     last_batch_at: Time,
@@ -88,6 +89,7 @@ impl<S: Storage> Executor<S> {
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             executions: HashMap::default(),
+            last_execution_id: 0,
             max_job_count: settings.max_pending_identities,
             claim_deadline: Time::ZERO,
             last_batch_at: Time::ZERO,
@@ -218,6 +220,8 @@ impl<S: Storage> Executor<S> {
             self.process_events(now, out);
             if let Some((run_id, members)) = self.scheduler.start_run(now) {
                 self.start_executions(now, run_id, &members, out);
+            } else if let Some(succession) = self.scheduler.add_successor(now) {
+                self.start_successor(now, succession, out);
             } else if let Some(key) = self.scheduler.find_expired_grant(now) {
                 self.readmit_job(now, key, out);
             } else {

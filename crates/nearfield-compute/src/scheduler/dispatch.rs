@@ -116,26 +116,22 @@ impl Scheduler {
         let id = RunId(self.last_run_id);
         let function = self.get_function_mut(index);
         let members = function.list_batch_members();
-        function.runs.push(Run {
-            id,
-            started_at: now,
-            member_count: members.len(),
-            unfinished_count: members.len(),
-        });
+        function.runs.push(Run::new(id, now, &members));
         let class = function.class;
         self.pools[class as usize].last_changed_at = now;
         Some((id, members))
     }
 
     /// Ends one member of a run, and frees the slot with the last. `completed_flow` is present if
-    /// the function has finished the member, so that its duration is a runtime.
+    /// the function has finished the member, so that its duration is a runtime. Returns the
+    /// successor that has taken the slot.
     pub fn end_execution(
         &mut self,
         now: Time,
         index: usize,
         id: RunId,
         completed_flow: Option<Flow>,
-    ) {
+    ) -> Option<Key> {
         let function = self.get_function_mut(index);
         let expected_cost = function.get_job_cost();
         let position = function.runs.iter().position(|run| run.id == id);
@@ -147,14 +143,16 @@ impl Scheduler {
             function.queue.correct_charge(flow, expected_cost, cost);
         }
         run.unfinished_count -= 1;
-        if run.unfinished_count == 0 {
-            let member_count = function.runs.swap_remove(position).member_count;
-            if completed_flow.is_some() {
-                function.estimator.record_run(now, duration, member_count);
-            }
-            let class = function.class;
-            self.pools[class as usize].last_changed_at = now;
+        if run.unfinished_count > 0 {
+            return None;
         }
+        let run = function.runs.swap_remove(position);
+        if completed_flow.is_some() {
+            (function.estimator).record_run(now, duration, run.member_count);
+        }
+        let class = function.class;
+        self.pools[class as usize].last_changed_at = now;
+        self.start_successor(now, index, &run)
     }
 
     /// Returns the first time after `now` at which a job may claim, start or lose its grant.

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nearfield_config::{FunctionClass, FunctionConfig};
+use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind};
 use nearfield_wire::{Key, Time};
 use smallvec::SmallVec;
 
 use super::queue::{FairQueue, Precedence};
 use super::runtime::RuntimeEstimator;
+use super::successors::Successor;
 use super::{MAX_GRANT_WAIT, RunId};
 
 /// A run that has lasted this much longer than predicted is no longer about to end.
@@ -47,11 +48,27 @@ pub(super) struct Run {
     pub started_at: Time,
     pub member_count: usize,
     pub unfinished_count: usize,
+    pub first_member: Key,
+    pub successor: Option<Successor>,
+}
+
+impl Run {
+    pub fn new(id: RunId, now: Time, members: &[Key]) -> Self {
+        Self {
+            id,
+            started_at: now,
+            member_count: members.len(),
+            unfinished_count: members.len(),
+            first_member: members[0],
+            successor: None,
+        }
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct FunctionState {
     pub class: FunctionClass,
+    kind: FunctionKind,
     /// The lower of the function's `concurrency` and its pool's size.
     pub max_slots: usize,
     pub batch_size: usize,
@@ -73,6 +90,7 @@ impl FunctionState {
     pub fn new(config: &FunctionConfig, pool_size: usize) -> Self {
         Self {
             class: config.class,
+            kind: config.kind,
             max_slots: pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize),
             batch_size: config.max_batch_size as usize,
             ready_workers: None,
@@ -89,6 +107,11 @@ impl FunctionState {
     /// Returns how many runs the function's workers allow at once.
     pub fn get_slot_limit(&self) -> usize {
         self.max_slots.min(self.ready_workers.unwrap_or(usize::MAX))
+    }
+
+    /// Returns whether the driver runs the function in persistent workers.
+    pub fn has_workers(&self) -> bool {
+        self.kind == FunctionKind::Worker && self.ready_workers.is_some()
     }
 
     /// Predicts the duration of a run for which `job_count` jobs wait.
@@ -112,20 +135,32 @@ impl FunctionState {
     }
 
     pub fn count_waiting_jobs(&self) -> usize {
-        self.queue.count_jobs() + self.claims.len() + self.grants.len()
+        self.queue.count_jobs() + self.claims.len() + self.grants.len() + self.count_successors()
+    }
+
+    fn count_successors(&self) -> usize {
+        let runs = self.runs.iter();
+        runs.filter(|run| run.successor.is_some()).count()
+    }
+
+    /// Returns whether a queued job would claim now to follow `run`, which is not overdue.
+    pub fn is_about_to_end(&self, run: &Run, now: Time, claim_lead: Duration) -> bool {
+        let lead = self.get_early_claim_lead(claim_lead);
+        (self.predict_end(run)).is_some_and(|end| end <= now + lead && now < end + lead)
     }
 
     fn predict_end(&self, run: &Run) -> Option<Time> {
         Some(run.started_at + self.predict_runtime(run.member_count)?)
     }
 
-    /// Counts the claiming and granted jobs that would start before a new one of `precedence`.
+    /// Counts the claiming, granted and succeeding jobs that would start before a new one of `precedence`.
     pub fn count_claimed_jobs(&self, precedence: Precedence) -> usize {
         let grants = self.grants.iter().map(|grant| &grant.precedence);
         grants
             .chain(&self.claims)
             .filter(|other| **other >= precedence)
             .count()
+            + self.count_successors()
     }
 
     /// Counts the running batches and those that [`Self::count_claimed_jobs`] will form.

@@ -10,6 +10,7 @@ mod function;
 mod queue;
 mod runtime;
 mod sharing;
+mod successors;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::function::FunctionState;
 use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};
 use self::sharing::Share;
+pub(crate) use self::successors::Succession;
 use crate::SlotUsage;
 
 /// A grant that has no worker after this long is released, so that another node may claim.

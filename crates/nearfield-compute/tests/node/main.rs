@@ -12,5 +12,6 @@ mod load;
 mod progress;
 mod queries;
 mod scheduling;
+mod successors;
 mod transfers;
 mod uploads;

@@ -47,7 +47,7 @@ impl PendingBatch {
         }
     }
 
-    pub fn report_progress(&self) {
+    fn report_progress(&self) {
         for (_, run) in self.runs.borrow().iter() {
             run.report_progress(None);
         }
@@ -63,11 +63,27 @@ impl PendingBatch {
         })
     }
 
-    /// Handles progress until a reply arrives.
-    pub async fn read_reply(
+    /// Passes each reply but the last to `on_reply`, and returns the last.
+    pub async fn read_replies(
         &self,
         reader: &mut MessageReader,
+        on_reply: impl Fn(Run, Ending),
     ) -> Result<(Run, Ending), ProtocolError> {
+        loop {
+            let (run, ending) = self.read_reply(reader).await?;
+            if self.runs.borrow().is_empty() {
+                return Ok((run, ending));
+            }
+            on_reply(run, ending);
+            // Replies that arrive together need no reports between them.
+            if !reader.has_buffered_input() {
+                self.report_progress();
+            }
+        }
+    }
+
+    /// Handles progress until a reply arrives.
+    async fn read_reply(&self, reader: &mut MessageReader) -> Result<(Run, Ending), ProtocolError> {
         loop {
             match reader.read_message().await? {
                 WorkerMessage::Progress {

@@ -15,6 +15,7 @@ pub(crate) mod sandbox;
 mod seccomp;
 mod sentinel;
 mod startup;
+mod successor;
 mod watchdog;
 mod worker;
 

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use nearfield_config::FunctionConfig;
-use nearfield_server::{Task, read_clock, spawn_scoped_task};
+use nearfield_server::{Task, read_clock, spawn_scoped_task, spawn_task};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
 use super::health::PoolHealth;
-use super::worker::{BatchEnd, Worker, describe_ending, prepare_batch};
+use super::successor::SuccessorSlot;
+use super::worker::{BatchEnd, Worker, describe_ending};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
 use crate::{Ending, WorkerStatus};
@@ -39,6 +40,7 @@ enum WorkerState {
 pub(crate) struct WorkerPool {
     function: Rc<FunctionContext>,
     states: RefCell<Vec<WorkerState>>,
+    successor_slots: Vec<SuccessorSlot>,
     health: RefCell<PoolHealth>,
     accepts_batches: Cell<bool>,
     /// The batches that no worker has taken, and how long each has waited.
@@ -58,6 +60,7 @@ impl WorkerPool {
         let pool = Rc::new(Self {
             function,
             states: RefCell::new(vec![WorkerState::Starting; worker_count]),
+            successor_slots: (0..worker_count).map(|_| Default::default()).collect(),
             health: RefCell::new(PoolHealth::new(worker_count)),
             accepts_batches: Cell::new(false),
             queue: RefCell::default(),
@@ -80,6 +83,14 @@ impl WorkerPool {
         }
     }
 
+    pub fn submit_successor(&self, run: Run, predecessor_id: u64, timeout: Duration) {
+        let mut slots = self.successor_slots.iter();
+        match slots.find(|slot| slot.accepts_successor(predecessor_id)) {
+            Some(slot) => slot.add_successor(run, timeout),
+            None => spawn_task(async { end_unstarted_runs(vec![run], "no worker is ready") }),
+        }
+    }
+
     /// Keeps one worker running, for ever.
     async fn maintain_worker(self: Rc<Self>, index: usize) {
         self.report_status();
@@ -96,10 +107,8 @@ impl WorkerPool {
                             .map(|limit| rand::random_range(limit.div_ceil(2)..=limit));
                     }
                     let ready_time = Instant::now();
-                    let request_limit = request_limit.unwrap_or(u64::MAX);
-                    let reason = self
-                        .serve(index, &mut worker, request_limit, is_quick)
-                        .await;
+                    worker.request_limit = request_limit.unwrap_or(u64::MAX);
+                    let reason = self.serve(index, &mut worker, is_quick).await;
                     if worker.request_count > 0 || ready_time.elapsed() >= MIN_IDLE_LIFETIME {
                         let FunctionConfig { name, version, .. } = &self.function.config;
                         tracing::info!(function = %name, version, reason, "replacing a worker");
@@ -137,13 +146,7 @@ impl WorkerPool {
     }
 
     /// Runs batches on `worker` until it is dead, and returns the reason.
-    async fn serve(
-        &self,
-        index: usize,
-        worker: &mut Worker,
-        request_limit: u64,
-        is_quick_to_start: bool,
-    ) -> String {
+    async fn serve(&self, index: usize, worker: &mut Worker, is_quick_to_start: bool) -> String {
         let leave_service = || match is_quick_to_start {
             true => self.set_state(index, WorkerState::Restarting),
             false => self.set_state(index, WorkerState::Starting),
@@ -151,33 +154,51 @@ impl WorkerPool {
         let record_ending = |ending: &Ending| self.health.borrow_mut().record_ending(index, ending);
         self.accepts_batches.set(worker.accepts_batches);
         self.set_state(index, WorkerState::Idle);
+        let slot = &self.successor_slots[index];
+        let mut is_unhealthy = false;
         let reason = loop {
-            let accepts_batches = worker.accepts_batches;
-            let runs = tokio::select! {
-                biased;
-                error = worker.wait_for_idle_failure() => {
-                    leave_service();
-                    break worker.stop_after_error(error).await;
-                }
-                runs = self.take_batch(accepts_batches) => runs,
+            let batch = if let Some(successor) = slot.take_successor() {
+                self.function.report_start(&successor.run);
+                worker.encode_successor(successor).await
+            } else {
+                let accepts_batches = worker.accepts_batches;
+                let runs = tokio::select! {
+                    biased;
+                    error = worker.wait_for_idle_failure() => {
+                        leave_service();
+                        break worker.stop_after_error(error).await;
+                    }
+                    runs = self.take_batch(accepts_batches) => runs,
+                };
+                self.states.borrow_mut()[index] = WorkerState::Busy;
+                worker.encode_batch(runs).await
             };
-            self.states.borrow_mut()[index] = WorkerState::Busy;
-            let members = prepare_batch(runs).await;
-            if members.is_empty() {
+            let Some(batch) = batch else {
                 self.states.borrow_mut()[index] = WorkerState::Idle;
                 continue;
-            }
+            };
             let on_reply = |run: Run, ending| {
                 record_ending(&ending);
                 run.end(ending)
             };
-            match worker.run_batch(members, on_reply).await {
+            match worker.run_batch(batch, slot, on_reply).await {
                 BatchEnd::Answered(run, ending) => {
-                    record_ending(&ending);
-                    let is_unhealthy =
-                        (self.health.borrow_mut()).decide_replacement(index, read_clock());
-                    if !is_unhealthy && worker.request_count < request_limit {
-                        self.states.borrow_mut()[index] = WorkerState::Idle;
+                    // A condemned worker's last request says nothing about its replacement.
+                    if !is_unhealthy {
+                        record_ending(&ending);
+                        is_unhealthy =
+                            (self.health.borrow_mut()).decide_replacement(index, read_clock());
+                    }
+                    if is_unhealthy {
+                        worker.request_limit = worker.request_count;
+                    }
+                    // A worker that has read its next request must run it.
+                    if worker.request_count < worker.request_limit
+                        || !worker.withdraw_successor(slot)
+                    {
+                        if slot.is_empty() {
+                            self.states.borrow_mut()[index] = WorkerState::Idle;
+                        }
                         run.end(ending);
                         continue;
                     }

@@ -2,6 +2,7 @@
 //! `docs/internals/worker-protocol.md` specifies it.
 
 use std::cell::Cell;
+use std::fmt::{self, Write as _};
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
@@ -12,10 +13,12 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use nearfield_server::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, Interest, ReadBuf};
 use tokio::net::unix::pipe;
+
+use crate::run::Run;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -29,6 +32,8 @@ pub(super) enum WorkerMessage {
         protocol: u32,
         #[serde(default)]
         batch: bool,
+        #[serde(default)]
+        pipeline: bool,
     },
     /// Without `id`, it applies to every unanswered request.
     Progress {
@@ -68,39 +73,43 @@ impl From<io::Error> for ProtocolError {
 pub(super) struct EncodedRequest {
     header: String,
     params_json: String,
-    blobs: Vec<([u8; 32], Bytes)>,
+    blobs: Vec<Bytes>,
 }
 
 impl EncodedRequest {
-    pub fn new(
-        id: u64,
-        batch_size: usize,
-        params_json: String,
-        blobs: Vec<([u8; 32], Bytes)>,
-    ) -> Self {
-        let mut header = format!(r#"{{"id":{id},"#);
-        if batch_size > 1 {
-            header += &format!(r#""batch_size":{batch_size},"#);
-        }
-        header += r#""blobs":["#;
-        for (index, (digest, content)) in blobs.iter().enumerate() {
-            let separator = if index == 0 { "" } else { "," };
-            let (length, digest) = (content.len(), hex::encode(digest));
-            header += &format!(r#"{separator}{{"length":{length},"sha256":"{digest}"}}"#);
-        }
-        header += r#"],"params":"#;
+    pub fn new(id: u64, batch_size: usize, params_json: String, run: &Run) -> Self {
+        let mut header = String::with_capacity(64 + 100 * run.blobs.len());
+        write_header(&mut header, id, batch_size, run).expect("a string accepts any text");
         Self {
             header,
             params_json,
-            blobs,
+            blobs: run.blobs.iter().map(|blob| blob.1.clone()).collect(),
         }
     }
 
     fn list_slices(&self) -> impl Iterator<Item = IoSlice<'_>> {
         let line = [&self.header, &self.params_json, "}\n"].map(str::as_bytes);
-        let blobs = self.blobs.iter().map(|(_, content)| &content[..]);
+        let blobs = self.blobs.iter().map(|content| &content[..]);
         line.into_iter().chain(blobs).map(IoSlice::new)
     }
+}
+
+/// Writes a request's line up to the value of `params`.
+fn write_header(header: &mut String, id: u64, batch_size: usize, run: &Run) -> fmt::Result {
+    write!(header, r#"{{"id":{id},"#)?;
+    if batch_size > 1 {
+        write!(header, r#""batch_size":{batch_size},"#)?;
+    }
+    header.push_str(r#""blobs":["#);
+    for (index, (digest, content)) in run.blobs.iter().enumerate() {
+        let separator = if index == 0 { "" } else { "," };
+        let (length, digest) = (content.len(), hex::encode(digest));
+        write!(
+            header,
+            r#"{separator}{{"length":{length},"sha256":"{digest}"}}"#
+        )?;
+    }
+    header.write_str(r#"],"params":"#)
 }
 
 /// Takes both ends of a worker's socket, and returns the halves of the node's end.
@@ -119,7 +128,7 @@ pub(super) fn create_connection(
     let writer = RequestWriter {
         socket,
         worker_socket,
-        written_bytes: Cell::new(0),
+        written_bytes: Cell::new(Some(0)),
     };
     Ok((writer, reader))
 }
@@ -128,31 +137,61 @@ pub(super) struct RequestWriter {
     socket: UnixStream,
     /// A duplicate of the worker's end. It keeps what the worker has not read, even after its death.
     worker_socket: UnixStream,
-    /// How much of the latest batch has been written.
-    written_bytes: Cell<u64>,
+    /// How much of the current batch has been written, or `None` if it is known to have been read.
+    written_bytes: Cell<Option<usize>>,
 }
 
 impl RequestWriter {
-    /// Uses one system call if the batch fits in the socket's buffer.
-    pub async fn write_batch(&self, requests: &[EncodedRequest]) -> io::Result<()> {
+    /// Writes the batch from `offset` on, with one system call if it fits in the socket's buffer.
+    pub async fn write_batch(
+        &self,
+        requests: &[EncodedRequest],
+        mut offset: usize,
+    ) -> io::Result<()> {
         let mut slices = Vec::from_iter(requests.iter().flat_map(EncodedRequest::list_slices));
         let mut slices = &mut slices[..];
-        self.written_bytes.set(0);
-        loop {
+        IoSlice::advance_slices(&mut slices, offset);
+        self.written_bytes.set(Some(offset));
+        while !slices.is_empty() {
             match (&self.socket).write_vectored(slices) {
                 Ok(byte_count) => {
-                    self.written_bytes.update(|total| total + byte_count as u64);
+                    offset += byte_count;
+                    self.written_bytes.set(Some(offset));
                     IoSlice::advance_slices(&mut slices, byte_count);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => return Err(error),
             }
-            if slices.is_empty() {
-                return Ok(());
+            if !slices.is_empty() {
+                let socket = self.socket.try_clone()?.into();
+                pipe::Sender::from_owned_fd_unchecked(socket)?
+                    .writable()
+                    .await?;
             }
-            let sender = pipe::Sender::from_owned_fd_unchecked(self.socket.try_clone()?.into())?;
-            sender.writable().await?;
         }
+        Ok(())
+    }
+
+    /// Returns whether the worker has read everything, in calls that have returned. `FIONREAD`
+    /// would not wait for a call that has emptied the socket and is about to look for more.
+    pub fn is_drained(&self) -> bool {
+        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+        recv(&self.worker_socket, &mut [0], flags).err() == Some(rustix::io::Errno::AGAIN)
+    }
+
+    /// Writes as much of `request` as the drained socket takes, and returns that byte count.
+    pub fn write_early(&self, request: &EncodedRequest) -> usize {
+        self.written_bytes.set(None);
+        let slices = Vec::from_iter(request.list_slices());
+        (&self.socket).write_vectored(&slices).unwrap_or(0)
+    }
+
+    /// Empties the socket, which holds at most `max_bytes`, and returns how many bytes it held. The
+    /// kernel runs this read wholly before or after each of the worker's.
+    pub fn take_back(&self, max_bytes: usize) -> usize {
+        let mut buffer = vec![0; max_bytes];
+        recv(&self.worker_socket, &mut buffer[..], RecvFlags::DONTWAIT)
+            .map_or(0, |(count, _)| count)
     }
 
     /// Waits for the worker's first byte. Returns a new connection if both ends of one come with it.
@@ -180,10 +219,12 @@ impl RequestWriter {
             .transpose()
     }
 
-    /// Returns whether the worker has read no byte of the latest batch.
+    /// Returns whether the worker has read no byte of the current batch.
     pub fn is_unread(&self) -> bool {
-        rustix::io::ioctl_fionread(&self.worker_socket)
-            .is_ok_and(|unread_bytes| unread_bytes >= self.written_bytes.get())
+        self.written_bytes.get().is_some_and(|written_bytes| {
+            rustix::io::ioctl_fionread(&self.worker_socket)
+                .is_ok_and(|unread_bytes| unread_bytes >= written_bytes as u64)
+        })
     }
 
     /// Ends reads and writes as the worker's exit would, if the node had no duplicate of its end.

@@ -21,6 +21,7 @@ use super::protocol::{
     create_connection, describe_oversized_result,
 };
 use super::startup::hold_permit_while_busy;
+use super::successor::{Successor, SuccessorSlot};
 use super::watchdog::watch_process;
 use crate::Ending;
 use crate::run::Run;
@@ -40,7 +41,18 @@ pub(super) struct Worker {
     /// The id of the latest request. Each reply must repeat its request's, so that a worker's extra
     /// reply never answers the next request.
     pub request_count: u64,
+    /// The worker retires once `request_count` has reached this.
+    pub request_limit: u64,
     pub accepts_batches: bool,
+    /// It reads nothing between a request and its reply, so the next can wait in its socket.
+    accepts_early_requests: bool,
+}
+
+/// Requests that are ready for one worker, of which `sent_bytes` have been written.
+pub(super) struct EncodedBatch {
+    runs: Vec<Run>,
+    requests: Vec<EncodedRequest>,
+    sent_bytes: usize,
 }
 
 /// How a batch ended. Its earlier replies have been reported.
@@ -67,8 +79,9 @@ impl Worker {
             Ok(Ok(WorkerMessage::Ready {
                 protocol: PROTOCOL_VERSION,
                 batch,
+                pipeline,
             })) => {
-                worker.accepts_batches = batch;
+                (worker.accepts_batches, worker.accepts_early_requests) = (batch, pipeline);
                 return run_start_check(function).await.map(|()| worker);
             }
             Ok(Ok(_)) => format!(
@@ -102,7 +115,9 @@ impl Worker {
                 }
             })),
             request_count: 0,
+            request_limit: u64::MAX,
             accepts_batches: false,
+            accepts_early_requests: false,
         })
     }
 
@@ -119,20 +134,54 @@ impl Worker {
         self.reader.read_message().await
     }
 
-    /// Runs requests with their parameters as JSON, and passes each reply but the last to `on_reply`
-    /// as it arrives.
-    pub async fn run_batch(
-        &mut self,
-        members: Vec<(Run, String)>,
-        on_reply: impl Fn(Run, Ending),
-    ) -> BatchEnd {
-        let (first_id, batch_size) = (self.request_count + 1, members.len());
+    /// Ends the runs whose parameters are invalid, and returns `None` if that leaves none.
+    pub async fn encode_batch(&self, candidates: Vec<Run>) -> Option<EncodedBatch> {
+        let mut members = Vec::with_capacity(candidates.len());
+        for run in candidates {
+            match super::convert_params_to_json(run.params.clone()).await {
+                Ok(params_json) => members.push((run, params_json)),
+                Err(message) => run.end(Ending::NotStarted(message.into())),
+            }
+        }
+        let batch_size = members.len();
         let encode_request = |(id, (run, params_json)): (u64, (Run, String))| {
-            let request = EncodedRequest::new(id, batch_size, params_json, run.blobs.clone());
+            let request = EncodedRequest::new(id, batch_size, params_json, &run);
             (run, request)
         };
-        let (runs, requests): (Vec<_>, Vec<_>) =
-            (first_id..).zip(members).map(encode_request).unzip();
+        let ids = self.request_count + 1..;
+        let (runs, requests) = ids.zip(members).map(encode_request).unzip();
+        (batch_size > 0).then_some(EncodedBatch {
+            runs,
+            requests,
+            sent_bytes: 0,
+        })
+    }
+
+    pub async fn encode_successor(&self, successor: Successor) -> Option<EncodedBatch> {
+        let Some((request, sent_bytes)) = successor.sent else {
+            return self.encode_batch(vec![successor.run]).await;
+        };
+        Some(EncodedBatch {
+            runs: vec![successor.run],
+            requests: vec![request],
+            sent_bytes,
+        })
+    }
+
+    /// Passes each reply but the last to `on_reply` as it arrives. `slot` can be left with a
+    /// successor only if the batch is answered.
+    pub async fn run_batch(
+        &mut self,
+        EncodedBatch {
+            runs,
+            requests,
+            sent_bytes,
+        }: EncodedBatch,
+        slot: &SuccessorSlot,
+        on_reply: impl Fn(Run, Ending),
+    ) -> BatchEnd {
+        let (first_id, batch_size) = (self.request_count + 1, runs.len());
+        (slot.predecessor_id).set((batch_size == 1).then(|| runs[0].id));
         self.request_count += batch_size as u64;
         self.diagnostics.set_requests(&runs);
         let config = &self.function.config;
@@ -143,19 +192,19 @@ impl Worker {
             has_batch_mates: batch_size > 1,
             runtime: Cell::default(),
         };
+        let may_send_early = self.accepts_early_requests && self.request_count < self.request_limit;
+        let early_request_id = may_send_early.then_some(self.request_count + 1);
         let exchange = async {
-            batch.writer.write_batch(&requests).await?;
+            tokio::select! {
+                biased;
+                outcome = batch.writer.write_batch(&requests, sent_bytes) => outcome?,
+                never = slot.serve_successors(&batch.writer, None) => match never {},
+            }
             drop(requests);
-            loop {
-                let (run, ending) = batch.read_reply(&mut self.reader).await?;
-                if batch.runs.borrow().is_empty() {
-                    return Ok(BatchEnd::Answered(run, ending));
-                }
-                on_reply(run, ending);
-                // Replies that arrive together need no reports between them.
-                if !self.reader.has_buffered_input() {
-                    batch.report_progress();
-                }
+            tokio::select! {
+                biased;
+                outcome = batch.read_replies(&mut self.reader, on_reply) => outcome,
+                never = slot.serve_successors(&batch.writer, early_request_id) => match never {},
             }
         };
         let outcome = tokio::select! {
@@ -163,8 +212,14 @@ impl Worker {
             outcome = exchange => Ok(outcome),
             ending = watch_process(config, self.process.reaper_pid, &batch) => Err(ending),
         };
+        if !matches!(outcome, Ok(Ok(_))) {
+            slot.withdraw_successor(&batch.writer);
+        }
         let ending = match outcome {
-            Ok(Ok(end)) => return end,
+            Ok(Ok((run, ending))) => {
+                slot.predecessor_id.take();
+                return BatchEnd::Answered(run, ending);
+            }
             Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
                 Ending::Error(self.stop_after_error(error).await)
             }
@@ -174,6 +229,14 @@ impl Worker {
                 ending
             }
         };
+        slot.predecessor_id.take();
+        if !self.withdraw_successor(slot)
+            && let Some(Successor { run, .. }) = slot.take_successor()
+        {
+            run.end(Ending::Crashed(
+                "the worker was killed for an earlier request".into(),
+            ));
+        }
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
         match ending {
             ending if runs.len() == batch_size && batch.writer.is_unread() => {
@@ -190,6 +253,12 @@ impl Worker {
             }
             ending => BatchEnd::Interrupted(runs, ending),
         }
+    }
+
+    /// Returns whether `slot` is empty afterwards.
+    pub fn withdraw_successor(&self, slot: &SuccessorSlot) -> bool {
+        let writer = self.writer.borrow().clone();
+        slot.withdraw_successor(&writer)
     }
 
     pub async fn wait_for_idle_failure(&mut self) -> ProtocolError {
@@ -226,18 +295,6 @@ impl Worker {
         self.kill_and_wait().await;
         format!("the worker was killed: {reason}")
     }
-}
-
-/// Pairs each run with its parameters as JSON, and ends those that have invalid ones.
-pub(super) async fn prepare_batch(runs: Vec<Run>) -> Vec<(Run, String)> {
-    let mut members = Vec::with_capacity(runs.len());
-    for run in runs {
-        match super::convert_params_to_json(run.params.clone()).await {
-            Ok(params_json) => members.push((run, params_json)),
-            Err(message) => run.end(Ending::NotStarted(message.into())),
-        }
-    }
-    members
 }
 
 pub(super) fn describe_ending(ending: Ending) -> String {

@@ -117,6 +117,19 @@ impl TestRunner {
         self.execution_count
     }
 
+    pub fn start_after(
+        &mut self,
+        predecessor_id: u64,
+        timeout: Duration,
+        params: &str,
+        blobs: Vec<([u8; 32], Bytes)>,
+    ) -> u64 {
+        let execution = self.create_execution(params, blobs);
+        (self.runtime)
+            .block_on(async { (self.runner).start_after(0, execution, predecessor_id, timeout) });
+        self.execution_count
+    }
+
     pub fn start_batch<const N: usize>(&mut self, params: [&str; N]) -> [u64; N] {
         let executions = params.map(|params| self.create_execution(params, Vec::new()));
         let ids = executions.each_ref().map(|execution| execution.id);
@@ -170,7 +183,7 @@ impl TestRunner {
                 Some(Event::Ended { id, ending }) => {
                     assert!(self.results.insert(id, format_ending(ending)).is_none())
                 }
-                None => {}
+                Some(Event::Started { .. }) | None => {}
             }
         }
     }

@@ -8,4 +8,5 @@ mod recovery;
 mod retention;
 mod sandbox;
 mod scheduling;
+mod successors;
 mod workers;
