@@ -241,7 +241,7 @@ impl Request {
                     priority: self.priority,
                     version: &self.version,
                     attachments,
-                    caller: 0,
+                    ..InterestOptions::default()
                 },
                 identity: IdentityRef {
                     function: self.function.as_bytes(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_claims::{ResetResult, StorageError};
-use nearfield_wire::{Failure, Identity, Key, Sha256Digest, Time};
+use nearfield_wire::{Failure, Identity, Key, Lineage, Sha256Digest, Time};
 
 use crate::Task;
 
@@ -13,7 +13,7 @@ use crate::Task;
 #[derive(Clone, Debug)]
 pub enum Action {
     StartExecution(Execution),
-    /// Give two or more executions of one function to one worker. Each ends by itself.
+    /// Give two or more executions of one function and binding to one worker. Each ends by itself.
     StartBatch(Vec<Execution>),
     /// Stop the execution with this identifier, and spare its batch mates. Its [`Ending`] follows.
     CancelExecution(u64),
@@ -48,6 +48,7 @@ pub struct Execution {
     /// The execution whose worker runs this one next, and for how long this one may wait for it.
     /// After that time the driver ends it as [`Ending::NotStarted`].
     pub predecessor: Option<(u64, Duration)>,
+    pub lineage: Lineage,
 }
 
 /// How an execution has ended. No process works on it any more.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use nearfield_wire::link::{InterestUpdate, decode_token};
-use nearfield_wire::{FaceId, Interest, InterestFlags, Method, Priority, Sha256Digest, Time};
+use nearfield_wire::{
+    FaceId, Interest, InterestFlags, Lineage, Method, Priority, Sha256Digest, Time,
+};
 use smallvec::SmallVec;
 
 use crate::scheduler::{DEFAULT_RANK, Demand, Flow, QueuePolicy, Rank};
@@ -25,6 +27,7 @@ pub(crate) struct Waiter {
     pub flags: InterestFlags,
     pub priority: Priority,
     pub caller: u64,
+    pub depth: u8,
     /// Another compute node has handed the job off, and has its inputs.
     pub is_handoff: bool,
     pub received_at: Time,
@@ -47,6 +50,7 @@ impl Waiter {
             flags: interest.flags,
             priority: interest.options.priority,
             caller: interest.options.caller,
+            depth: interest.options.depth,
             is_handoff,
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
@@ -186,6 +190,17 @@ impl Waiters {
                 true => QueuePolicy::IfSpace,
                 false => QueuePolicy::Never,
             },
+        }
+    }
+
+    /// Returns what the calls that the job's function makes inherit.
+    pub fn compute_lineage(&self) -> Lineage {
+        let Flow { rank, caller } = self.compute_demand().flow;
+        let depths = self.iter_calls().map(|waiter| waiter.depth);
+        Lineage {
+            priority: rank.priority,
+            caller,
+            depth: depths.min().unwrap_or(0),
         }
     }
 

@@ -23,6 +23,8 @@ pub struct CallOptions<'a> {
     /// The device states that a running function makes the call. It is believed only if it may use
     /// high priority, as every device of a cluster without credentials may.
     pub is_child: bool,
+    /// The `caller` and `depth` that a compute node's gateway has given a call from a function.
+    pub lineage: Option<(u64, u8)>,
     /// A deployed version, or `None` for the active one.
     pub version: Option<&'a str>,
 }

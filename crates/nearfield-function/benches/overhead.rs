@@ -59,6 +59,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     function.command = command.iter().map(ToString::to_string).collect();
     function.directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/nearfield").into();
     let options = RunnerOptions {
+        gateway: None,
         node_name: "compute-0".into(),
         execution_log_path: directory.path().join("executions.jsonl"),
         scratch_directory: directory.path().join("scratch"),

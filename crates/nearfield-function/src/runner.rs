@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
+use nearfield_gateway::Gateway;
 use nearfield_server::{Task, spawn_scoped_task, spawn_task};
 
 use crate::process::{Program, StartupLimiter, WorkerPool};
@@ -32,6 +33,8 @@ pub struct RunnerOptions {
     /// Variables for every function. A function's own `environment` overrides them.
     pub environment: Vec<(&'static str, OsString)>,
     pub sandbox: Option<Sandbox>,
+    /// Relays the calls that functions make.
+    pub gateway: Option<Rc<Gateway>>,
 }
 
 /// Returns why a function must not run, such as a changed file. It may block. The runner calls it

@@ -34,6 +34,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         FunctionKind::Fault,
     ));
     let options = RunnerOptions {
+        gateway: None,
         node_name: "compute-7".into(),
         execution_log_path: log_path.clone(),
         scratch_directory: directory.path().join("scratch"),

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use nearfield_claims::{ResetResult, StorageError};
 use nearfield_compute::{Action, ComputeNode, ExitReason, TaskOutput};
 use nearfield_function::{Execution, Runner};
+use nearfield_gateway::Gateway;
 use nearfield_monitor::functions::FunctionsStatus;
 use nearfield_server::{offload_work, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
 use tokio::sync::oneshot;
 
+use crate::calls;
 use crate::disk_growth::DiskGrowth;
 use crate::functions::{FunctionTable, PackageRelay};
 use crate::kill_timer::KillTimer;
@@ -24,6 +26,7 @@ pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
     pub syncs: Arc<SyncStatus>,
     pub runner: Runner,
+    pub gateway: Rc<Gateway>,
     pub functions: FunctionTable,
     pub packages: PackageRelay,
     pub on_task_output: Rc<dyn Fn(TaskOutput)>,
@@ -49,6 +52,7 @@ impl Driver {
     fn perform_action(&mut self, now: Time, action: Action) {
         match action {
             Action::StartExecution(execution) => {
+                calls::begin_run(self, std::slice::from_ref(&execution));
                 let (index, predecessor) = (execution.function_index, execution.predecessor);
                 let execution = record_start(&mut self.functions, now, execution);
                 match predecessor {
@@ -57,6 +61,7 @@ impl Driver {
                 }
             }
             Action::StartBatch(executions) => {
+                calls::begin_run(self, &executions);
                 let index = executions[0].function_index;
                 let record_start = |execution| record_start(&mut self.functions, now, execution);
                 (self.runner).start(index, executions.into_iter().map(record_start))

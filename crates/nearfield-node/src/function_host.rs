@@ -1,18 +1,20 @@
 //! What a node's functions are told about the cluster, and which of its files they may open.
 
 use std::ffi::OsString;
+use std::rc::Rc;
 
 use nearfield_function::{RunnerOptions, Sandbox};
+use nearfield_gateway::Gateway;
 use nearfield_security::CredentialsDirectory;
 use nearfield_server::NodeContext;
-use nearfield_wire::Role;
 
+use crate::calls::{find_gateway_authority_file, select_edges};
 use crate::store::STORE_DIRECTORY_NAME;
 
-/// A client connects to at most this many edge routers.
-const MAX_EDGE_COUNT: usize = 8;
-
-pub(crate) fn create_runner_options(context: &NodeContext) -> anyhow::Result<RunnerOptions> {
+pub(crate) fn create_runner_options(
+    context: &NodeContext,
+    gateway: Rc<Gateway>,
+) -> anyhow::Result<RunnerOptions> {
     let (node, config) = (&context.node, &context.config);
     let log_name = format!("{}.jsonl", node.name);
     Ok(RunnerOptions {
@@ -27,6 +29,7 @@ pub(crate) fn create_runner_options(context: &NodeContext) -> anyhow::Result<Run
         sandbox: (config.compute.sandbox)
             .then(|| create_sandbox(context))
             .transpose()?,
+        gateway: Some(gateway),
     })
 }
 
@@ -50,6 +53,7 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
         std::env::current_exe()?,
     ];
     read_only_paths.extend(find_authority_file(context));
+    read_only_paths.extend(find_gateway_authority_file(context));
     Ok(Sandbox {
         hidden_directories,
         read_only_paths,
@@ -64,11 +68,8 @@ fn find_authority_file(context: &NodeContext) -> Option<std::path::PathBuf> {
 
 fn list_variables(context: &NodeContext) -> anyhow::Result<Vec<(&'static str, OsString)>> {
     let (node, config) = (&context.node, &context.config);
-    // Nodes start at different edge routers, and prefer those of their zone.
-    let mut edges = Vec::from_iter(config.list_nodes(Role::Edge));
-    rand::seq::SliceRandom::shuffle(&mut edges[..], &mut rand::rng());
-    edges.sort_by_key(|edge| edge.zone != node.zone);
-    edges.truncate(MAX_EDGE_COUNT);
+    // Only versions that predate `calls` keep these addresses and credentials.
+    let edges = select_edges(context);
     let ndn_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.ndn_address));
     let http_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.http_address));
     let mut variables = vec![

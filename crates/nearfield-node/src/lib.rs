@@ -5,6 +5,7 @@
 //! Protocol decisions belong in `nearfield-compute`, where the simulator runs them too.
 
 mod administration;
+mod calls;
 mod controller_links;
 mod disk_growth;
 mod driver;

@@ -16,6 +16,7 @@ use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
 
 use crate::administration::handle_request;
+use crate::calls;
 use crate::controller_links::maintain_controller_links;
 use crate::driver::{Driver, exit_process};
 use crate::function_host::create_runner_options;
@@ -42,7 +43,8 @@ pub(crate) async fn run_process(
     let node = ComputeNode::new(nearfield_server::read_clock(), config, storage)
         .unwrap_or_else(|reason| exit_process(&reason, &context.directory));
 
-    let runner_options = create_runner_options(&context)?;
+    let gateway = calls::create_gateway(&context)?;
+    let runner_options = create_runner_options(&context, gateway.clone())?;
     let reactor_cell = Rc::new(OnceCell::<Reactor<Driver>>::new());
     let get_reactor = {
         let cell = reactor_cell.clone();
@@ -65,6 +67,7 @@ pub(crate) async fn run_process(
         node,
         syncs: syncs.clone(),
         runner,
+        gateway,
         functions: FunctionTable::default(),
         packages: PackageRelay::new(),
         on_task_output,
@@ -190,6 +193,7 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
 
 fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: Ending) {
     reactor.with(|driver, now, links| {
+        let ending = calls::end_execution(&driver.gateway, id, ending);
         driver.functions.record_end(now, id, &ending);
         if let Some(executor) = driver.node.get_executor_mut() {
             executor.handle_execution_ended(now, id, convert_ending(ending), links);

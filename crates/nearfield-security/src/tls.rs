@@ -2,8 +2,11 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use nearfield_config::NodeConfig;
 use nearfield_wire::Role;
+use rcgen::{Issuer, KeyPair};
 use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
@@ -12,6 +15,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
+use crate::certificates::{create_authority, create_node_certificate};
 use crate::{NodeCertificate, SecurityError};
 
 /// The TLS configurations of one node.
@@ -30,6 +34,19 @@ pub struct NodeTls {
 }
 
 impl NodeTls {
+    /// Creates an edge router's certificate for this host's loopback address, from a new authority
+    /// whose key it discards. Also returns that authority's certificate, in PEM.
+    pub fn generate_for_loopback() -> Result<(Self, String), SecurityError> {
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let authority_pem = create_authority(&key)?;
+        let issuer = Issuer::from_ca_cert_pem(&authority_pem, key)?;
+        let [name, zone, address, host_address] =
+            ["gateway", "", "127.0.0.1:0", "localhost:0"].map(String::from);
+        let node = NodeConfig::new(name, Role::Edge, zone, address, host_address);
+        let node_pem = create_node_certificate(&node, &issuer, SystemTime::now())?;
+        Ok((Self::from_pem(&authority_pem, &node_pem)?, authority_pem))
+    }
+
     pub(crate) fn from_pem(authority_pem: &str, node_pem: &str) -> Result<Self, SecurityError> {
         let roots = load_roots(authority_pem)?;
         let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;

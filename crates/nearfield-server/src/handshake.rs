@@ -1,6 +1,7 @@
 //! Establishes who is at the other end of an NDN connection.
 
 mod device;
+mod loopback;
 mod node;
 
 use std::io;
@@ -11,10 +12,11 @@ use nearfield_wire::{
     Capabilities, Channel, Packet, Role, Sha256Digest, decode_message, encode_message, tlv,
 };
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 pub(crate) use self::device::accept_device;
-pub use self::device::{DeviceCredentials, connect_device};
+pub use self::device::{DeviceCredentials, connect_device, connect_device_http};
+pub use self::loopback::{LoopbackListener, LoopbackTls, is_same_token};
 pub(crate) use self::node::{NodeConnection, accept_node, connect_node, dial_node};
 use crate::Stream;
 
@@ -80,18 +82,30 @@ impl Hello {
 
     /// Reads no byte beyond the Hello.
     async fn read(stream: &mut impl Stream) -> io::Result<Self> {
-        let mut frame = Vec::new();
-        let length = loop {
-            frame.push(stream.read_u8().await?);
-            if let Some(length) = tlv::get_frame_length(&frame) {
-                break length.min(MAX_HELLO_BYTES);
-            }
-        };
-        let header_size = frame.len();
-        frame.resize(length, 0);
-        stream.read_exact(&mut frame[header_size..]).await?;
-        Self::parse(&frame)
+        Self::parse(&read_frame(stream, MAX_HELLO_BYTES).await?)
     }
+}
+
+/// Reads one TLV of at most `max_length` bytes, and no byte beyond it.
+pub async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_length: usize,
+) -> io::Result<Vec<u8>> {
+    let mut frame = Vec::new();
+    let length = loop {
+        frame.push(reader.read_u8().await?);
+        if let Some(length) = tlv::get_frame_length(&frame) {
+            break length;
+        }
+    };
+    if length > max_length {
+        let message = format!("a frame has {length} bytes; the limit is {max_length}");
+        return Err(io::Error::other(message));
+    }
+    let header_size = frame.len();
+    frame.resize(length, 0);
+    reader.read_exact(&mut frame[header_size..]).await?;
+    Ok(frame)
 }
 
 #[cfg(test)]

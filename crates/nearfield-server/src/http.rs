@@ -20,6 +20,7 @@ use nearfield_config::Listener;
 use nearfield_security::{Grant, read_client_grant};
 use nearfield_wire::{ErrorCode, Failure};
 
+pub use access::find_token;
 pub use body::{
     Body, Request, Response, create_failure_response, create_json_response,
     create_not_found_response, create_response, discard_body, read_json,

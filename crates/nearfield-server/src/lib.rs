@@ -22,7 +22,10 @@ mod yielding_stream;
 pub use admin_client::{AdminClient, AdminError};
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
 pub use clock::read_clock;
-pub use handshake::{DeviceCredentials, connect_device};
+pub use handshake::{
+    DeviceCredentials, LoopbackListener, LoopbackTls, connect_device, connect_device_http,
+    is_same_token, read_frame,
+};
 pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{Dialer, Links, Reactor};

@@ -23,6 +23,12 @@ pub fn strip_binding(version: &[u8]) -> &[u8] {
     &version[..end.unwrap_or(version.len())]
 }
 
+/// Returns what [`strip_binding`] removes, which is empty for a function without callees.
+#[inline]
+pub fn get_binding(version: &[u8]) -> &[u8] {
+    &version[strip_binding(version).len()..]
+}
+
 /// Like [`strip_binding`], for text.
 #[inline]
 pub fn get_own_version(version: &str) -> &str {

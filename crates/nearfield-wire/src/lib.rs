@@ -8,6 +8,7 @@ mod endpoint;
 mod failure;
 mod identity;
 pub mod limits;
+mod lineage;
 pub mod link;
 mod memory_outbox;
 mod name;
@@ -24,6 +25,7 @@ pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,
     compute_sha256, get_shard,
 };
+pub use lineage::Lineage;
 pub use memory_outbox::MemoryOutbox;
 pub use name::{FunctionName, NameError, format_name};
 pub use packet::{

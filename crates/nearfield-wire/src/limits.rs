@@ -27,6 +27,8 @@ pub const MAX_FUNCTION_NAME_BYTES: usize = 1024;
 pub const MAX_VERSION_BYTES: usize = 64;
 /// The largest version together with the [versions of its callees](crate::binding).
 pub const MAX_BOUND_VERSION_BYTES: usize = 4096;
+/// A device's request has depth 0, and each call from a function one more than its parent.
+pub const MAX_CALL_DEPTH: u8 = 16;
 /// The largest PIT token, as NDNLPv2 defines it.
 pub const MAX_TOKEN_BYTES: usize = 32;
 /// Waiters get a failure notice when their execution has reported no progress for this long.

@@ -48,6 +48,7 @@ fn options_round_trip_outside_the_name() {
         method: Method::Cancel,
         priority: Priority::Low,
         caller: u64::MAX,
+        depth: 3,
         version: b"v2",
         attachments: Attachments::new(&inputs).unwrap(),
     };

@@ -2,6 +2,7 @@
 
 use nearfield_claims::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
 use nearfield_config::FunctionClass;
+use nearfield_wire::binding::get_binding;
 use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Source, Time};
 
 use super::Executor;
@@ -148,8 +149,9 @@ impl<S: Storage> Executor<S> {
                 false => self.jobs.get_job(key).waiters.get_deadline(),
             };
             let (index, ticket) = (work.function_index, work.get_ticket());
-            self.scheduler
-                .add_grant(now, index, key, ticket, deadline, attempt > 1);
+            let version = self.jobs.get_job(key).identity.as_ref().version;
+            let batch_binding = (attempt <= 1).then(|| get_binding(version));
+            (self.scheduler).add_grant(now, index, key, ticket, deadline, batch_binding);
             self.set_phase(key, Phase::Granted { work, attempt });
         }
     }

@@ -231,6 +231,7 @@ impl<S: Storage> Executor<S> {
             blobs: work.inputs.blobs.clone(),
             attempt,
             predecessor: None,
+            lineage: job.waiters.compute_lineage(),
         };
         let running = Running {
             work,

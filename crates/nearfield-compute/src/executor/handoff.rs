@@ -170,6 +170,7 @@ impl<S: Storage> Executor<S> {
             options: InterestOptions {
                 priority: demand.flow.rank.priority,
                 caller: demand.flow.caller,
+                depth: job.waiters.compute_lineage().depth,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
                 ..InterestOptions::default()
             },

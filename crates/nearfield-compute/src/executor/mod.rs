@@ -18,7 +18,7 @@ mod uploads;
 use std::collections::VecDeque;
 
 use nearfield_claims::{Engine, Storage, SyncId};
-use nearfield_config::FunctionClass;
+use nearfield_config::{FunctionClass, FunctionConfig};
 use nearfield_control::Step;
 use nearfield_transfer::send_to;
 use nearfield_wire::link::Announcement;
@@ -116,6 +116,11 @@ impl<S: Storage> Executor<S> {
     /// The sync `id`, and so every earlier one, has completed.
     pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
         self.engine.handle_sync_completed(now, id);
+    }
+
+    /// Returns the declaration of an [`Execution`](crate::Execution)'s function.
+    pub fn get_installed(&self, function_index: usize) -> &FunctionConfig {
+        self.catalog.get_installed(function_index)
     }
 
     pub fn count_jobs(&self) -> usize {

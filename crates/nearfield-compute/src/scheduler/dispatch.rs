@@ -64,7 +64,7 @@ impl Scheduler {
         key: Key,
         ticket: &Ticket,
         deadline: Time,
-        runs_alone: bool,
+        batch_binding: Option<&[u8]>,
     ) {
         let remaining_time = self.predict_next_service_time(index) - self.get_claim_lead();
         let grant = Grant {
@@ -72,7 +72,7 @@ impl Scheduler {
             precedence: ticket.get_precedence(),
             granted_at: now,
             expires_at: (now + MAX_GRANT_WAIT).min(deadline - remaining_time),
-            runs_alone,
+            batch_binding: batch_binding.map(Into::into),
         };
         self.waiting_count += 1;
         self.get_function_mut(index).grants.push_back(grant);

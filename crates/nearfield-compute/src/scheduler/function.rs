@@ -30,15 +30,15 @@ const _: () = assert!(
 );
 
 /// A job that holds its claim and waits for a worker.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Grant {
     pub key: Key,
     pub precedence: Precedence,
     pub granted_at: Time,
     /// The job releases its claim if it has not started by then.
     pub expires_at: Time,
-    /// A second attempt shares its worker with no other job.
-    pub runs_alone: bool,
+    /// Only jobs of one binding share a worker. A second attempt has `None`, and runs alone.
+    pub batch_binding: Option<Box<[u8]>>,
 }
 
 /// One use of a slot: a single execution or a batch.
@@ -240,10 +240,12 @@ impl FunctionState {
     pub fn list_batch_members(&self) -> SmallVec<[Key; 1]> {
         let mut grants = SmallVec::<[_; 8]>::from_iter(&self.grants);
         grants.sort_by_key(|grant| std::cmp::Reverse(grant.precedence));
-        if grants[0].runs_alone {
+        if grants[0].batch_binding.is_none() {
             return [grants[0].key].into();
         }
-        let members = grants.iter().filter(|grant| !grant.runs_alone);
+        let members = grants
+            .iter()
+            .filter(|grant| grant.batch_binding == grants[0].batch_binding);
         members
             .map(|grant| grant.key)
             .take(self.batch_size)

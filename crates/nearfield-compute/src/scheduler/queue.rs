@@ -22,9 +22,9 @@ const SERVICE_SHARE_WEIGHT: f64 = 1.0 / 32.0;
 /// A greater rank is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Rank {
+    pub priority: Priority,
     /// A running function has made the call, and occupies a worker until the reply.
     pub is_child: bool,
-    pub priority: Priority,
 }
 
 /// A job of greater precedence takes a worker even from one that has claimed before it.

@@ -60,12 +60,13 @@ impl Scheduler {
             return None;
         }
         let key = function.list_batch_members()[0];
-        let grant = *function.grants.iter().find(|grant| grant.key == key)?;
+        let grant = function.grants.iter().find(|grant| grant.key == key)?;
         let rank = grant.precedence.rank;
         let queue_head = function.queue.get_head();
         let mut rival_ranks = (function.claims.iter().map(|claim| claim.rank))
             .chain(queue_head.map(|(ticket, _)| ticket.flow.rank));
-        if grant.runs_alone || grant.expires_at <= now || rival_ranks.any(|rival| rival > rank) {
+        let runs_alone = grant.batch_binding.is_none();
+        if runs_alone || grant.expires_at <= now || rival_ranks.any(|rival| rival > rank) {
             return None;
         }
         let share = self.get_share(now, function);
@@ -83,7 +84,7 @@ impl Scheduler {
         runs.filter(|(_, run)| run.successor.is_none() && run.started_at < now)
             .filter(|(_, run)| function.is_about_to_end(run, now, lead))
             .min_by_key(|(_, run)| run.started_at)
-            .map(|(run_index, _)| (run_index, grant))
+            .map(|(run_index, _)| (run_index, grant.clone()))
     }
 
     /// Detaches the run `id` from its predecessor. Returns false if it has none, and so has a slot.

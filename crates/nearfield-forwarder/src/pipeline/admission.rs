@@ -71,6 +71,8 @@ impl<O: Observer> Forwarder<O> {
             method: interest.options.method,
             priority: interest.options.priority,
             is_child: interest.flags.contains(InterestFlags::CHILD),
+            lineage: Some((interest.options.caller, interest.options.depth))
+                .filter(|(_, depth)| *depth > 0),
             is_detached: interest.flags.contains(InterestFlags::DETACH),
             version: Some(&*version).filter(|version| !version.is_empty()),
         };
@@ -195,6 +197,7 @@ impl<O: Observer> Forwarder<O> {
         waiter.method = interest.options.method;
         waiter.priority = interest.options.priority;
         waiter.caller = interest.options.caller;
+        waiter.depth = interest.options.depth;
         let request = Request {
             target: &target,
             params: identity.params,

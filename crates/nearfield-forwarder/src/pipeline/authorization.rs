@@ -8,7 +8,9 @@ use crate::table::target::Target;
 use crate::table::waiter::{Requester, Waiter};
 use crate::{CallOptions, Observer};
 use nearfield_wire::limits::MAX_VERSION_BYTES;
-use nearfield_wire::{ErrorCode, FunctionName, InterestFlags, Method, Priority, Time, format_name};
+use nearfield_wire::{
+    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Time, format_name,
+};
 use std::rc::Rc;
 
 impl<O: Observer> Forwarder<O> {
@@ -30,7 +32,8 @@ impl<O: Observer> Forwarder<O> {
                 ),
             ));
         }
-        if options.priority == Priority::High && !face.peer.may_use_high_priority {
+        let is_inherited = find_lineage(&face.peer, options).is_some();
+        if options.priority == Priority::High && !face.peer.may_use_high_priority && !is_inherited {
             let message = "the device's credential does not allow priority high";
             return Err((ErrorCode::Forbidden, message.into()));
         }
@@ -69,6 +72,13 @@ impl<O: Observer> Forwarder<O> {
     }
 }
 
+/// Another device's `caller` confers its share and its right to cancel. So it is believed only from a
+/// compute node, or from a device that has every right, as in a cluster without credentials.
+fn find_lineage(peer: &Peer, options: CallOptions<'_>) -> Option<(u64, u8)> {
+    let is_trusted = peer.is_worker || peer.may_use_high_priority && peer.may_cancel_running;
+    options.lineage.filter(|_| is_trusted)
+}
+
 /// Gives a device's `waiter` its authorized `options`, and the flags that its credential implies.
 pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Waiter {
     let peer = &waiter.face.peer;
@@ -80,6 +90,9 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
         InterestFlags::CHILD,
         peer.is_worker || (options.is_child && peer.may_use_high_priority),
     );
+    if let Some(lineage) = find_lineage(peer, options) {
+        (waiter.caller, waiter.depth) = lineage;
+    }
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;

@@ -147,6 +147,7 @@ impl<O: Observer> Forwarder<O> {
                 method: entry.get_method(),
                 priority: demand.priority,
                 caller: demand.caller,
+                depth: demand.depth,
                 attachments: entry.get_attachments(),
                 version: &[],
             },

@@ -25,6 +25,8 @@ pub struct Demand {
     pub flags: InterestFlags,
     /// The first caller.
     pub caller: u64,
+    /// The least depth of nesting.
+    pub depth: u8,
 }
 
 impl Demand {
@@ -43,6 +45,7 @@ impl Demand {
             priority: self.priority.max(other.priority),
             flags,
             caller: self.caller,
+            depth: self.depth.min(other.depth),
         }
     }
 

@@ -47,6 +47,7 @@ pub struct Waiter {
     pub method: Method,
     pub priority: Priority,
     pub caller: u64,
+    pub depth: u8,
     /// The waiter joined an entry that another request had created.
     pub is_merged: bool,
     pub name_digest: NameDigest,
@@ -77,6 +78,7 @@ impl Waiter {
                 Requester::Router
             },
             caller: face.caller,
+            depth: 0,
             method: Method::Call,
             priority: Priority::Normal,
             is_merged: false,
@@ -116,6 +118,7 @@ impl Waiter {
             priority: self.priority,
             flags: self.flags & DEMAND_FLAGS,
             caller: self.caller,
+            depth: self.depth,
         }
     }
 

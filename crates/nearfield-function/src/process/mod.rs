@@ -2,6 +2,7 @@
 
 mod activity;
 mod batch;
+mod calls;
 mod diagnostics;
 mod groups;
 mod health;

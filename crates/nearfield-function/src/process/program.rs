@@ -12,10 +12,11 @@ use nearfield_config::{FunctionConfig, ProgressMode};
 use nearfield_server::{YieldingStream, grow_buffer, offload_if_large};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::process::ChildStdout;
+use tokio::process::{ChildStdout, Command};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
+use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::watchdog::{Assignment, watch_process};
@@ -105,7 +106,12 @@ impl Program {
         run: &Run,
         blob_directory: Option<PathBuf>,
     ) -> Result<Ending, StartError> {
-        let startup = self.start_process(run, blob_directory);
+        let mut command = build_command(&self.function);
+        let endpoint = open_endpoint(&self.function, &mut command)?;
+        if let Some(endpoint) = &endpoint {
+            endpoint.set_execution(run.id);
+        }
+        let startup = self.start_process(command, run, blob_directory);
         let (mut process, input) = run.report_during(startup).await?;
         let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
         let assignment = ProgramRun {
@@ -127,11 +133,11 @@ impl Program {
     /// Returns the process and the text for its stdin.
     async fn start_process(
         &self,
+        mut command: Command,
         run: &Run,
         blob_directory: Option<PathBuf>,
     ) -> Result<(ProcessTree, String), StartError> {
         let input = convert_params_to_json(run.params.clone()).await? + "\n";
-        let mut command = build_command(&self.function);
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

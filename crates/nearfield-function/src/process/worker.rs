@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::Duration;
 
+use nearfield_gateway::Endpoint;
 use nearfield_server::{Task, spawn_scoped_task};
 use tokio::net::unix::pipe;
 use tokio::process::Command;
@@ -14,6 +15,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
 use super::batch::PendingBatch;
+use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::protocol::{
@@ -33,6 +35,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Worker {
     function: Rc<FunctionContext>,
     process: ProcessTree,
+    endpoint: Option<Endpoint>,
     /// Shared with `output_task`. It is replaced at most once, before the worker is ready.
     writer: Rc<RefCell<Rc<RequestWriter>>>,
     reader: MessageReader,
@@ -81,7 +84,9 @@ impl Worker {
                 batch,
                 pipeline,
             })) => {
-                (worker.accepts_batches, worker.accepts_early_requests) = (batch, pipeline);
+                worker.accepts_batches = batch;
+                // The gateway would take the calls of an early request for its predecessor's.
+                worker.accepts_early_requests = pipeline && function.config.calls.is_empty();
                 return run_start_check(function).await.map(|()| worker);
             }
             Ok(Ok(_)) => format!(
@@ -102,6 +107,7 @@ impl Worker {
         let diagnostics = Rc::<Diagnostics>::default();
         Ok(Self {
             function: function.clone(),
+            endpoint: open_endpoint(function, &mut command)?,
             process: ProcessTree::spawn(function, command, None).await?,
             writer: writer.clone(),
             reader,
@@ -184,6 +190,9 @@ impl Worker {
         (slot.predecessor_id).set((batch_size == 1).then(|| runs[0].id));
         self.request_count += batch_size as u64;
         self.diagnostics.set_requests(&runs);
+        if let Some((endpoint, run)) = self.endpoint.as_ref().zip(runs.first()) {
+            endpoint.set_execution(run.id);
+        }
         let config = &self.function.config;
         let batch = PendingBatch {
             runs: RefCell::new((first_id..).zip(runs).collect()),

@@ -11,7 +11,7 @@ use hyper::http::request::Parts;
 use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, LocalResult};
 use nearfield_server::http::{Request, Response, create_failure_response, discard_body};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_wire::{ErrorCode, Failure, Method, Peer, Priority};
+use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -48,13 +48,20 @@ impl CallQuery {
         }))
     }
 
-    fn parse_options(&self, method: Method) -> Result<CallOptions<'_>, Failure> {
+    fn parse_options(
+        &self,
+        method: Method,
+        headers: &HeaderMap,
+    ) -> Result<CallOptions<'_>, Failure> {
         let priority = parse_option::<Priority>("priority", &self.priority, "high, normal or low")?;
+        let lineage = (headers.get(Lineage::HEADER_NAME))
+            .and_then(|value| Lineage::parse_header(value.as_bytes()));
         Ok(CallOptions {
             method,
             priority: priority.unwrap_or_default(),
             is_detached: parse_option("detach", &self.detach, "true or false")?.unwrap_or(false),
-            is_child: false,
+            is_child: lineage.is_some(),
+            lineage,
             version: self.version.as_deref(),
         })
     }
@@ -188,7 +195,7 @@ async fn start_call(
     }
     let query: CallQuery = parse_query(&head.uri)?;
     let deadline = Instant::now() + query.parse_timeout()?;
-    let options = query.parse_options(method)?;
+    let options = query.parse_options(method, &head.headers)?;
     let mut reservation = router.upload_budget.create_reservation(&peer.name);
     let input = read_input(&head.headers, body, &mut reservation);
     let Input { params, blobs } = timeout_at(deadline, input).await.map_err(|_| {

@@ -62,6 +62,10 @@ impl DeviceCredentials {
         })
     }
 
+    pub fn get_token(&self) -> &str {
+        &self.token
+    }
+
     /// Returns the credentials of another device, sharing the TLS configuration.
     pub fn with_token(&self, token: &str) -> Self {
         Self {
@@ -77,6 +81,20 @@ impl std::fmt::Debug for DeviceCredentials {
             .debug_struct("DeviceCredentials")
             .finish_non_exhaustive()
     }
+}
+
+/// Connects to the HTTP listener of an edge router, over TLS when there are `credentials`.
+pub async fn connect_device_http(
+    address: &str,
+    credentials: Option<&DeviceCredentials>,
+) -> io::Result<BoxedStream> {
+    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_SILENCE_TIMEOUT).await?;
+    Ok(match credentials {
+        None => Box::new(stream),
+        Some(DeviceCredentials { tls, .. }) => {
+            Box::new(tls.connect(get_role_name(Role::Edge), stream).await?)
+        }
+    })
 }
 
 /// Connects to the NDN listener of an edge router, over TLS when there are `credentials`.

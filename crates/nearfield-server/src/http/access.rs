@@ -116,7 +116,7 @@ pub(super) fn allow_origin(response: &mut Response, origin: HeaderValue) {
 }
 
 /// Finds a bearer token, a Basic password, or the `access_token` that a WebSocket URL must use.
-pub(super) fn find_token(request: &Request) -> Result<String, Failure> {
+pub fn find_token(request: &Request) -> Result<String, Failure> {
     let headers = request.headers();
     let query = request.uri().query().unwrap_or_default();
     headers

@@ -116,6 +116,19 @@ impl<'a> Interest<'a> {
         })
     }
 
+    /// Encodes the Interest with another envelope and lifetime, which its digest does not cover.
+    pub fn encode_with(&self, envelope: &Envelope<'_>, lifetime_ms: u64) -> Vec<u8> {
+        let length = tlv::get_element_size(types::NAME, self.name.len())
+            + tlv::get_integer_size(types::INTEREST_LIFETIME, lifetime_ms)
+            + self.digest_input.len();
+        let mut frame = Vec::new();
+        envelope.encode_headers(&mut frame, types::INTEREST, length);
+        tlv::write_element(&mut frame, types::NAME, self.name);
+        tlv::write_integer(&mut frame, types::INTEREST_LIFETIME, lifetime_ms);
+        frame.extend_from_slice(self.digest_input);
+        frame
+    }
+
     /// Hashes the parameters and any signature, and compares the result with the name's digest.
     pub fn has_valid_digest(&self) -> bool {
         match self.digest {

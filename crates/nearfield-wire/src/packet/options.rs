@@ -65,8 +65,10 @@ pub struct InterestOptions<'a> {
     pub method: Method,
     pub priority: Priority,
     /// Identifies the device that the work is charged to. The edge router sets it, and ignores a
-    /// device's value.
+    /// device's value. A call from a function has its parent's.
     pub caller: u64,
+    /// As [`Lineage::depth`](crate::Lineage::depth).
+    pub depth: u8,
     /// The version that a device names, or empty for the active one. Between nodes the version is
     /// a name component.
     pub version: &'a [u8],
@@ -87,6 +89,7 @@ impl<'a> InterestOptions<'a> {
                 self.priority = Priority::ALL[usize::from(index)];
             }
             (types::CALLER, _) => self.caller = tlv::read_integer(value)?,
+            (types::CALL_DEPTH, &[depth]) => self.depth = depth,
             (types::NAMED_VERSION, _) => self.version = value,
             (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
             _ => return Ok(false),
@@ -99,6 +102,7 @@ impl<'a> InterestOptions<'a> {
             (self.method != Method::Call).then_some((types::METHOD, self.method as u64)),
             (self.priority != Priority::Normal).then_some((types::PRIORITY, self.priority as u64)),
             (self.caller != 0).then_some((types::CALLER, self.caller)),
+            (self.depth != 0).then_some((types::CALL_DEPTH, self.depth.into())),
         ]
         .into_iter()
         .flatten()

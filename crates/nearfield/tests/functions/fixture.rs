@@ -81,6 +81,7 @@ impl TestRunner {
         function.directory = directory.path().into();
         configure(&mut function);
         let options = RunnerOptions {
+            gateway: None,
             node_name: "compute-0".into(),
             execution_log_path: directory.path().join("executions.jsonl"),
             scratch_directory: directory.path().join("scratch"),

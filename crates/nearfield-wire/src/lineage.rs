@@ -1,0 +1,39 @@
+//! What a call from a function inherits from the request that its parent runs.
+
+use crate::Priority;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lineage {
+    pub priority: Priority,
+    /// As [`InterestOptions::caller`](crate::InterestOptions::caller).
+    pub caller: u64,
+    /// 0 for a device's request, and one more than its parent's for a call from a function.
+    pub depth: u8,
+}
+
+impl Lineage {
+    /// The HTTP header in which a compute node passes `caller` and `depth` to an edge router.
+    pub const HEADER_NAME: &str = "nearfield-lineage";
+
+    pub fn to_header(self) -> String {
+        format!("{} {}", self.caller, self.depth)
+    }
+
+    /// Returns the `caller` and `depth` in the output of [`to_header`](Self::to_header).
+    pub fn parse_header(value: &[u8]) -> Option<(u64, u8)> {
+        let (caller, depth) = str::from_utf8(value).ok()?.split_once(' ')?;
+        caller.parse().ok().zip(depth.parse().ok())
+    }
+
+    /// Returns the lineage of a batch: the first of the highest priority, at the greatest depth.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            depth: self.depth.max(other.depth),
+            ..if other.priority > self.priority {
+                other
+            } else {
+                self
+            }
+        }
+    }
+}
