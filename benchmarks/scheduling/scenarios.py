@@ -156,7 +156,7 @@ def measure_abandonment(arguments: argparse.Namespace) -> Iterator[Figures]:
 
 def measure_nesting(arguments: argparse.Namespace) -> Iterator[Figures]:
     """Parents, which could take every slot, each call a child of 20 ms."""
-    functions = declare_function("/parent", "parent", concurrency=8)
+    functions = declare_function("/parent", "parent", concurrency=8, calls=["/child"])
     functions += declare_function("/child", concurrency=8)
     with start_cluster(arguments.binary, functions) as edges:
         (replies,) = run_flows(edges, Flow("/parent", 20, 10_000, burst_count=100))

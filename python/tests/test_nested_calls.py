@@ -23,7 +23,7 @@ def test_a_worker_calls_another_function(tmp_path: Path, options: list[str]) -> 
     functions_path = tmp_path / "functions.toml"
     command = json.dumps([sys.executable, "-c", _WORKER])
     keys = f'name = "/test/parent"\nversion = "1"\nkind = "worker"\ncommand = {command}'
-    functions_path.write_text(f"[[function]]\n{keys}\n")
+    functions_path.write_text(f"[[function]]\n{keys}\ncalls = ['/port/ocr-container-id']\n")
     setting = f"functions_file={json.dumps(str(functions_path))}"
     with start_cluster("--set", setting, *options) as cluster:
         credentials = cluster.data_directory / "credentials"

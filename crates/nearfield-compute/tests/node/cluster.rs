@@ -207,6 +207,7 @@ impl Cluster {
             token: &self.last_token.to_be_bytes(),
             flags: call.flags,
             options: InterestOptions {
+                depth: 0,
                 method: call.method,
                 priority: call.priority,
                 caller: call.caller,

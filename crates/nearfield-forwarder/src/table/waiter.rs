@@ -51,10 +51,14 @@ pub struct Waiter {
     /// The waiter joined an entry that another request had created.
     pub is_merged: bool,
     pub name_digest: NameDigest,
-    token: [u8; 8],
-    token_length: u8,
-    /// A token that is too long to be stored inline.
-    long_token: Option<Box<[u8; MAX_TOKEN_BYTES]>>,
+    token: Token,
+}
+
+/// A PIT token: its padded bytes, and its length.
+#[derive(Debug)]
+enum Token {
+    Inline([u8; 8], u8),
+    Long(Box<[u8; MAX_TOKEN_BYTES]>, u8),
 }
 
 impl Waiter {
@@ -66,10 +70,10 @@ impl Waiter {
         token: &[u8],
         name_digest: NameDigest,
     ) -> Self {
-        let (short_token, long_token) = match token.try_into() {
-            Ok(token) => (token, None),
-            Err(_) if token.len() < 8 => (pad_token(token), None),
-            Err(_) => ([0; 8], Some(Box::new(pad_token(token)))),
+        let token = match token.try_into() {
+            Ok(token) => Token::Inline(token, 8),
+            Err(_) if token.len() < 8 => Token::Inline(pad_token(token), token.len() as u8),
+            Err(_) => Token::Long(Box::new(pad_token(token)), token.len() as u8),
         };
         Self {
             requester: if face.is_device() {
@@ -87,9 +91,7 @@ impl Waiter {
             arrived_at: now,
             deadline: Time::MAX,
             name_digest,
-            token: short_token,
-            token_length: token.len() as u8,
-            long_token,
+            token,
         }
     }
 
@@ -140,12 +142,17 @@ impl Waiter {
 
     #[inline]
     pub fn get_token(&self) -> &[u8] {
-        let long_token = self.long_token.as_deref();
-        &long_token.map_or(&self.token[..], |token| token)[..usize::from(self.token_length)]
+        match &self.token {
+            Token::Inline(bytes, length) => &bytes[..usize::from(*length)],
+            Token::Long(bytes, length) => &bytes[..usize::from(*length)],
+        }
     }
 
     pub fn get_numeric_token(&self) -> u64 {
-        u64::from_be_bytes(self.token)
+        match self.token {
+            Token::Inline(bytes, _) => u64::from_be_bytes(bytes),
+            Token::Long(..) => 0,
+        }
     }
 
     #[inline]
@@ -159,7 +166,7 @@ impl Waiter {
     /// Whether the requester is an unmodified NDN client, which understands only Data.
     #[inline]
     pub fn is_stock_client(&self) -> bool {
-        !self.flags.contains(InterestFlags::NATIVE) || self.token_length != 8
+        !self.flags.contains(InterestFlags::NATIVE) || !matches!(self.token, Token::Inline(_, 8))
     }
 
     /// Returns the open connection and the token under which link messages reach the requester.

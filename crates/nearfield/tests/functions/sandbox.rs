@@ -96,7 +96,7 @@ fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
     ];
     let directory = TempDir::new()?;
     let script = build_script(&[&allowed_commands[..], &denied_commands].concat());
-    let script = format!("DATA=${{NEARFIELD_CA_FILE%/credentials/*}}\n{script}");
+    let script = format!("DATA=${{NEARFIELD_CA_FILE%/nodes/*}}\n{script}");
     fs::write(directory.path().join("program.sh"), script)?;
     let functions_path = directory.path().join("functions.toml");
     let declaration = r#"

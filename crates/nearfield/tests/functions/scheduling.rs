@@ -71,8 +71,9 @@ fn a_child_runs_although_its_parent_holds_the_only_slot() -> Result<()> {
     let parent = build_worker_script("", &format!(r#"send_result "$({call})""#));
     let child = build_worker_script("", "send_result child");
     let keys = "nodes = ['compute-0']";
+    let parent_keys = format!("{keys}\ncalls = ['/child']");
     let (cluster, _directory) =
-        start_cluster(&[("parent", &parent, keys), ("child", &child, keys)])?;
+        start_cluster(&[("parent", &parent, &parent_keys), ("child", &child, keys)])?;
     assert_eq!(cluster.call("edge-0", "/parent", "{}")?.get_text(), "child");
     Ok(())
 }

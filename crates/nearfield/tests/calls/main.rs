@@ -1,0 +1,6 @@
+//! Functions that call functions, as shell scripts on a running cluster.
+
+mod bindings;
+mod failures;
+mod lineage;
+mod support;
