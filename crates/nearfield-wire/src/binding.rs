@@ -35,8 +35,16 @@ pub fn get_own_version(version: &str) -> &str {
     &version[..strip_binding(version.as_bytes()).len()]
 }
 
+/// Returns the text that binds a version to `version` of the function `name`.
+pub fn format_callee(name: &str, version: &str) -> String {
+    format!(
+        "{}{name}{VERSION_SEPARATOR}{version}",
+        char::from(CALLEE_SEPARATOR)
+    )
+}
+
 /// Lists the name and version of each callee in `version`.
-pub fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
+fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
     let callees = version.split(char::from(CALLEE_SEPARATOR)).skip(1);
     callees.filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
 }
@@ -155,8 +163,7 @@ fn bind_closure<'a>(
     }
     let mut bound = version.to_owned();
     for (name, version) in callees {
-        let separator = char::from(CALLEE_SEPARATOR);
-        bound += &format!("{separator}{name}{VERSION_SEPARATOR}{version}");
+        bound += &format_callee(&name, version);
     }
     if bound.len() > MAX_BOUND_VERSION_BYTES {
         let message = format!(

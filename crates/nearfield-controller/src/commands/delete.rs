@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
 use super::ControllerClient;
+use super::functions::bindings::CallGraph;
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
 /// With `--yes` nobody reads the count first, so a large store is counted for this long only.
@@ -25,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Arguments {
     #[command(flatten)]
     target: TargetArguments,
-    /// Only the outcomes of this version [default: all]
+    /// Only the outcomes of this version under any binding, or of this binding [default: all]
     #[arg(long, value_name = "VERSION", group = "target")]
     function_version: Option<String>,
     /// Only the outcomes that were saved at least this long ago, such as 30d
@@ -84,8 +85,9 @@ impl Arguments {
                 "nothing was deleted; answer y, or pass --yes"
             );
         }
+        let callers = CallGraph::new(&client.read_map().await?).describe_callers(&selector);
         client.delete_outcomes(&selector, &self.offline).await?;
-        Ok(format!("deleted {summary}"))
+        Ok(format!("deleted {summary}{callers}"))
     }
 }
 

@@ -27,8 +27,10 @@ fn a_rollback_of_a_callee_brings_back_its_callers_earlier_results() -> Result<()
     let script = script.replace("case $params", "case $transport");
     project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
     let list_results = || -> Result<BTreeSet<_>> {
-        let build_params = |index| format!(r#"{{"{}":{index}}}"#, TRANSPORTS[index % 3]);
-        (0..24).map(|index| project.get_result("call/parent", &build_params(index))).collect()
+        let build_params = |index: usize| format!(r#"{{"{}":{index}}}"#, TRANSPORTS[index % 3]);
+        (0..24)
+            .map(|index| project.get_result("call/parent", &build_params(index)))
+            .collect()
     };
     let [old, new] = [("1,/child@1", "one"), ("1,/child@2", "two")]
         .map(|(version, content)| (version.to_owned(), content.to_owned()));
@@ -51,20 +53,32 @@ fn a_binding_can_be_named_looked_up_inspected_and_deleted() -> Result<()> {
     let project = start_with_children(&[])?;
     project.deploy_program("/parent", "1", CALLS_CHILD, CALL_CHILD)?;
     let look_up = |version| project.send_request(&format!("lookup/parent?version={version}"), "{}");
-    let call = |version| project.run_command(&format!("call /parent --params {{}} --version {version}"));
+    let call =
+        |version| project.run_command(&format!("call /parent --params {{}} --version {version}"));
     assert_eq!(call("1")?.trim(), "one");
     assert_failure(&look_up("1,/child@2")?, "not-found", "");
     assert_eq!(call("1,/child@2")?.trim(), "two");
     assert_eq!(project.get_result("lookup/parent", "{}")?.0, "1,/child@1");
-    assert_failure(&look_up("1,/child@3")?, "unknown-function", "/child has no deployed version 3");
-    assert_failure(&look_up("1,/other@1")?, "unknown-function", "1,/child@1 is one");
+    assert_failure(
+        &look_up("1,/child@3")?,
+        "unknown-function",
+        "/child has no deployed version 3",
+    );
+    assert_failure(
+        &look_up("1,/other@1")?,
+        "unknown-function",
+        "1,/child@1 is one",
+    );
     let report = project.run_command("inspect /parent --params {} --json")?;
     let report: serde_json::Value = serde_json::from_str(&report)?;
     assert_eq!(report["version"], "1,/child@1");
     assert_eq!(report["outcome"]["kind"], "result");
 
     let output = project.run_command("delete /child --function-version 2 --yes")?;
-    assert!(output.contains("/parent --function-version 1,/child@2"), "{output}");
+    assert!(
+        output.contains("/parent --function-version 1,/child@2"),
+        "{output}"
+    );
     assert_eq!(look_up("1,/child@2")?.get_text(), "two");
     project.run_command("delete /parent --function-version 1,/child@2 --yes")?;
     assert_failure(&look_up("1,/child@2")?, "not-found", "");
@@ -85,7 +99,11 @@ fn reset_and_a_changed_retention_apply_to_bound_outcomes() -> Result<()> {
     project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
     let requests = ["{}", r#"{"n":1}"#];
     for params in requests {
-        assert_failure(&project.send_request("call/parent", params)?, "function-error", "");
+        assert_failure(
+            &project.send_request("call/parent", params)?,
+            "function-error",
+            "",
+        );
     }
     fs::write(project.get_shared_path("repaired"), "")?;
     project.run_command("reset /parent --params {}")?;
@@ -93,7 +111,12 @@ fn reset_and_a_changed_retention_apply_to_bound_outcomes() -> Result<()> {
     project.run_command("reset /parent --all --function-version 1")?;
     assert_eq!(project.get_result("call/parent", requests[1])?.1, "one");
 
-    project.deploy_program("/parent", "1", &format!("{CALLS_CHILD}\nretention = '1s'"), &script)?;
+    project.deploy_program(
+        "/parent",
+        "1",
+        &format!("{CALLS_CHILD}\nretention = '1s'"),
+        &script,
+    )?;
     wait_until("the result has expired", TIMEOUT, || {
         Ok(project.send_request("lookup/parent", "{}")?.status == 404)
     })
@@ -102,19 +125,24 @@ fn reset_and_a_changed_retention_apply_to_bound_outcomes() -> Result<()> {
 #[test]
 fn a_run_and_its_rerun_keep_their_binding_across_an_activation() -> Result<()> {
     let project = start_with_children(&[])?;
-    let script = format!("echo $NEARFIELD_NODE >> $SHARED/nodes\nwait_for_file released\n{CALL_CHILD}");
+    let script =
+        format!("echo $NEARFIELD_NODE >> $SHARED/nodes\nwait_for_file released\n{CALL_CHILD}");
     project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
     let result = thread::scope(|scope| {
         let call = scope.spawn(|| project.get_result("call/parent", "{}"));
         wait_until("the run", TIMEOUT, || Ok(project.count_lines("nodes") == 1))?;
         project.run_command("function activate /child 2")?;
         let node = fs::read_to_string(project.get_shared_path("nodes"))?;
-        project.cluster.apply_fault(FaultAction::Restart, node.trim())?;
+        project
+            .cluster
+            .apply_fault(FaultAction::Restart, node.trim())?;
         fs::write(project.get_shared_path("released"), "")?;
         // The restart may outlast the progress timeout.
         let _ = call.join();
         nearfield_local::harness::wait_for_value("the rerun's result", TIMEOUT, || {
-            project.get_result("call/parent?version=1,/child@1", "{}").map(Some)
+            project
+                .get_result("call/parent?version=1,/child@1", "{}")
+                .map(Some)
         })
     })?;
     assert_eq!(result, ("1,/child@1".into(), "one".into()));
@@ -139,7 +167,8 @@ fn a_batch_has_one_binding() -> Result<()> {
             done
         done
     "#;
-    let keys = format!("{CALLS_CHILD}\nkind = 'worker'\nmax_batch_size = 16\nnodes = ['compute-0']");
+    let keys =
+        format!("{CALLS_CHILD}\nkind = 'worker'\nmax_batch_size = 16\nnodes = ['compute-0']");
     project.deploy_script("/parent", "1", &keys, script)?;
     let project = &project;
     let call = |index: usize| {
@@ -151,13 +180,19 @@ fn a_batch_has_one_binding() -> Result<()> {
         project.wait_for_file("sizes")?;
         calls.extend((1..=12).map(|index| scope.spawn(move || call(index))));
         wait_until("12 requests are queued", TIMEOUT, || {
-            Ok(project.cluster.get_metric("compute-0", "nearfield_short_queue_length")? == 12.0)
+            Ok(project
+                .cluster
+                .get_metric("compute-0", "nearfield_short_queue_length")?
+                == 12.0)
         })?;
         fs::write(project.get_shared_path("released"), "")?;
         for (index, call) in calls.into_iter().enumerate() {
             assert_eq!(call.join().unwrap()?.1, ["one", "two"][index % 2]);
         }
-        assert!(project.count_lines("sizes") < 13, "no batch had two members");
+        assert!(
+            project.count_lines("sizes") < 13,
+            "no batch had two members"
+        );
         Ok(())
     })
 }

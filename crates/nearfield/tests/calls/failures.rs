@@ -32,7 +32,11 @@ fn an_undeclared_call_fails_unsaved_and_names_the_key() -> Result<()> {
     deploy_parent(&project, "", "exit 1")?;
     for params in list_params() {
         let reply = project.send_request("call/parent", &params)?;
-        assert_failure(&reply, "unavailable", "/parent does not list /child in its `calls`");
+        assert_failure(
+            &reply,
+            "unavailable",
+            "/parent does not list /child in its `calls`",
+        );
     }
     assert_eq!(project.count_lines("child-runs"), 0);
     Ok(())
@@ -45,11 +49,20 @@ fn a_call_may_name_only_its_bound_version_and_only_during_a_run() -> Result<()> 
     project.deploy_program("/child", "2", "", "printf two")?;
     let script = "call_http /child?version=1 {} && call_http /child?version=2 {}";
     project.deploy_program("/parent", "1", CALLS_CHILD, script)?;
-    assert_failure(&project.send_request("call/parent", "{}")?, "unavailable", "to version 1 of /child");
+    assert_failure(
+        &project.send_request("call/parent", "{}")?,
+        "unavailable",
+        "to version 1 of /child",
+    );
 
     let keys = format!("kind = 'worker'\n{CALLS_CHILD}");
-    let error = project.deploy_script("/eager", "1", &keys, "call_http /child {}").unwrap_err();
-    assert!(error.to_string().contains("only while it runs a request"), "{error}");
+    let error = project
+        .deploy_script("/eager", "1", &keys, "call_http /child {}")
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("only while it runs a request"),
+        "{error}"
+    );
     Ok(())
 }
 
@@ -62,7 +75,9 @@ fn a_cancelled_child_leaves_no_saved_error() -> Result<()> {
     for (index, params) in list_params().iter().enumerate() {
         let reply = thread::scope(|scope| {
             let call = scope.spawn(|| project.send_request("call/parent", params));
-            wait_until("the child runs", TIMEOUT, || Ok(project.count_lines("child-runs") > index))?;
+            wait_until("the child runs", TIMEOUT, || {
+                Ok(project.count_lines("child-runs") > index)
+            })?;
             project.send_request("cancel/child", params)?;
             call.join().unwrap()
         })?;
@@ -78,7 +93,12 @@ fn a_cancelled_child_leaves_no_saved_error() -> Result<()> {
 #[test]
 fn a_crash_after_a_childs_failure_uses_no_attempt() -> Result<()> {
     let project = Project::start(&[])?;
-    project.deploy_program("/child", "1", "", "[ -e $SHARED/repaired ] || exit 75; printf done")?;
+    project.deploy_program(
+        "/child",
+        "1",
+        "",
+        "[ -e $SHARED/repaired ] || exit 75; printf done",
+    )?;
     deploy_parent(&project, CALLS_CHILD, "kill -KILL $$")?;
     wait_until("the parent has run three times", TIMEOUT, || {
         let reply = project.send_request("call/parent", "{}")?;
@@ -105,7 +125,11 @@ fn a_retired_callee_makes_its_caller_unavailable_until_it_returns() -> Result<()
     })?;
     assert_failure(&reply, "unavailable", "its call of /child got");
     let reply = project.send_request("call/parent", "{}")?;
-    assert_failure(&reply, "unavailable", "/child, which is listed in `calls`, has no active version");
+    assert_failure(
+        &reply,
+        "unavailable",
+        "/child, which is listed in `calls`, has no active version",
+    );
     project.deploy_program("/child", "1", "", "printf done")?;
     assert_eq!(wait_for_result(&project, "{}")?, "done");
     Ok(())
@@ -114,12 +138,19 @@ fn a_retired_callee_makes_its_caller_unavailable_until_it_returns() -> Result<()
 #[test]
 fn an_error_is_saved_after_a_childs_result_or_saved_error() -> Result<()> {
     let project = Project::start(&[])?;
-    let script = "case $params in *error*) exit 1;; *large*) head -c 300000 /dev/zero | tr '\\0' a;; esac";
+    let script =
+        "case $params in *error*) exit 1;; *large*) head -c 300000 /dev/zero | tr '\\0' a;; esac";
     project.deploy_program("/child", "1", "", script)?;
-    project.deploy_program("/parent", "1", CALLS_CHILD, &format!("({CALL_CHILD}) > /dev/null; exit 1"))?;
+    project.deploy_program(
+        "/parent",
+        "1",
+        CALLS_CHILD,
+        &format!("({CALL_CHILD}) > /dev/null; exit 1"),
+    )?;
     for transport in TRANSPORTS {
         for outcome in ["error", "large", "empty"] {
-            let reply = project.send_request("call/parent", &format!(r#"{{"{transport}":"{outcome}"}}"#))?;
+            let reply = project
+                .send_request("call/parent", &format!(r#"{{"{transport}":"{outcome}"}}"#))?;
             assert_failure(&reply, "function-error", "");
         }
     }
@@ -130,10 +161,18 @@ fn an_error_is_saved_after_a_childs_result_or_saved_error() -> Result<()> {
 fn a_child_that_outlasts_max_runtime_is_busy_and_no_timeout_is_saved() -> Result<()> {
     let project = Project::start(&[])?;
     project.deploy_program("/child", "1", "", "wait_for_file released; printf done")?;
-    deploy_parent(&project, &format!("{CALLS_CHILD}\nmax_runtime = '2s'"), "exit 1")?;
+    deploy_parent(
+        &project,
+        &format!("{CALLS_CHILD}\nmax_runtime = '2s'"),
+        "exit 1",
+    )?;
     for params in list_params() {
         let reply = project.send_request("call/parent", &params)?;
-        assert_failure(&reply, "unavailable", "got busy: /child cannot finish within the max_runtime");
+        assert_failure(
+            &reply,
+            "unavailable",
+            "got busy: /child cannot finish within the max_runtime",
+        );
     }
     fs::write(project.get_shared_path("released"), "")?;
     for params in list_params() {
@@ -148,7 +187,11 @@ fn a_timeout_after_a_slow_childs_result_is_not_saved() -> Result<()> {
     project.deploy_program("/child", "1", "", "sleep 2.5; printf done")?;
     let keys = format!("{CALLS_CHILD}\nmax_runtime = '5s'");
     project.deploy_program("/parent", "1", &keys, &format!("{CALL_CHILD} sleep 3"))?;
-    assert_failure(&project.send_request("call/parent", "{}")?, "unavailable", "its calls took");
+    assert_failure(
+        &project.send_request("call/parent", "{}")?,
+        "unavailable",
+        "its calls took",
+    );
     assert_eq!(wait_for_result(&project, "{}")?, "done");
     Ok(())
 }

@@ -12,7 +12,12 @@ use crate::support::*;
 fn a_child_queues_at_its_parents_priority() -> Result<()> {
     let project = Project::start(&[])?;
     let script = r#"echo "$params" >> $SHARED/order; wait_for_file released"#;
-    project.deploy_program("/child", "1", "concurrency = 1\nnodes = ['compute-0']", script)?;
+    project.deploy_program(
+        "/child",
+        "1",
+        "concurrency = 1\nnodes = ['compute-0']",
+        script,
+    )?;
     project.deploy_program("/parent", "1", "calls = ['/child']", CALL_CHILD)?;
     let requests = [
         ("call/child", r#"{"first":0}"#),
@@ -27,7 +32,9 @@ fn a_child_queues_at_its_parents_priority() -> Result<()> {
         for (index, (path, params)) in requests.into_iter().enumerate() {
             scope.spawn(move || project.get_result(path, params).unwrap());
             wait_until(params, TIMEOUT, || {
-                let length = project.cluster.get_metric("compute-0", "nearfield_short_queue_length")?;
+                let length = project
+                    .cluster
+                    .get_metric("compute-0", "nearfield_short_queue_length")?;
                 Ok(project.count_lines("order") == 1 && length == index as f64)
             })?;
         }
@@ -45,7 +52,10 @@ fn a_child_queues_at_its_parents_priority() -> Result<()> {
 #[test]
 fn a_cycle_keeps_one_binding_up_to_the_depth_limit() -> Result<()> {
     let project = Project::start(&["--slots", "16"])?;
-    for (name, callee, call) in [("/even", "/odd", "call_ndn"), ("/odd", "/even", "call_http")] {
+    for (name, callee, call) in [
+        ("/even", "/odd", "call_ndn"),
+        ("/odd", "/even", "call_http"),
+    ] {
         let script = format!(
             r#"count=$(echo "$params" | tr -dc 0-9)
             if [ $count = 0 ]; then printf {name}; else {call} {callee} "{{\"count\":$((count - 1))}}"; fi"#
@@ -56,7 +66,9 @@ fn a_cycle_keeps_one_binding_up_to_the_depth_limit() -> Result<()> {
     let reply = project.send_request("call/even", &build_params(MAX_CALL_DEPTH + 1))?;
     assert_failure(&reply, "unavailable", "nested at most 16 deep");
     let result = nearfield_local::harness::wait_for_value("a result", TIMEOUT, || {
-        project.get_result("call/odd", &build_params(MAX_CALL_DEPTH)).map(Some)
+        project
+            .get_result("call/odd", &build_params(MAX_CALL_DEPTH))
+            .map(Some)
     })?;
     assert_eq!((&*result.0, result.1.trim()), ("1,/even@1", "/odd"));
     Ok(())

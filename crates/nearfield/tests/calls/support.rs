@@ -66,7 +66,13 @@ impl Project {
     }
 
     /// Deploys a program whose `script` has the parameters in `$params`.
-    pub fn deploy_program(&self, name: &str, version: &str, keys: &str, script: &str) -> Result<()> {
+    pub fn deploy_program(
+        &self,
+        name: &str,
+        version: &str,
+        keys: &str,
+        script: &str,
+    ) -> Result<()> {
         let keys = format!("kind = 'program'\n{keys}");
         self.deploy_script(name, version, &keys, &format!("read -r params\n{script}"))
     }
@@ -80,7 +86,8 @@ impl Project {
         );
         let path = directory.join("functions.toml");
         fs::write(&path, declaration)?;
-        self.run_command(&format!("function deploy {}", path.display())).map(drop)
+        self.run_command(&format!("function deploy {}", path.display()))
+            .map(drop)
     }
 
     /// Runs `nearfield` with the words of `line`.
@@ -106,6 +113,10 @@ impl Project {
 #[track_caller]
 pub fn assert_failure(reply: &HttpReply, expected_code: &str, expected_text: &str) {
     let text = reply.get_text();
-    assert_eq!(reply.get_error_code().as_deref(), Some(expected_code), "{text}");
+    assert_eq!(
+        reply.get_error_code().as_deref(),
+        Some(expected_code),
+        "{text}"
+    );
     assert!(text.contains(expected_text), "{text}");
 }

@@ -3,8 +3,10 @@
 use nearfield_control::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_monitor::functions::VersionStatus;
 use nearfield_monitor::{LatencyHistogram, format_table};
+use nearfield_wire::FunctionName;
 use serde::Serialize;
 
+use super::bindings::CallGraph;
 use super::{ControllerClient, FULL_SHARE_PPM, format_share};
 
 /// One version, summed over the nodes that answer. Each counts since it started the version.
@@ -21,11 +23,17 @@ struct VersionSummary<'a> {
     executions: u64,
     error_rate: Option<f64>,
     p99_runtime_ms: Option<f64>,
+    calls: Vec<FunctionName>,
+    /// The bound versions that its requests get, if it has `calls`.
+    bindings: Vec<String>,
+    /// Why some or all of its requests get no binding.
+    binding_error: Option<String>,
 }
 
 impl<'a> VersionSummary<'a> {
     fn new(
         map: &ClusterMap,
+        graph: &CallGraph,
         name: &'a str,
         pinned: &'a FunctionVersion,
         statuses: &[&VersionStatus],
@@ -50,7 +58,17 @@ impl<'a> VersionSummary<'a> {
         }
         let executions = runtime.get_count();
         let failed_executions: u64 = statuses.iter().map(|status| status.failed_executions).sum();
+        let (mut calls, mut bindings) = (Vec::new(), Vec::new());
+        if let Ok(function) = name.parse() {
+            calls.extend_from_slice(graph.get_calls(&function, &pinned.version));
+            if !calls.is_empty() {
+                bindings = graph.list_bindings(&function, &pinned.version);
+            }
+        }
         Self {
+            calls,
+            binding_error: bindings.iter().find_map(|binding| binding.clone().err()),
+            bindings: bindings.into_iter().flatten().collect(),
             function: name,
             version: &pinned.version,
             digest: hex::encode(pinned.digest),
@@ -67,6 +85,19 @@ impl<'a> VersionSummary<'a> {
             error_rate: (executions > 0).then(|| failed_executions as f64 / executions as f64),
             p99_runtime_ms: (executions > 0).then(|| runtime.estimate_quantile_ms(0.99)),
         }
+    }
+
+    fn format_bindings(&self) -> String {
+        let subject = format!("\nversion {} of {}", self.version, self.function);
+        let bindings = (!self.bindings.is_empty()).then(|| {
+            format!(
+                "{subject} runs with its callees as {}",
+                self.bindings.join(" or ")
+            )
+        });
+        let error =
+            (self.binding_error.as_ref()).map(|error| format!("{subject} cannot run: {error}"));
+        bindings.into_iter().chain(error).collect()
     }
 
     fn format_row(&self) -> [String; 9] {
@@ -90,7 +121,7 @@ impl ControllerClient {
     pub(super) async fn list_functions(&self, as_json: bool) -> anyhow::Result<String> {
         let map = self.read_map().await?;
         let statuses = self.poll_functions(&map).await?;
-        let mut summaries = Vec::new();
+        let (graph, mut summaries) = (CallGraph::new(&map), Vec::new());
         for (name, function) in map.get_functions() {
             for pinned in &function.versions {
                 let statuses = statuses
@@ -98,6 +129,7 @@ impl ControllerClient {
                     .filter_map(|(_, status)| status.find_version(name, &pinned.version));
                 summaries.push(VersionSummary::new(
                     &map,
+                    &graph,
                     name,
                     pinned,
                     &Vec::from_iter(statuses),
@@ -123,6 +155,7 @@ impl ControllerClient {
                 )
             })
         });
-        Ok(table.trim_end().to_owned() + &String::from_iter(differences))
+        let bindings = String::from_iter(summaries.iter().map(VersionSummary::format_bindings));
+        Ok(table.trim_end().to_owned() + &bindings + &String::from_iter(differences))
     }
 }

@@ -1,6 +1,7 @@
 //! The `function` commands.
 
 mod activate;
+pub(super) mod bindings;
 mod deploy;
 mod development;
 mod list;
