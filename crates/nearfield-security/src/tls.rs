@@ -41,7 +41,7 @@ impl NodeTls {
         let authority_pem = create_authority(&key)?;
         let issuer = Issuer::from_ca_cert_pem(&authority_pem, key)?;
         let [name, zone, address, host_address] =
-            ["gateway", "", "127.0.0.1:0", "localhost:0"].map(String::from);
+            ["gateway", "", "127.0.0.1:443", "localhost:443"].map(String::from);
         let node = NodeConfig::new(name, Role::Edge, zone, address, host_address);
         let node_pem = create_node_certificate(&node, &issuer, SystemTime::now())?;
         Ok((Self::from_pem(&authority_pem, &node_pem)?, authority_pem))

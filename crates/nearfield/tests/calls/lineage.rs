@@ -80,7 +80,7 @@ fn a_secure_cluster_relays_https_only_with_the_processs_token() -> Result<()> {
     project.deploy_program("/child", "1", "", "printf done")?;
     let script = r#"
         for token in wrong $NEARFIELD_TOKEN; do
-            curl --silent --noproxy '*' --cacert $NEARFIELD_CA_FILE --oauth2-bearer $token \
+            curl --silent --show-error --stderr - --noproxy '*' --cacert $NEARFIELD_CA_FILE --oauth2-bearer $token \
                 --data {} https://$NEARFIELD_HTTP_EDGES/v1/call/child
             echo $token > ~/token
             $BINARY call /child --params {} --edge ${NEARFIELD_EDGES%%,*} \

@@ -17,6 +17,7 @@ fn start_cluster(functions: &[(&str, &str, &str)]) -> Result<(LocalCluster, Temp
     let directory = TempDir::new()?;
     let mut declarations = String::new();
     for (name, script, keys) in functions {
+        let script = format!("cd {:?}\n{script}", directory.path());
         fs::write(directory.path().join(name), script)?;
         declarations += &format!(
             "[[function]]\nname = '/{name}'\nkind = 'worker'\ncommand = ['sh', '{name}']\n{keys}\n"
