@@ -146,22 +146,44 @@ impl Maintenance {
     }
 
     fn recover_from_full_disk(&self, job: Job, error: &StorageError) -> Result<()> {
-        if !self.space.set_failed_write(job, true) {
-            tracing::warn!(%error, "disk full; a flush or compaction waits for space");
-        }
-        let mut start_time = Instant::now();
-        while let Err(error) = self.tree.reopen_engine(None) {
-            if !matches!(error, JobError::OutOfSpace(_)) || self.lock_state().is_stopped {
-                return Err(error.into());
-            }
-            self.wait_while(SPACE_CHECK_INTERVAL, |_| true);
-            start_time = Instant::now();
-        }
+        self.report_full_disk(job, error);
+        let duration = self.reopen_engine(job, None)?;
         self.wait_while(
-            SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * start_time.elapsed()),
+            SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * duration),
             |_| true,
         );
         Ok(())
+    }
+
+    /// Restarts the tree's engine with `rewritten_share`, and returns how long the successful calls took.
+    fn reopen_engine(&self, job: Job, rewritten_share: Option<f32>) -> Result<Duration> {
+        let (mut tree, close_time) = self.retry_while_full(job, || self.tree.close_engine())?;
+        let ((), open_time) = self.retry_while_full(job, || tree.open_engine(rewritten_share))?;
+        Ok(close_time + open_time)
+    }
+
+    /// Repeats `call` while it lacks space, and returns its output with the duration of its last try.
+    fn retry_while_full<T>(
+        &self,
+        job: Job,
+        mut call: impl FnMut() -> JobResult<T>,
+    ) -> Result<(T, Duration)> {
+        loop {
+            let start_time = Instant::now();
+            match call() {
+                Err(JobError::OutOfSpace(error)) if !self.lock_state().is_stopped => {
+                    self.report_full_disk(job, &error);
+                    self.wait_while(SPACE_CHECK_INTERVAL, |_| true);
+                }
+                result => return Ok((result?, start_time.elapsed())),
+            }
+        }
+    }
+
+    fn report_full_disk(&self, job: Job, error: &StorageError) {
+        if !self.space.set_failed_write(job, true) {
+            tracing::warn!(%error, "disk full; a flush or compaction waits for space");
+        }
     }
 
     fn wait_while(&self, timeout: Duration, condition: impl Fn(&State) -> bool) {

@@ -9,7 +9,8 @@ use nix::sys::resource::{Resource, getrlimit};
 
 use super::Maintenance;
 use crate::error::JobResult;
-use crate::tree::{Tree, TreeStatistics};
+use crate::space::Job;
+use crate::tree::TreeStatistics;
 
 const MIN_GARBAGE_BYTES: u64 = 1 << 20;
 const SEGMENT_BYTES: u64 = 64 << 10;
@@ -66,7 +67,7 @@ impl Reclamation {
         }
         let is_first_compaction = self.start_time.is_none();
         let start_time = *self.start_time.get_or_insert_with(Instant::now);
-        limit_rewritten_files(tree, &before, available_bytes - before.table_bytes)?;
+        limit_rewritten_files(maintenance, &before, available_bytes - before.table_bytes)?;
         tree.run_major_compaction(level_0_run_count)?;
         deleted_segment_count.fetch_sub(segment_count, Ordering::Relaxed);
         let after = tree.get_statistics()?;
@@ -120,7 +121,7 @@ impl Reclamation {
 
 /// Lets the next compaction rewrite as many value files as descriptors and `available_bytes` allow.
 fn limit_rewritten_files(
-    tree: &Tree,
+    maintenance: &Maintenance,
     statistics: &TreeStatistics,
     available_bytes: u64,
 ) -> JobResult<()> {
@@ -132,9 +133,10 @@ fn limit_rewritten_files(
         .min(available_bytes as f32 / rewritten_bytes as f32)
         .min(1.0);
     // The engine reads this setting only when it opens, which delays reads.
-    let current_share = tree.get_rewritten_share()?;
+    let current_share = maintenance.tree.get_rewritten_share()?;
     if statistics.stale_value_bytes > 0 && !(share / 4.0..=share).contains(&current_share) {
-        tree.reopen_engine(Some(if share < 1.0 { share / 2.0 } else { share }))?;
+        let share = if share < 1.0 { share / 2.0 } else { share };
+        maintenance.reopen_engine(Job::Compaction, Some(share))?;
     }
     Ok(())
 }

@@ -14,7 +14,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::job_control::{CompactionHooks, JobControl};
 use crate::directory::read_with_diagnosis;
-use crate::error::{PathContext, Result, build_corruption_error, convert_engine_error};
+use crate::error::{
+    JobError, JobResult, Result, build_corruption_error, convert_engine_error, is_out_of_space,
+};
 
 pub(super) const TABLE_DIRECTORY_NAME: &str = "tables";
 pub(super) const VALUE_DIRECTORY_NAME: &str = "blobs";
@@ -40,7 +42,7 @@ impl Engine {
         settings: &StoreSettings,
         control: &Arc<JobControl>,
         rewritten_share: Option<f32>,
-    ) -> Result<Self> {
+    ) -> JobResult<Self> {
         if path.exists() {
             verify_manifest(path)?;
         }
@@ -55,12 +57,18 @@ impl Engine {
             config
                 .with_compaction_filter_factory(Some(hooks.clone()))
                 .open()
+                .map_err(convert_engine_error)
         };
-        let tree = if path.exists() {
-            read_with_diagnosis(path, || open_tree().map_err(convert_engine_error))?
+        let result = if path.exists() {
+            // Opening also syncs a directory, which can be the first call to fail on a full disk.
+            read_with_diagnosis(path, || match open_tree() {
+                Err(error) if is_out_of_space(&error) => Ok(Err(error)),
+                result => result.map(Ok),
+            })?
         } else {
-            open_tree().with_path(path)?
+            open_tree()
         };
+        let tree = result.map_err(|error| JobError::from_engine(error, path))?;
         sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
         Ok(Self {
             tree,

@@ -10,7 +10,7 @@ mod salvage;
 mod writeback;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
@@ -89,7 +89,7 @@ pub(crate) struct TreeStatistics {
 pub(crate) struct Tree {
     path: PathBuf,
     settings: StoreSettings,
-    /// Locked for writing only by `reopen_engine`, and `None` only if that has failed. No iterator
+    /// Locked for writing only by a [`ClosedTree`], and `None` only if that has failed. No iterator
     /// may outlive its read lock: it could delete a file whose number the new engine has reused.
     engine: RwLock<Option<Engine>>,
     pub control: Arc<JobControl>,
@@ -97,6 +97,27 @@ pub(crate) struct Tree {
     decompressor: Decompressor,
     table_files: DirectorySize,
     value_files: DirectorySize,
+}
+
+pub(crate) struct ClosedTree<'a> {
+    tree: &'a Tree,
+    engine: RwLockWriteGuard<'a, Option<Engine>>,
+}
+
+impl ClosedTree<'_> {
+    /// Opens the engine, which deletes the output of failed jobs. [`Tree::get_rewritten_share`]
+    /// becomes `rewritten_share`, or 0.
+    pub fn open_engine(&mut self, rewritten_share: Option<f32>) -> JobResult<()> {
+        let Tree {
+            path,
+            settings,
+            control,
+            ..
+        } = self.tree;
+        *self.engine = Some(Engine::open(path, settings, control, rewritten_share)?);
+        self.tree.invalidate_sizes();
+        Ok(())
+    }
 }
 
 impl Tree {
@@ -119,22 +140,16 @@ impl Tree {
         })
     }
 
-    /// Restarts the engine, which then deletes the output of failed jobs. This interrupts a running
-    /// compaction. [`Self::get_rewritten_share`] becomes `rewritten_share`, or 0.
-    pub fn reopen_engine(&self, rewritten_share: Option<f32>) -> JobResult<()> {
+    /// Interrupts a running compaction and closes the engine. Every other call waits until the
+    /// returned value is dropped.
+    pub fn close_engine(&self) -> JobResult<ClosedTree<'_>> {
         self.control.interrupt();
         let mut engine = self.engine.write().expect(NO_PANIC);
         let result = try_resync_directory(&self.path);
         self.control.resume(result.is_ok());
         result.map_err(|error| JobError::from_engine(error, &self.path))?;
         *engine = None;
-        let open_engine =
-            || Engine::open(&self.path, &self.settings, &self.control, rewritten_share);
-        // Opening syncs a directory, which can be the first call to fail on a full disk. Without an
-        // engine the node would exit, and a second sync has nothing left to allocate.
-        *engine = Some(open_engine().or_else(|_| open_engine())?);
-        self.invalidate_sizes();
-        Ok(())
+        Ok(ClosedTree { tree: self, engine })
     }
 
     /// Returns the share of the partly stale value files that one compaction rewrites.

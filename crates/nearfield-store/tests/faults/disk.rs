@@ -47,6 +47,8 @@ struct State {
     fault: Option<Fault>,
     /// Negative once a call has failed.
     remaining_call_count: i64,
+    /// The calls, counted from the first failure of a `Fault::Full`, that fail even if they only sync.
+    later_failures: Range<i64>,
     /// A file, and the offset of a byte in it that cannot be read.
     bad_sector: Option<(PathBuf, usize)>,
     /// While this is set, each call first adds the image of a power loss.
@@ -78,6 +80,9 @@ impl State {
         match (fault, self.remaining_call_count) {
             (Fault::Full(errno) | Fault::Error(errno), -1) => Some(errno),
             (Fault::Full(errno), ..-1) if needs_space => Some(errno),
+            (Fault::Full(errno), count) if self.later_failures.contains(&(-1 - count)) => {
+                Some(errno)
+            }
             (Fault::Crash, ..0) => Some(Errno::EIO),
             _ => None,
         }
@@ -173,6 +178,7 @@ impl Disk {
             random: StdRng::seed_from_u64(seed),
             fault: None,
             remaining_call_count: 0,
+            later_failures: 0..0,
             bad_sector: None,
             images: None,
         }));
@@ -193,6 +199,11 @@ impl Disk {
     pub fn schedule_fault(&self, call_count: i64, fault: Fault) {
         let mut state = self.lock_state();
         (state.fault, state.remaining_call_count) = (Some(fault), call_count);
+    }
+
+    /// Makes the calls with `indexes` after the first failure of a `Fault::Full` fail too.
+    pub fn schedule_later_failures(&self, indexes: Range<i64>) {
+        self.lock_state().later_failures = indexes;
     }
 
     pub fn has_failed_call(&self) -> bool {

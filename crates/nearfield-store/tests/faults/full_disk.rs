@@ -15,6 +15,8 @@ use crate::fixture::{
 
 /// More than the calls of creating a store, or of a flush and the compaction after it.
 const MAX_CALL_COUNT: i64 = 100;
+/// This many outcomes end the first segment, whose limit is random and at most 49,072 bytes.
+const SEGMENT_OUTCOME_COUNT: u64 = 80;
 
 /// Opens a store whose maintenance thread has nothing left to write.
 fn open_idle_store(disk: &Disk) -> TestStore {
@@ -127,12 +129,12 @@ fn a_full_log_serves_reads_and_defers_syncs_until_space_returns() {
     let mut store = open_idle_store(&disk);
     disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
     // This ends the first segment, and fits in the second one.
-    put_outcomes(&mut store, 0..78);
+    put_outcomes(&mut store, 0..SEGMENT_OUTCOME_COUNT);
     store.sync_writes();
     let last_sync = store.poll_completed_sync();
     wait_until("the store is full", || store.storage.get_free_bytes() == 0);
 
-    put_outcomes(&mut store, 78..1000);
+    put_outcomes(&mut store, SEGMENT_OUTCOME_COUNT..1000);
     store.request_sync();
     assert_eq!(store.poll_completed_sync(), last_sync);
     assert_outcomes(&store, 0..1000);
@@ -151,7 +153,7 @@ fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
     let disk = Disk::new(0);
     let mut store = open_idle_store(&disk);
     disk.schedule_fault(4, Fault::Full(Errno::EDQUOT));
-    put_outcomes(&mut store, 0..78);
+    put_outcomes(&mut store, 0..SEGMENT_OUTCOME_COUNT);
     store.sync_writes();
     wait_until("the store is full", || store.storage.get_free_bytes() == 0);
     let count_value_files = || {
@@ -163,6 +165,30 @@ fn a_failed_flush_makes_the_store_full_and_leaves_no_partial_file() {
     disk.clear_fault();
     wait_for_space(&mut store);
     assert_eq!(count_value_files(), 1);
+}
+
+#[test]
+fn reopening_the_tree_waits_while_its_syncs_lack_space() {
+    run_for_each_call(|call_count, errno| {
+        let disk = Disk::new(0);
+        let mut store = open_idle_store(&disk);
+        let first_index = 1 + call_count % 10;
+        disk.schedule_later_failures(first_index..first_index + 2);
+        disk.schedule_fault(4, Fault::Full(errno));
+        put_outcomes(&mut store, 0..SEGMENT_OUTCOME_COUNT);
+        store.sync_writes();
+        wait_until("the store is full", || store.storage.get_free_bytes() == 0);
+        let value_directory = disk.get_path().join("tree/blobs");
+        wait_until("the partial file is deleted", || {
+            fs::read_dir(&value_directory).unwrap().count() == 0
+        });
+        assert_outcomes(&store, 0..SEGMENT_OUTCOME_COUNT);
+        disk.clear_fault();
+        wait_for_space(&mut store);
+        put_outcomes(&mut store, SEGMENT_OUTCOME_COUNT..90);
+        store.sync_writes();
+        assert_outcomes(&store, 0..90);
+    });
 }
 
 #[test]
