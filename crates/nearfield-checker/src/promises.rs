@@ -27,7 +27,7 @@ impl Default for Tolerances {
         Self {
             late_reply_us: 0,
             late_notice_us: 200_000,
-            early_notice_us: 1_000_000,
+            early_notice_us: 200_000,
         }
     }
 }

@@ -79,11 +79,19 @@ pub(crate) async fn accept_stream(
     listener: &TcpListener,
     silence_timeout: Duration,
 ) -> (BoxedStream, SocketAddr) {
+    let (socket, address) = accept_socket(listener, silence_timeout).await;
+    (register_connection(socket, address.ip()).await, address)
+}
+
+async fn accept_socket(
+    listener: &TcpListener,
+    silence_timeout: Duration,
+) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
                 if let Ok(socket) = configure_stream(stream, silence_timeout) {
-                    return (register_connection(socket, address.ip()).await, address);
+                    return (socket, address);
                 }
             }
             Err(error) => {
@@ -134,9 +142,11 @@ mod tests {
             let mut writer =
                 connect_stream(&address, None, DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT)
                     .await?;
-            let (mut reader, _) = accept_stream(&listener, NODE_SILENCE_TIMEOUT).await;
-            let buffer_bytes = SockRef::from(&writer.stream).recv_buffer_size()?;
-            assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
+            let (mut reader, _) = accept_socket(&listener, NODE_SILENCE_TIMEOUT).await;
+            for socket in [&reader, &writer] {
+                let buffer_bytes = SockRef::from(&socket.stream).recv_buffer_size()?;
+                assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
+            }
             writer.write_u8(7).await?;
             let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;
             assert_eq!(byte, 7);

@@ -24,6 +24,8 @@ pub struct Attempts {
     /// The executions that count towards the limit of two.
     pub execution_ids: Vec<u64>,
     pub worker_crash_count: usize,
+    /// When the latest of those crashes occurred.
+    pub last_worker_crash_us: Option<u64>,
     /// A worker has refused the request, or has reported a transient error.
     pub was_refused: bool,
     /// Each reset or deletion allows two more attempts.
@@ -134,6 +136,7 @@ impl Simulation {
             _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
             Ending::Crashed(_) => {
                 attempts.worker_crash_count += 1;
+                attempts.last_worker_crash_us = Some(self.timeline.get_microseconds());
                 let worker = ProcessId {
                     node: host as u32,
                     pid: u32::MAX - execution_id as u32,

@@ -17,6 +17,9 @@ use crate::trace::trace;
 use crate::uploads::Uploads;
 use crate::workload::{Call, LONG_DEADLINE};
 
+/// How long a cluster without faults may take to store the tombstone of a worker's crash.
+const MAX_CRASH_RECORDING_US: u64 = 100_000;
+
 #[derive(Default)]
 pub struct Recorder {
     pub history: History,
@@ -207,9 +210,14 @@ impl Simulation {
             ErrorCode::ProgressTimeout => !is_healthy || has_stall(&subject.request),
             ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
             ErrorCode::Unavailable => {
-                !is_healthy || self.may_be_in_doubt(subject.key) || subject.attempts.was_refused
- // A cancellation must be repeated while a worker's crash is being recorded.
- || call.method == Method::Cancel && subject.attempts.worker_crash_count > 0
+                // A cancellation must be repeated while a worker's crash is being recorded.
+                let sent_us = self.recorder.history.requests[call_id].sent_us;
+                let overlaps_crash = (subject.attempts.last_worker_crash_us)
+                    .is_some_and(|crash_us| sent_us < crash_us + MAX_CRASH_RECORDING_US);
+                !is_healthy
+                    || self.may_be_in_doubt(subject.key)
+                    || subject.attempts.was_refused
+                    || call.method == Method::Cancel && overlaps_crash
             }
             // A holder that is evicted behind a partition has used its attempt before it exits.
             ErrorCode::AttemptsExhausted => {
