@@ -67,7 +67,7 @@ pub(crate) enum UploadStatus {
 }
 
 /// Outcomes in a range of shards that `reporter` may have reported without `replica` knowing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Gap {
     pub replica: Incarnation,
     pub reporter: Incarnation,

@@ -73,6 +73,22 @@ pub enum Rule {
     RerunOutlivesDeletion,
     /// The retry of a reset leaves the attempts and errors that follow its own tombstone.
     ResetClearsOnce,
+    /// Observers record no gap of a shard without a quorum, or under a map from before its recovery.
+    RefuseLateGapReports,
+    /// A grant informs a replica only if its vote could be part of a quorum.
+    GrantNeedsVoters,
+    /// A coordinator whose map predates a voter's observers bypasses no replica.
+    RequireObserversMap,
+    /// A replica that has missed a whole set of observers can exclude no gap.
+    DistrustUnseenObservers,
+    /// Without a returned disk, one restarted observer does not count, since its disk may be stale.
+    DiscountRestartedObserver,
+    /// A replica repeats a transient error only while it has no outcome.
+    OutcomeEndsTransientError,
+    /// A coordinator stores a tombstone, not a deleted outcome, over a dead holder's grant.
+    DeletedStoreKeepsAttempts,
+    /// A replica keeps its count of attempts when it is sent an outcome whose lifetime has ended.
+    EndedStoreKeepsAttempts,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -101,13 +101,10 @@ impl Topology {
         }
     }
 
-    /// Records that a peer uses configuration `number`, which proves that it has opened.
-    pub fn learn_number(&mut self, shard: Shard, number: ConfigurationNumber) {
-        if let Some(next) = self.get_reconfiguration(shard)
-            && next.configuration.number == number
-        {
-            self.learn_configuration(shard, next.configuration.clone());
-        }
+    /// Returns whether the map has configuration `number` of `shard` as pending, not yet as open.
+    pub fn is_pending(&self, shard: Shard, number: ConfigurationNumber) -> bool {
+        self.get_reconfiguration(shard)
+            .is_some_and(|next| next.configuration.number == number)
     }
 
     /// Returns the members of the shard's configuration that may form a quorum.
@@ -132,15 +129,11 @@ impl Topology {
 
     /// Returns whether this node has caught up as a member of the shard's configuration.
     ///
-    /// A configuration opens only after its live members have merged. For one that is newer than
-    /// the map, the map must show that this node was among them.
+    /// A peer's word that a configuration has opened is not enough. Controllers that have lost the
+    /// opening abandon the configuration, unless a voter's stored map shows it.
     pub fn is_replica(&self, shard: Shard) -> bool {
-        let is_member = match self.newer_configurations.get(&shard) {
-            None => self.get_configuration(shard).members.contains(&self.local),
-            Some(newer) => self.get_reconfiguration(shard).is_some_and(|next| {
-                next.configuration.number == newer.number && next.receivers.contains(&self.local)
-            }),
-        };
+        let is_member = !self.newer_configurations.contains_key(&shard)
+            && self.get_configuration(shard).members.contains(&self.local);
         is_member && (self.index.is_current(self.local) || self.map.is_live(self.local))
     }
 
@@ -166,10 +159,9 @@ impl Topology {
 
     /// Returns whether the map describes the shard's newest known configuration.
     pub fn is_configuration_mapped(&self, shard: Shard) -> bool {
-        self.newer_configurations.get(&shard).is_none_or(|newer| {
-            self.get_reconfiguration(shard)
-                .is_some_and(|next| next.configuration.number == newer.number)
-        })
+        self.newer_configurations
+            .get(&shard)
+            .is_none_or(|newer| self.is_pending(shard, newer.number))
     }
 
     /// Returns whether an attempt in `shard` may be recorded on missing disks only.

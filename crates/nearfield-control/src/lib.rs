@@ -17,6 +17,8 @@ mod settings;
 
 pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
 pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
+#[cfg(feature = "simulation")]
+pub use controller::Planner;
 pub use controller::{
     Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
     Operation, OperationError, RecoveryError, ReplicatedLog,

@@ -27,6 +27,20 @@ pub enum Rule {
     CheckMapLineage,
     /// A shard with a missing disk recovers from restarted nodes only if they can exclude a gap.
     ProveTwoDisks,
+    /// No recovery omits a voter that has not reported to this controller process.
+    AwaitUnheardVoters,
+    /// A seal stays while one of its receivers has not reported to this controller process.
+    KeepSealOfUnheardReceivers,
+    /// A controller discards the nodes' reports when a link to another controller opens.
+    DiscardReportsOnReconnection,
+    /// A recovery that omits a voter opens only once half of the members have synced its seal.
+    StoreSealOnHalf,
+    /// Such a recovery also waits until the former members have synced each join and removal.
+    AwaitFormerMembers,
+    /// Of two former members, both must have synced the change.
+    AwaitBothFormerMembers,
+    /// A majority that includes a restarted node confirms a map only together with one more node.
+    ConfirmBeyondStaleDisk,
 }
 
 #[cfg(any(test, feature = "simulation"))]

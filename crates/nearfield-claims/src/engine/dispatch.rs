@@ -101,7 +101,7 @@ impl<S: Storage> Engine<S> {
                 coordinator.handle_reply(shared, sender, key, reply)
             }
             ClaimMessage::ThirdCopy(request) => {
-                _ = replica.handle_request(&mut shared.topology, key, &request)?
+                _ = replica.handle_request(&shared.topology, key, &request)?
             }
             ClaimMessage::Withdraw(ballot) => {
                 replica.update_record(key, |record| record.withdraw_claim(ballot))?

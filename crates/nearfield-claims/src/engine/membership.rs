@@ -20,7 +20,8 @@ impl<S: Storage> Engine<S> {
                     .database
                     .store_map(&map, Some(&engine.shared.topology.map))?;
                 let previous = engine.shared.topology.replace_map(map);
-                engine.apply_map(Some(&previous))
+                engine.apply_map(Some(&previous))?;
+                engine.retry_parked_inputs()
             });
         }
     }

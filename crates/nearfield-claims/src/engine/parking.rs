@@ -1,4 +1,5 @@
-//! Holds back each input whose data is not in memory, so that the event loop never waits for a disk.
+//! Holds back each input whose data is not in memory, so that the event loop never waits for a disk,
+//! and each request that has overtaken the map which opens its configuration.
 //!
 //! This only delays inputs. An input that goes ahead without its data reads the disk itself.
 
@@ -114,6 +115,7 @@ impl<S: Storage> Engine<S> {
     fn offer_message(&mut self, parked: ParkedMessage) -> StorageResult {
         let key = get_outcome_key(&parked.message);
         let is_ready = key.is_none_or(|key| !self.parking.message_keys.contains_key(&key))
+            && !self.has_overtaken_map(&parked.message)
             && self.prefetch_message(&parked.message);
         if is_ready
             || parked.deadline <= self.shared.now
@@ -125,6 +127,17 @@ impl<S: Storage> Engine<S> {
         self.shared.wakeup.schedule(parked.deadline);
         self.parking.messages.push_back(parked);
         Ok(())
+    }
+
+    fn has_overtaken_map(&self, message: &Message) -> bool {
+        match message {
+            Message::Claim(
+                key,
+                ClaimMessage::Request(request) | ClaimMessage::ThirdCopy(request),
+            ) => (self.shared.topology)
+                .is_pending(key.get_shard(), request.get_ballot().configuration),
+            _ => false,
+        }
     }
 
     /// If the local disk is slow, the operation asks the replicas as if this node had no copy.

@@ -163,7 +163,7 @@ impl Process {
             ClaimMessage::Request(request) => {
                 let (reply, sync) = self
                     .replica
-                    .handle_request(&mut self.topology, KEY, &request)
+                    .handle_request(&self.topology, KEY, &request)
                     .unwrap()
                     .unwrap();
                 self.reload_outcome();
@@ -174,7 +174,7 @@ impl Process {
             }
             ClaimMessage::ThirdCopy(request) => {
                 self.replica
-                    .handle_request(&mut self.topology, KEY, &request)
+                    .handle_request(&self.topology, KEY, &request)
                     .unwrap();
                 self.reload_outcome();
                 Vec::new()

@@ -223,7 +223,10 @@ impl Operation {
             return self.retry_round(context);
         };
         // Storing a deleted outcome would discard the grants below `ballot`, and leave no count of them.
-        if dead_attempt > 0 && !record.is_tombstone() {
+        if dead_attempt > 0
+            && !record.is_tombstone()
+            && Rule::DeletedStoreKeepsAttempts.is_enforced()
+        {
             let map = &context.topology.map;
             if record.is_deleted_by(map.get_deletions()) {
                 let stamp = Stamp {

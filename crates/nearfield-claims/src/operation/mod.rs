@@ -237,7 +237,7 @@ impl Operation {
                 if self
                     .held_claim
                     .is_some_and(|claim| claim.ballot == reply.ballot)
-                    && reply.voters.is_quorum()
+                    && (reply.voters.is_quorum() || !Rule::GrantNeedsVoters.is_enforced())
                     && !self.grantors.contains(&sender) =>
             {
                 self.grantors.push(sender)

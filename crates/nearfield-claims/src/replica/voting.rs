@@ -27,7 +27,7 @@ impl<S: Storage> Replica<S> {
     /// Returns `None` for a store whose segments must be downloaded first.
     pub fn handle_request(
         &mut self,
-        topology: &mut Topology,
+        topology: &Topology,
         key: Key,
         request: &Request,
     ) -> StorageResult<Option<(Reply, SyncId)>> {
@@ -93,9 +93,8 @@ impl<S: Storage> Replica<S> {
 }
 
 /// Fails with the vote to send unless this node is a replica in the configuration of `ballot`.
-fn check_configuration(topology: &mut Topology, key: Key, ballot: Ballot) -> Result<(), Vote> {
+fn check_configuration(topology: &Topology, key: Key, ballot: Ballot) -> Result<(), Vote> {
     let shard = key.get_shard();
-    topology.learn_number(shard, ballot.configuration);
     let configuration = topology.get_configuration(shard);
     match ballot.configuration.cmp(&configuration.number) {
         Ordering::Less if Rule::SingleConfiguration.is_enforced() => {
@@ -170,8 +169,16 @@ impl Entry {
                         .outcome
                         .as_ref()
                         .is_some_and(|stored| stored.body == record.body);
-                // An outcome that has ended would be deleted again after each download.
-                if conditions.expiries.lifetimes.has_ended(record) && !has_content {
+                // An outcome that has ended is deleted at its next read. Storing it would repeat its
+                // download for ever, or discard the attempts that have been made since it ended.
+                let has_attempts = || {
+                    self.get_dead_attempt(conditions.map) > 0
+                        && Rule::EndedStoreKeepsAttempts.is_enforced()
+                };
+                if conditions.expiries.lifetimes.has_ended(record)
+                    && (!has_content || has_attempts())
+                {
+                    self.record.release_claim(ballot);
                     return Some(if is_below_promise {
                         refusal
                     } else {

@@ -178,41 +178,62 @@ fn node_that_knows_of_a_deletion_ignores_a_replica_that_does_not() {
     assert_eq!(cluster.expect_outcome(Call::Lookup, reader, 0), outcome);
 }
 
+/// Delays the store of a result while `end_result` ends its lifetime, and another attempt crashes.
+/// `end_result` gets the late executor. Returns the last event of that node.
+fn store_late(mut cluster: Cluster, end_result: impl Fn(&mut Cluster, usize)) -> Event {
+    let (key, replicas) = (compute_key(0), cluster.get_replicas(0));
+    let others = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+    let (late_executor, crashing_executor) = (others[0], others[1]);
+    cluster.start_execution(late_executor, 0, 1);
+    // The replicas store the result, but their acknowledgements are lost.
+    let links = replicas.iter().map(|node| (*node, late_executor));
+    cluster.network.blocked_links.extend(links);
+    cluster.run_for_millis(1100);
+    let links = replicas.iter().map(|node| (late_executor, *node));
+    cluster.network.blocked_links.extend(links);
+    end_result(&mut cluster, late_executor);
+    cluster.history.forget_request(0);
+
+    cluster.start_execution(crashing_executor, 0, 60);
+    cluster.restart_node(crashing_executor);
+    cluster.run_for_millis(200);
+    cluster.network.close_connections(late_executor);
+    cluster.network.blocked_links.clear();
+    cluster.run_for_millis(600);
+    cluster.nodes[late_executor].is_isolated = false;
+    let event = cluster.finish_call(late_executor, 0);
+    cluster.history.outcomes.clear();
+    cluster.wait_until_replicated();
+
+    cluster.start_execution(replicas[0], 0, 60);
+    assert_eq!(
+        cluster.events[&(replicas[0], 0)],
+        [Event::Granted { key, attempt: 2 }]
+    );
+    event
+}
+
 #[test]
-fn late_store_of_a_deleted_result_keeps_the_attempts_made_since() {
+pub fn late_store_of_a_deleted_result_keeps_the_attempts_made_since() {
     for has_old_map in [false, true] {
-        let mut cluster = Cluster::start(5);
-        let (key, replicas) = (compute_key(0), cluster.get_replicas(0));
-        let others = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
-        let (late_executor, crashing_executor) = (others[0], others[1]);
-        cluster.start_execution(late_executor, 0, 1);
-        // The replicas store the result, but their acknowledgements are lost.
-        let links = replicas.iter().map(|node| (*node, late_executor));
-        cluster.network.blocked_links.extend(links);
-        cluster.run_for_millis(1100);
-        let links = replicas.iter().map(|node| (late_executor, *node));
-        cluster.network.blocked_links.extend(links);
-        // This cuts the node off from the controller only.
-        cluster.nodes[late_executor].is_isolated = has_old_map;
-        delete_outcomes(&mut cluster, select_all());
-        cluster.history.forget_request(0);
-
-        cluster.start_execution(crashing_executor, 0, 60);
-        cluster.restart_node(crashing_executor);
-        cluster.run_for_millis(200);
-        cluster.network.close_connections(late_executor);
-        cluster.network.blocked_links.clear();
-        cluster.run_for_millis(600);
-        cluster.nodes[late_executor].is_isolated = false;
-        let event = cluster.finish_call(late_executor, 0);
-        cluster.wait_until_replicated();
-
-        cluster.start_execution(replicas[0], 0, 60);
+        let event = store_late(Cluster::start(5), |cluster, late_executor| {
+            // This cuts the node off from the controller only.
+            cluster.nodes[late_executor].is_isolated = has_old_map;
+            delete_outcomes(cluster, select_all());
+        });
         assert_eq!(
-            cluster.events[&(replicas[0], 0)],
-            [Event::Granted { key, attempt: 2 }],
-            "has_old_map = {has_old_map}"
+            event,
+            Event::NotFound {
+                key: compute_key(0)
+            }
         );
-        assert_eq!(event, Event::NotFound { key });
     }
+}
+
+#[test]
+pub fn late_store_of_an_expired_result_keeps_the_attempts_made_since() {
+    let mut cluster = Cluster::start(5);
+    cluster.function.retention = Some(Duration::from_secs(1));
+    cluster.set_retention(cluster.function.retention);
+    store_late(cluster, |cluster, _| cluster.run_for_millis(2000));
 }

@@ -62,7 +62,7 @@ fn recover_and_claim_again(mut scenario: Scenario, coordinator: usize) {
 }
 
 #[test]
-fn survivor_cannot_be_bypassed_once_it_has_excluded_a_gap() {
+pub fn survivor_cannot_be_bypassed_once_it_has_excluded_a_gap() {
     let mut scenario = Scenario::assign_roles(Cluster::start(12));
     let coordinator = start_lagging_coordinator(&mut scenario);
     let cluster = &mut scenario.cluster;
@@ -96,7 +96,7 @@ fn observer_whose_map_lags_records_no_gap_after_it_has_denied_one() {
 
 /// The survivor marks its unfinished claims as in doubt once, so a later grant informs it of nothing.
 #[test]
-fn grant_of_a_sealed_survivor_does_not_allow_a_reply() {
+pub fn grant_of_a_sealed_survivor_does_not_allow_a_reply() {
     let mut scenario = Scenario::assign_roles(Cluster::start(12));
     let coordinator = start_lagging_coordinator(&mut scenario);
     let (cluster, link) = (&mut scenario.cluster, (coordinator, scenario.survivor));
@@ -114,7 +114,7 @@ fn grant_of_a_sealed_survivor_does_not_allow_a_reply() {
 }
 
 #[test]
-fn coordinator_that_has_missed_a_join_cannot_bypass_through_former_observers() {
+pub fn coordinator_that_has_missed_a_join_cannot_bypass_through_former_observers() {
     report_gap_to_former_observers(false);
 }
 

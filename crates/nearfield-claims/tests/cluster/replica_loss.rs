@@ -144,7 +144,7 @@ fn identity_in_doubt_runs_again_after_a_forced_removal() {
 }
 
 #[test]
-fn live_executor_reasserts_a_claim_that_the_survivor_missed() {
+pub fn live_executor_reasserts_a_claim_that_the_survivor_missed() {
     let mut scenario = Scenario::start();
     let (survivor, executor) = (scenario.survivor, scenario.non_replica);
     scenario.cluster.set_isolated(survivor, true);

@@ -78,7 +78,7 @@ fn stale_disk_and_replica_with_a_gap_wait_for_the_intact_disk() {
     }
 }
 
-/// Cuts the power of every node, and starts all but `destroyed`.
+/// Cuts the power of every compute node, but not of the controller, and starts all but `destroyed`.
 fn destroy_node_in_power_loss(cluster: &mut Cluster, destroyed: usize) {
     let node_count = cluster.nodes.len();
     (0..node_count).for_each(|node| cluster.cut_power(node, 0));
@@ -87,17 +87,8 @@ fn destroy_node_in_power_loss(cluster: &mut Cluster, destroyed: usize) {
         .for_each(|node| cluster.start_node(node));
 }
 
-fn force_removal(cluster: &mut Cluster, node: usize) {
-    let operation = Operation::Remove {
-        node: node.to_string(),
-        force: true,
-    };
-    cluster.submit_operation(operation).unwrap();
-    cluster.run_for_millis(2000);
-}
-
 #[test]
-fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
+fn power_loss_that_spares_the_controller_recovers_from_two_disks() {
     for node_count in [4, 6, 9] {
         let mut scenario = Scenario::assign_roles(Cluster::start(node_count));
         let (cluster, survivor, [destroyed, _]) = (
@@ -120,7 +111,7 @@ fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
         cluster.expect_outcomes(Call::Lookup, survivor, 1..200);
         cluster.expect_outcomes(Call::Claim, survivor, 200..300);
         cluster.expect_failure(survivor, 0, FailureReason::InDoubt);
-        force_removal(cluster, destroyed);
+        cluster.force_removal(destroyed);
         assert!(matches!(
             cluster.run_call(Call::Claim, survivor, 0),
             Event::Saved { .. }
@@ -128,9 +119,34 @@ fn power_loss_that_destroys_one_machine_recovers_after_the_repair_delay() {
     }
 }
 
-/// Every node starts a request in each millisecond, so the power loss interrupts every protocol step.
 #[test]
-fn power_loss_under_load_recovers_from_two_disks() {
+fn power_loss_under_load_that_spares_the_controller_recovers_from_two_disks() {
+    lose_power_under_load(|_, _| {});
+}
+
+#[test]
+fn power_loss_of_the_whole_site_waits_until_the_destroyed_machine_is_given_up() {
+    lose_power_under_load(|cluster, destroyed| {
+        let request = (1_000_000..)
+            .find(|request| cluster.get_replicas(*request).contains(&destroyed))
+            .unwrap();
+        cluster.restart_controller(cluster.get_map().clone());
+        cluster.run_for_millis(90_000);
+        cluster.start_call(Call::Claim, (destroyed + 1) % cluster.nodes.len(), request);
+        cluster.run_for_millis(3000);
+        assert_eq!(cluster.history.count_executions(request), 0);
+        let status = match cluster.controller.find_map_problem() {
+            Some(problem) => problem.to_string(),
+            None => cluster.get_map().describe_shard_waits().concat(),
+        };
+        assert!(status.contains("nearfield node remove --force"), "{status}");
+        cluster.force_removal(destroyed);
+    });
+}
+
+/// Every node starts a request in each millisecond, so the power loss interrupts every protocol step.
+/// `after_power_loss` gets the destroyed node, before any other has registered again.
+fn lose_power_under_load(after_power_loss: impl Fn(&mut Cluster, usize)) {
     for (node_count, destroyed) in [(4, 0), (4, 3), (6, 1)] {
         let mut cluster = Cluster::start(node_count);
         cluster.run_for_millis(2000);
@@ -147,6 +163,7 @@ fn power_loss_under_load_recovers_from_two_disks() {
             "{interrupted_count}"
         );
         destroy_node_in_power_loss(&mut cluster, destroyed);
+        after_power_loss(&mut cluster, destroyed);
         cluster.wait_until_replicated();
 
         let reader = (destroyed + 1) % node_count;
@@ -198,6 +215,6 @@ fn two_disks_of_three_nodes_recover_after_a_forced_removal() {
     cluster.set_isolated(0, false);
     cluster.run_for_millis(90_000);
     cluster.expect_failure(0, 0, FailureReason::Unavailable);
-    force_removal(&mut cluster, 2);
+    cluster.force_removal(2);
     cluster.expect_outcomes(Call::Lookup, 0, 0..100);
 }

@@ -77,7 +77,7 @@ fn report_gap_to_unseen_observers(is_survivor_restarted: bool) {
 }
 
 #[test]
-fn survivor_that_has_missed_a_set_of_observers_waits() {
+pub fn survivor_that_has_missed_a_set_of_observers_waits() {
     report_gap_to_unseen_observers(false);
 }
 

@@ -211,7 +211,7 @@ fn cancellation_ends_the_attached_operations_and_no_later_one() {
 }
 
 #[test]
-fn saved_result_ends_a_transient_error_that_one_replica_still_repeats() {
+pub fn saved_result_ends_a_transient_error_that_one_replica_still_repeats() {
     let mut cluster = Cluster::start(4);
     let (executor, replicas) = (cluster.find_non_replica(0), cluster.get_replicas(0));
     cluster.start_execution(executor, 0, 60);

@@ -15,6 +15,8 @@ mod map_recovery;
 mod members;
 mod observations;
 mod operation;
+#[cfg(feature = "simulation")]
+mod planner;
 mod proposals;
 mod reconfiguration;
 mod recovery;
@@ -34,8 +36,11 @@ use self::leader::Leader;
 use self::map_recovery::MapRecovery;
 pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
+#[cfg(feature = "simulation")]
+pub use self::planner::Planner;
 pub use self::verification::MapProblem;
 use self::verification::Verification;
+use crate::rules::Rule;
 use crate::{BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,7 +165,9 @@ impl Controller {
     /// Reports a new link to another controller, which may have restarted and lost versions that
     /// this one has never received. What the compute nodes have reported so far then proves nothing.
     pub fn handle_controller_up(&mut self, now: Time) {
-        if !(self.leader.as_ref()).is_some_and(|leader| leader.has_recent_quorum(now)) {
+        if !(self.leader.as_ref()).is_some_and(|leader| leader.has_recent_quorum(now))
+            && Rule::DiscardReportsOnReconnection.is_enforced()
+        {
             self.verification = Verification::default();
             for name in &self.peers {
                 self.actions.send(name, ControlMessage::RequestPosition);

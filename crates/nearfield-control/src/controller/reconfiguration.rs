@@ -13,6 +13,7 @@ use super::members::{choose_members, is_repair_obsolete};
 use super::recovery::{Context, IncompleteMembers, RecoveryPlan, plan_recovery};
 use crate::map::*;
 use crate::placement::compute_copyset_count;
+use crate::rules::Rule;
 
 /// How long a working configuration may stay sealed before the attempt is abandoned, so that a
 /// silent receiver does not keep it sealed until its eviction. It doubles with each attempt.
@@ -20,7 +21,7 @@ const INITIAL_SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_TIMEOUT_DOUBLINGS: u32 = 8;
 
 /// The soft state of one copyset's reconfiguration.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Progress {
     number: ConfigurationNumber,
     steps: BTreeSet<(StepKind, Incarnation)>,
@@ -28,7 +29,7 @@ struct Progress {
     seal_timeout_count: u32,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reconfigurator {
     progress: BTreeMap<CopysetId, Progress>,
     incomplete_members: IncompleteMembers,
@@ -124,7 +125,10 @@ impl Reconfigurator {
         let may_have_newer_map = |receiver: &Incarnation| {
             (context.verification).may_have_newer_map(&draft[receiver.node])
         };
-        if copyset.is_sealed() && next.receivers.iter().any(may_have_newer_map) {
+        if copyset.is_sealed()
+            && next.receivers.iter().any(may_have_newer_map)
+            && Rule::KeepSealOfUnheardReceivers.is_enforced()
+        {
             return;
         }
         let now = context.now;
@@ -148,7 +152,8 @@ impl Reconfigurator {
         // The lost members may still be running. If every controller lost the opening, and heard only
         // from nodes without the seal, it would let those members serve again.
         let is_seal_stored = !copyset.needs_stored_seal()
-            || !draft.has_former_members()
+            || !Rule::StoreSealOnHalf.is_enforced()
+            || (!draft.has_former_members() || !Rule::AwaitFormerMembers.is_enforced())
                 && draft.is_half_of_members(|node| {
                     has_reported(StepKind::SealStored, &node.get_latest_incarnation())
                 });

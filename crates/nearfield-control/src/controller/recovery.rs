@@ -154,7 +154,7 @@ pub(super) fn plan_recovery(
 
     // In lost versions of the map, a missing member may have served without any gap report: with
     // another missing node, or with one whose disk has been rolled back since.
-    if missing_nodes.iter().any(may_have_newer_map) {
+    if missing_nodes.iter().any(may_have_newer_map) && Rule::AwaitUnheardVoters.is_enforced() {
         return None;
     }
 
@@ -194,7 +194,7 @@ pub(super) fn plan_recovery(
 
 /// Maintains `Copyset::incomplete_members` among three voters. It affects only availability: no
 /// coordinator bypasses a member unless that is listed there or has a gap on record.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct IncompleteMembers {
     /// When this leader first saw each lost member that is not listed yet.
     loss_times: BTreeMap<Incarnation, Time>,

@@ -165,7 +165,7 @@ fn check_registration(registration: &Registration, map: &ClusterMap) -> Registra
 }
 
 /// Adds an incarnation for a registration whose status is `New`.
-fn add_incarnation(registration: &Registration, draft: &mut Draft) {
+pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
     let Registration {
         descriptor,
         launch,

@@ -35,7 +35,7 @@ pub enum MapProblem {
     },
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Verification {
     /// The latest position that each node has reported to this process. `None` is a disk without a map.
     positions: BTreeMap<String, Option<MapPosition>>,
@@ -112,11 +112,15 @@ impl Verification {
             .filter(|node| node.state == NodeState::Member);
         let member_count = members.clone().count();
         // Half of the nodes store each recovery, so a majority has one of them besides a stale disk.
-        // Up to three nodes are all replicas, and their shards wait for any that has not reported.
-        let may_have_stale_disk = member_count > REPLICA_COUNT
+        // The process that has bootstrapped three nodes may open their shards without the third.
+        let is_exempt =
+            member_count <= REPLICA_COUNT && self.created_cluster_id == Some(own.cluster_id);
+        let may_have_stale_disk = !is_exempt
+            && Rule::ConfirmBeyondStaleDisk.is_enforced()
             && (members.clone())
                 .any(|node| node.generation > 0 && self.restarted_nodes.contains(&node.name));
-        let required_count = member_count / 2 + 1 + usize::from(may_have_stale_disk);
+        let majority = member_count / 2 + 1;
+        let required_count = majority + usize::from(may_have_stale_disk && majority < member_count);
         let heard_count = members
             .filter_map(|node| self.positions.get(&node.name))
             .filter(|position| {

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, CopysetId, NodeId, NodeState, Step, StepKind};
+use super::{ClusterMap, CopysetId, NodeId, NodeState, QUORUM, Step, StepKind};
+use crate::rules::Rule;
 
 /// The members before a join or a removal that too few of them are known to have stored.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,13 +27,17 @@ impl FormerMembers {
     }
 
     /// Returns whether half of `nodes` satisfy `has_stored`, or an operator has given up all others.
+    ///
+    /// One of two nodes is not enough: its disk may be the stale one, and no third node can confirm.
     pub(crate) fn is_superseded(
         &self,
         map: &ClusterMap,
         has_stored: impl Fn(NodeId) -> bool,
     ) -> bool {
         let mut others = self.nodes.iter().filter(|id| !has_stored(**id));
-        2 * others.clone().count() <= self.nodes.len()
+        let is_half_enough =
+            self.nodes.len() > QUORUM || !Rule::AwaitBothFormerMembers.is_enforced();
+        is_half_enough && 2 * others.clone().count() <= self.nodes.len()
             || others.all(|id| map[*id].state == NodeState::ForceRemoved)
     }
 }

@@ -57,7 +57,7 @@ impl ClusterMap {
                     "{shard_count} shards cannot continue without a disk until half of the compute nodes are running. {give_up}"
                 ),
                 Cause::TooFewFormerMembers => format!(
-                    "{shard_count} shards cannot continue without a disk until half of the compute nodes from before the last join or removal are running. {give_up}"
+                    "{shard_count} shards cannot continue without a disk until more of the compute nodes from before the last join or removal are running. {give_up}"
                 ),
                 Cause::FirstStart => format!(
                     "{shard_count} shards wait for the first start of their replicas. {give_up}"

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use nearfield_control::ClusterMap;
 use nearfield_controller::ControllerClient;
 use nearfield_local::FaultAction;
@@ -31,7 +31,12 @@ pub fn wait_for_map(
     description: &str,
     condition: impl Fn(&ClusterMap) -> bool,
 ) -> Result<()> {
-    wait_until(description, TIMEOUT, || Ok(condition(&read_map(cluster)?)))
+    wait_until(description, TIMEOUT, || Ok(condition(&read_map(cluster)?))).with_context(|| {
+        match read_map(cluster) {
+            Ok(map) => format!("{:?}\n{:?}", map.describe_shard_waits(), map.get_copysets()),
+            Err(error) => format!("{error:#}"),
+        }
+    })
 }
 
 pub fn wait_until_replicated(cluster: &LocalCluster) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::message::{
 };
 use crate::operation::LocatedOutcome;
 use crate::replica::Replica;
+use crate::rule::Rule;
 use crate::{Storage, SyncId};
 
 pub(super) struct Acceptor<S> {
@@ -94,14 +95,16 @@ impl<S: Storage> Acceptor<S> {
         request: Request,
     ) -> StorageResult<Option<LocatedOutcome>> {
         if let Some(notice) = self.transient_errors.find_notice(shared.now, key, &request)
-            && (self.replica.read_live_outcome(key)?).is_none_or(|record| record.is_tombstone())
+            && (self.replica.read_live_outcome(key)?).is_none_or(|record| {
+                record.is_tombstone() || !Rule::OutcomeEndsTransientError.is_enforced()
+            })
         {
             shared.links.send(sender, Message::Notice(key, notice));
             return Ok(None);
         }
-        let Some((reply, sync)) =
-            self.replica
-                .handle_request(&mut shared.topology, key, &request)?
+        let Some((reply, sync)) = self
+            .replica
+            .handle_request(&shared.topology, key, &request)?
         else {
             let Request::Store { record, source } = request else {
                 unreachable!("only a store has segments");
@@ -158,20 +161,15 @@ impl<S: Storage> Acceptor<S> {
 
     pub fn handle_gap_closed(&mut self, gap: Gap, number: u64) -> StorageResult {
         self.gap_reports
-            .delete_reports(&mut self.replica.database, |other, latest| {
-                other == gap && latest <= number
-            })
+            .handle_gap_closed(gap, number, &mut self.replica.database)
     }
 
     pub fn handle_map_change(&mut self, shared: &Shared) -> StorageResult {
         let map = &shared.topology.map;
         self.replica.lifetimes.set_map(map);
         self.replica.plan_sweep()?;
-        // A dead member's disk may still return, and ask about its gaps.
         self.gap_reports
-            .delete_reports(&mut self.replica.database, |gap, _| {
-                map.is_dead(gap.replica) && gap.iter_copysets(map).next().is_none()
-            })
+            .handle_map_change(map, &mut self.replica.database)
     }
 
     pub fn run_maintenance(&mut self, shared: &mut Shared) {

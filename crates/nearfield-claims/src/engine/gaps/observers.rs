@@ -7,8 +7,9 @@ use nearfield_control::{ClusterMap, NodeId, QUORUM};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::OBSERVER_COUNT;
+use crate::rule::Rule;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Observers {
     pub nodes: BTreeSet<NodeId>,
 }
@@ -47,7 +48,7 @@ impl Observers {
     /// those of the map with `holder_change_count`.
     pub fn find_unseen(map: &ClusterMap, holder_change_count: u64) -> Option<Self> {
         let change_count = map.get_holder_change_count().abs_diff(holder_change_count);
-        (change_count > 1).then(|| Self {
+        (change_count > 1 && Rule::DistrustUnseenObservers.is_enforced()).then(|| Self {
             nodes: BTreeSet::new(),
         })
     }

@@ -10,6 +10,7 @@ use crate::engine::links::Links;
 use crate::engine::wakeup::Wakeup;
 use crate::limits::{GAP_REPORT_VALIDITY, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
 use crate::message::{Gap, GapMessage, Message};
+use crate::rule::Rule;
 use crate::topology::Topology;
 
 struct Permit {
@@ -68,7 +69,7 @@ impl Permits {
         replica: Incarnation,
         copyset: CopysetId,
     ) -> bool {
-        map_version >= self.required_map_version
+        (map_version >= self.required_map_version || !Rule::RequireObserversMap.is_enforced())
             && self
                 .permits
                 .get(&(replica, copyset))

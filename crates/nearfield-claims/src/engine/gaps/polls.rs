@@ -21,7 +21,7 @@ fn encode_key(generation: u32) -> Vec<u8> {
 }
 
 /// What a later incarnation needs to check for gaps of the one that wrote this.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct PolledShards {
     /// Only a reported gap can hide an outcome of these shards from the disk.
     pub shards: ShardSet,
@@ -31,6 +31,7 @@ pub(super) struct PolledShards {
     pub holder_change_count: u64,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(in crate::engine) struct Polls {
     local: Incarnation,
     pub(super) start_time: Time,

@@ -31,6 +31,7 @@ fn encode_key(gap: Gap) -> Vec<u8> {
     .concat()
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(in crate::engine) struct Reports {
     start_time: Time,
     /// The number and arrival time of each gap's latest report.
@@ -61,11 +62,12 @@ impl Reports {
     /// Returns whether a report of `gap` can still reach every survivor's check. A coordinator whose
     /// map lags may get votes from replicas that are dead in `map`, after that check has passed.
     pub fn accepts_report(&self, map: &ClusterMap, gap: Gap) -> bool {
-        map.get_version() >= self.recovery_version
-            && gap.iter_copysets(map).all(|copyset| {
-                let members = copyset.current.members.iter();
-                members.filter(|member| !map.is_dead(**member)).count() >= QUORUM
-            })
+        !Rule::RefuseLateGapReports.is_enforced()
+            || map.get_version() >= self.recovery_version
+                && gap.iter_copysets(map).all(|copyset| {
+                    let members = copyset.current.members.iter();
+                    members.filter(|member| !map.is_dead(**member)).count() >= QUORUM
+                })
     }
 
     pub fn record_report(
@@ -83,8 +85,29 @@ impl Reports {
         Ok(())
     }
 
+    /// Deletes the report of `gap`, unless it has a later one than `number`.
+    pub fn handle_gap_closed(
+        &mut self,
+        gap: Gap,
+        number: u64,
+        database: &mut Database<impl Storage>,
+    ) -> StorageResult {
+        self.delete_reports(database, |other, latest| other == gap && latest <= number)
+    }
+
+    /// Keeps the reports of a dead member, whose disk may still return and ask about its gaps.
+    pub fn handle_map_change(
+        &mut self,
+        map: &ClusterMap,
+        database: &mut Database<impl Storage>,
+    ) -> StorageResult {
+        self.delete_reports(database, |gap, _| {
+            map.is_dead(gap.replica) && gap.iter_copysets(map).next().is_none()
+        })
+    }
+
     /// Deletes the reports for whose gap and number `is_obsolete` holds.
-    pub fn delete_reports(
+    fn delete_reports(
         &mut self,
         database: &mut Database<impl Storage>,
         is_obsolete: impl Fn(Gap, u64) -> bool,

@@ -118,7 +118,9 @@ impl SurvivorCheck {
     pub fn get_decision(&self, awaits_observers: bool) -> Option<bool> {
         // If an observer's disk is the stale one, the returned disk is intact and has what this
         // node has missed. Without a returned disk, one restarted observer cannot count.
-        let stale_count = usize::from(self.returned_disk.is_none());
+        let stale_count = usize::from(
+            self.returned_disk.is_none() && Rule::DiscountRestartedObserver.is_enforced(),
+        );
         let is_gap_denied = self.observer_sets.iter().all(|observers| {
             let count_among = |nodes| observers.nodes.intersection(nodes).count();
             count_among(&self.steady_observers)

@@ -207,6 +207,13 @@ impl Cluster {
         self.controller.submit_operation(self.now, operation)
     }
 
+    /// Gives up the disk of `node`, as `node remove --force` does.
+    pub fn force_removal(&mut self, node: usize) {
+        let node = node.to_string();
+        (self.submit_operation(Operation::Remove { node, force: true })).unwrap();
+        self.run_for_millis(2000);
+    }
+
     /// Commits a map in which version 1 of the function has `retention`.
     pub fn set_retention(&mut self, retention: Option<Duration>) {
         let version = FunctionVersion {
