@@ -12,6 +12,8 @@ mod downloads;
 mod gaps;
 mod links;
 mod membership;
+#[cfg(test)]
+mod model;
 mod parking;
 mod repair;
 mod report;

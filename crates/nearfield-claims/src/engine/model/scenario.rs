@@ -1,0 +1,53 @@
+//! The bounds of one search.
+
+pub const MAX_NODE_COUNT: usize = 6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// The nodes of the first map.
+    pub member_count: usize,
+    /// Those of them that serve when the search starts. The others start once they are connected.
+    pub running_count: usize,
+    /// The members, and the nodes that join once they are connected.
+    pub node_count: usize,
+    /// The partitions, which begin in this order at any time.
+    pub partitions: &'static [Partition],
+}
+
+/// The nodes that a partition may leave connected. Indexes are into the shard's first members.
+#[derive(Clone, Copy, Debug)]
+pub enum Partition {
+    Any,
+    Only(&'static [usize]),
+    Without(&'static [usize]),
+}
+
+/// A bit per node.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct NodeSet(pub u8);
+
+impl NodeSet {
+    pub fn iter_subsets(node_count: usize) -> impl Iterator<Item = Self> {
+        (0..1 << node_count).map(Self)
+    }
+
+    pub fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..MAX_NODE_COUNT).filter(move |index| self.contains(*index))
+    }
+}
+
+impl FromIterator<usize> for NodeSet {
+    fn from_iter<T: IntoIterator<Item = usize>>(indexes: T) -> Self {
+        Self(indexes.into_iter().fold(0, |bits, index| bits | 1 << index))
+    }
+}
+
+impl std::fmt::Debug for NodeSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_set().entries(self.iter()).finish()
+    }
+}
