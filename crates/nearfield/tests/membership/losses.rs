@@ -1,15 +1,19 @@
 //! Losses of several nodes at once.
 
-use anyhow::Result;
+use std::ops::ControlFlow;
+
+use anyhow::{Result, bail};
+use nearfield_control::{ClusterMap, Copyset, QUORUM};
 use nearfield_controller::ControllerClient;
 use nearfield_local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
-use nearfield_local::harness::LocalCluster;
+use nearfield_local::harness::{LocalCluster, wait_until};
 use nearfield_server::create_runtime;
 
-use crate::load::{call_ocr, run_under_load};
+use crate::load::{LoadHistory, call_ocr, run_under_load};
 use crate::support::*;
 
 const SHORT_REPAIR_DELAY: [&str; 2] = ["--set", "control.repair_delay=\"13s\""];
+const MAX_TRY_COUNT: usize = 5;
 
 fn check_cluster_serves(cluster: &LocalCluster) -> Result<()> {
     run_under_load(cluster, || Ok(()))?.check_no_failures(cluster)
@@ -24,6 +28,42 @@ fn list_replicas(cluster: &LocalCluster) -> Result<Vec<String>> {
         .iter()
         .map(|member| map[member.node].name.clone())
         .collect())
+}
+
+/// Returns whether a shard waits because a running node could not exclude a gap.
+fn has_failed_check(map: &ClusterMap) -> bool {
+    let has_failed = |copyset: &Copyset| {
+        copyset.next.is_none()
+            && map.count_live_members(copyset) < QUORUM
+            && (copyset.incomplete_members.iter()).any(|source| map.is_live(*source))
+    };
+    map.count_shards(has_failed) > 0
+}
+
+/// Repeats `test` until it breaks. A replica that is slow just when the others stop has an open gap,
+/// and its shards must then wait. `test` continues after it has checked that case.
+fn repeat_until_no_gap_is_open(test: impl Fn() -> Result<ControlFlow<()>>) -> Result<()> {
+    for _ in 0..MAX_TRY_COUNT {
+        if test()?.is_break() {
+            return Ok(());
+        }
+    }
+    bail!("a remaining replica failed its check in each of {MAX_TRY_COUNT} clusters")
+}
+
+/// Ends the wait of shards whose check has failed, and checks that no result was lost.
+fn return_lost_nodes(
+    cluster: &LocalCluster,
+    names: &[&str],
+    history: LoadHistory,
+) -> Result<ControlFlow<()>> {
+    println!("a remaining replica has failed its check");
+    apply_faults(cluster, Restart, names)?;
+    wait_until_replicated(cluster)?;
+    names
+        .iter()
+        .try_for_each(|name| cluster.wait_until_ready(name))?;
+    history.check_promises(cluster).map(ControlFlow::Continue)
 }
 
 #[test]
@@ -76,26 +116,33 @@ fn every_result_survives_the_death_of_every_process() -> Result<()> {
 
 #[test]
 fn shards_continue_from_one_survivor_and_merge_the_disks_that_return() -> Result<()> {
-    let cluster = start_cluster(&[])?;
-    let replicas = list_replicas(&cluster)?;
-    let (returning, abandoned) = (replicas[0].as_str(), replicas[1].as_str());
-    let history = run_under_load(&cluster, || {
-        apply_faults(&cluster, Pause, &[returning, abandoned])?;
-        apply_faults(&cluster, Kill, &[returning, abandoned])?;
-        wait_for_map(&cluster, "the survivor has taken over", |map| {
-            map.get_shard_copyset(0).missing_disks.len() == 2 && map.count_unavailable_shards() == 0
-        })
-    })?;
-    check_cluster_serves(&cluster)?;
+    repeat_until_no_gap_is_open(|| {
+        let cluster = start_cluster(&[])?;
+        let replicas = list_replicas(&cluster)?;
+        let (returning, abandoned) = (replicas[0].as_str(), replicas[1].as_str());
+        let history = run_under_load(&cluster, || {
+            apply_faults(&cluster, Pause, &[returning, abandoned])?;
+            apply_faults(&cluster, Kill, &[returning, abandoned])?;
+            wait_for_map(&cluster, "the survivor has been checked", |map| {
+                has_failed_check(map)
+                    || map.get_shard_copyset(0).missing_disks.len() == 2
+                        && map.count_unavailable_shards() == 0
+            })
+        })?;
+        if has_failed_check(&read_map(&cluster)?) {
+            return return_lost_nodes(&cluster, &[returning, abandoned], history);
+        }
+        check_cluster_serves(&cluster)?;
 
-    assert_command_fails(&cluster, &["node", "remove", abandoned], "--force");
-    cluster.apply_fault(Restart, returning)?;
-    cluster.run_command(&["node", "remove", "--force", abandoned])?;
-    wait_for_map(&cluster, "no disk is missing", |map| {
-        map.count_shards(|copyset| !copyset.missing_disks.is_empty()) == 0
-    })?;
-    cluster.wait_until_ready(returning)?;
-    history.check_promises(&cluster)
+        assert_command_fails(&cluster, &["node", "remove", abandoned], "--force");
+        cluster.apply_fault(Restart, returning)?;
+        cluster.run_command(&["node", "remove", "--force", abandoned])?;
+        wait_for_map(&cluster, "no disk is missing", |map| {
+            map.count_shards(|copyset| !copyset.missing_disks.is_empty()) == 0
+        })?;
+        cluster.wait_until_ready(returning)?;
+        history.check_promises(&cluster).map(ControlFlow::Break)
+    })
 }
 
 #[test]
@@ -136,14 +183,11 @@ fn two_disks_of_three_nodes_wait_for_the_command_that_status_names() -> Result<(
     let names = ["compute-0", "compute-1", "compute-2"];
     let history = run_under_load(&cluster, || apply_faults(&cluster, Kill, &names))?;
     apply_faults(&cluster, Restart, &names[..2])?;
-    wait_for_map(&cluster, "the check of the two disks fails", |map| {
-        map.count_shards(|copyset| {
-            copyset
-                .incomplete_members
-                .iter()
-                .any(|source| map.is_live(*source))
-        }) > 0
-    })?;
+    wait_for_map(
+        &cluster,
+        "the check of the two disks fails",
+        has_failed_check,
+    )?;
     let params = nearfield_local::harness::build_ocr_params(u64::MAX, 1).to_string();
     assert!(call_ocr(&cluster, &params).is_err());
     let status = String::from_utf8(cluster.build_command(&["status"]).output()?.stdout)?;
@@ -160,15 +204,49 @@ fn two_disks_of_three_nodes_wait_for_the_command_that_status_names() -> Result<(
 }
 
 #[test]
-fn shards_of_four_nodes_recover_from_two_disks_when_the_third_stays_away() -> Result<()> {
-    let cluster = start_cluster(&[&SHORT_REPAIR_DELAY[..], &["--compute-nodes", "4"]].concat())?;
-    let names = ["compute-0", "compute-1", "compute-2", "compute-3"];
-    let history = run_under_load(&cluster, || Ok(()))?;
-    // A gap that the load has opened is closed by the second maintenance interval after its expiry.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    apply_faults(&cluster, Kill, &names)?;
-    apply_faults(&cluster, Restart, &names[..3])?;
-    names[..3]
+fn shards_of_four_nodes_recover_from_two_disks_if_the_controllers_keep_running() -> Result<()> {
+    repeat_until_no_gap_is_open(|| {
+        let cluster =
+            start_cluster(&[&SHORT_REPAIR_DELAY[..], &["--compute-nodes", "4"]].concat())?;
+        let names = ["compute-0", "compute-1", "compute-2", "compute-3"];
+        let history = run_under_load(&cluster, || {
+            apply_faults(&cluster, Pause, &names)?;
+            apply_faults(&cluster, Kill, &names)
+        })?;
+        apply_faults(&cluster, Restart, &names[..3])?;
+        wait_for_map(&cluster, "the two disks have been checked", |map| {
+            has_failed_check(map)
+                || get_node_state(map, names[3]) == "dead" && map.count_unavailable_shards() == 0
+        })?;
+        if has_failed_check(&read_map(&cluster)?) {
+            return return_lost_nodes(&cluster, &names[3..], history);
+        }
+        names[..3]
+            .iter()
+            .try_for_each(|name| cluster.wait_until_ready(name))?;
+        history.check_promises(&cluster).map(ControlFlow::Break)
+    })
+}
+
+#[test]
+fn a_power_loss_that_destroys_a_machine_waits_for_the_command_that_status_names() -> Result<()> {
+    let cluster = start_cluster(&SHORT_REPAIR_DELAY)?;
+    let nodes = cluster.load_inventory()?.nodes;
+    let mut names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str()));
+    let history = run_under_load(&cluster, || {
+        apply_faults(&cluster, Pause, &names)?;
+        apply_faults(&cluster, Kill, &names)
+    })?;
+    let destroyed = "compute-5";
+    names.retain(|name| *name != destroyed);
+    apply_faults(&cluster, Restart, &names)?;
+    wait_until("status names the command", TIMEOUT, || {
+        let status = String::from_utf8(cluster.build_command(&["status"]).output()?.stdout)?;
+        Ok(status.contains(&format!("`nearfield node remove --force {destroyed}`")))
+    })?;
+    cluster.run_command(&["node", "remove", "--force", destroyed])?;
+    wait_until_replicated(&cluster)?;
+    names
         .iter()
         .try_for_each(|name| cluster.wait_until_ready(name))?;
     history.check_promises(&cluster)
