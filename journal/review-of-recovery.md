@@ -170,10 +170,7 @@ of members (`stale_controllers.rs`). Every recovery that omits a voter now waits
 These follow from reading, and have no test.
 
 - **Lost versions with forced removals**, as in finding 11.
-- **Two voters in a map of at most three nodes.** The shard continues from S on a third node. A stale disk of S and the other voter
-  then confirm the old map, because such a cluster needs no node beyond a majority. With three nodes, waiting for a placeholder that has
-  not reported would close this, but a cluster with one dead machine would need `--force` after each full restart. With two nodes and a
-  lost join, the recovery itself would have to wait.
+- **Two voters in a map of at most three nodes.** `bounding-recovery.md` closes this.
 - **A replica that is cut off from the controllers** serves committed results under the retentions and deletions that it knows. A
   retention that is shortened in the nodes' own functions files has no command that could name it.
 - **Two empty disks** exceed the stated faults. The shard does not wait, because no missing disk is left that could end the wait.

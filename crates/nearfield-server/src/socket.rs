@@ -83,10 +83,7 @@ pub(crate) async fn accept_stream(
     (register_connection(socket, address.ip()).await, address)
 }
 
-async fn accept_socket(
-    listener: &TcpListener,
-    silence_timeout: Duration,
-) -> (Socket, SocketAddr) {
+async fn accept_socket(listener: &TcpListener, silence_timeout: Duration) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
