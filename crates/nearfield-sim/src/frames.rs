@@ -5,6 +5,7 @@ use std::time::Duration;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Endpoint, FaceId, Packet, Time, tlv};
 
+use crate::cpu::Work;
 use crate::host::{HostId, Process, with_endpoint};
 use crate::network::HostOutbox;
 use crate::simulation::{Simulation, compute_hash};
@@ -75,9 +76,16 @@ impl Simulation {
         for host in [link.sender, link.receiver] {
             self.hosts[host].frame_count += 1;
         }
-        let now = self.hosts[link.receiver]
-            .clock
-            .to_local_time(self.timeline.now);
+        if !self.network.host_links.is_empty() {
+            self.load_counters.record_frame(roles, frame);
+        }
+        let work = Work {
+            messages: 1,
+            bytes: frame.len() as u64,
+            ..Work::default()
+        };
+        self.charge_work(link.receiver, work);
+        let now = self.read_clock(link.receiver);
         let out = &mut HostOutbox {
             host: link.receiver,
             network: &mut self.network,

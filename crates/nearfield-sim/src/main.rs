@@ -3,9 +3,10 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use indicatif::ProgressBar;
 use nearfield_sim::balancing::{BalancingLoad, measure_balancing};
+use nearfield_sim::load::{LoadOptions, Situation, measure_situation};
 use nearfield_sim::request_path::{PathCost, measure_request_paths};
 use nearfield_sim::scale::measure_cluster;
 use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
@@ -48,6 +49,13 @@ enum Command {
         #[arg(long = "expect", default_value = "")]
         expected_text: String,
     },
+    /// Send the port's image requests through faults and overloads, with CPU time and bandwidth
+    Load {
+        /// Default: all of them, in parallel
+        situations: Vec<Situation>,
+        #[command(flatten)]
+        options: LoadOptions,
+    },
     /// Count the round trips and messages of an image request and of a stored result
     Path {
         /// Print every event
@@ -87,6 +95,19 @@ fn main() -> ExitCode {
             suites,
             expected_text,
         } => detect_mutations(mutations, &suites, seed_count, &expected_text),
+        Command::Load {
+            mut situations,
+            options,
+        } => {
+            if situations.is_empty() {
+                situations = Situation::value_variants().into();
+            }
+            let reports = situations
+                .into_par_iter()
+                .map(|situation| measure_situation(situation, options));
+            reports.for_each(|report| println!("{report}"));
+            true
+        }
         Command::Path { trace } => {
             let report = measure_request_paths(trace);
             print_path_costs("image request", report.image_requests);

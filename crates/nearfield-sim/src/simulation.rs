@@ -12,9 +12,11 @@ use rand::rngs::SmallRng;
 use crate::activation::Activations;
 use crate::consensus::Consensus;
 use crate::controller::handle_consensus_input;
+use crate::cpu::{Work, take_turn};
 use crate::faults::FaultState;
 use crate::frames::Link;
 use crate::host::{Host, HostId, Input, Process, list_peers, with_endpoint};
+use crate::load::Counters;
 use crate::network::{HostOutbox, Network};
 use crate::recorder::Recorder;
 use crate::scenario::Scenario;
@@ -39,6 +41,7 @@ pub struct Simulation {
     pub faults: FaultState,
     pub activations: Activations,
     pub recorder: Recorder,
+    pub load_counters: Counters,
     pub is_tracing: bool,
 }
 
@@ -57,6 +60,7 @@ impl Simulation {
             faults: FaultState::default(),
             activations: Activations::default(),
             recorder: Recorder::default(),
+            load_counters: Counters::default(),
             scenario,
             timeline,
             peers,
@@ -96,7 +100,7 @@ impl Simulation {
         }
     }
 
-    /// Runs `callback` after `delay`, unless the current process on `host` has ended by then.
+    /// Runs `callback` `delay` after the current batch, unless the process on `host` has ended by then.
     pub fn schedule_for_process(
         &mut self,
         host: HostId,
@@ -104,6 +108,7 @@ impl Simulation {
         callback: impl FnOnce(&mut Self) + 'static,
     ) {
         let start_count = self.hosts[host].start_count;
+        let delay = delay + (self.network.get_batch_end_time(host) - self.timeline.now);
         self.timeline.schedule_callback(delay, move |simulation| {
             if simulation.hosts[host].start_count == start_count
                 && simulation.hosts[host].process.is_some()
@@ -116,7 +121,8 @@ impl Simulation {
     pub fn schedule_batch(&mut self, host: HostId, earliest: Time) {
         let seconds =
             MIN_WAKE_UP_SECONDS..=self.scenario.max_wake_up_seconds.max(MIN_WAKE_UP_SECONDS);
-        let time = earliest.max(self.timeline.now) + self.timeline.draw_duration(seconds);
+        let free_time = self.network.cpu.get_free_time(self.timeline.now, host);
+        let time = earliest.max(free_time) + self.timeline.draw_duration(seconds);
         if time < self.hosts[host].next_batch_time {
             self.hosts[host].next_batch_time = time;
             self.timeline.schedule_event(time, Event::RunBatch(host));
@@ -128,25 +134,36 @@ impl Simulation {
         if host.next_batch_time != self.timeline.now {
             return;
         }
+        let free_time = self.network.cpu.get_free_time(self.timeline.now, id);
+        if free_time > self.timeline.now {
+            host.next_batch_time = free_time;
+            return self.timeline.schedule_event(free_time, Event::RunBatch(id));
+        }
         host.next_batch_time = Time::MAX;
         let Some(mut process) = host.process.take_if(|_| host.pause_count == 0) else {
             return;
         };
-        let now = host.clock.to_local_time(self.timeline.now);
-
-        // An event loop visits its ready sockets and its timer in any order. `None` is the timer.
-        let mut inputs = Vec::from_iter(host.inputs.drain(..).map(Some).chain([None]));
-        let salt: u64 = self.timeline.rng.random();
-        inputs.sort_by_key(|input| compute_hash((salt, input.as_ref().map(Input::get_face))));
-        for input in inputs {
-            self.handle_input(id, &mut process, now, input);
+        self.charge_work(
+            id,
+            Work {
+                wake_ups: 1,
+                ..Work::default()
+            },
+        );
+        for input in self.take_batch(id) {
+            self.handle_input(id, &mut process, input);
         }
+        let now = self.read_clock(id);
         let out = &mut HostOutbox {
             host: id,
             network: &mut self.network,
             timeline: &mut self.timeline,
         };
         with_endpoint!(&mut process, |endpoint| endpoint.handle_batch_end(now, out));
+        self.network.end_batch(self.timeline.now, id);
+        if !self.hosts[id].inputs.is_empty() {
+            self.schedule_batch(id, self.timeline.now);
+        }
 
         let timeout =
             with_endpoint!(&mut process, |endpoint| endpoint.poll_timeout()).unwrap_or(Time::MAX);
@@ -175,13 +192,56 @@ impl Simulation {
         self.fire_upload_triggers();
     }
 
-    fn handle_input(
-        &mut self,
-        host: HostId,
-        process: &mut Process,
-        now: Time,
-        input: Option<Input>,
-    ) {
+    /// An event loop visits its ready sockets and its timer in any order. `None` is the timer. One
+    /// that takes CPU time reads each socket's share first.
+    fn take_batch(&mut self, host: HostId) -> Vec<Option<Input>> {
+        let (inputs, salt) = (
+            &mut self.hosts[host].inputs,
+            self.timeline.rng.random::<u64>(),
+        );
+        let has_processor = self.network.cpu.find_index(host).is_some();
+        let inputs = if has_processor {
+            take_turn(inputs)
+        } else {
+            std::mem::take(inputs)
+        };
+        let mut batch = Vec::from_iter(inputs.into_iter().map(Some).chain([None]));
+        batch.sort_by_key(|input| {
+            let order = compute_hash((salt, input.as_ref().map(Input::get_face)));
+            (has_processor && input.is_none(), order)
+        });
+        batch
+    }
+
+    /// Returns the time on the clock of `host`, which advances during a batch that takes CPU time.
+    pub fn read_clock(&self, host: HostId) -> Time {
+        let time = self.network.cpu.get_free_time(self.timeline.now, host);
+        self.hosts[host].clock.to_local_time(time)
+    }
+
+    pub fn charge_work(&mut self, host: HostId, work: Work) {
+        self.network.cpu.charge_work(self.timeline.now, host, work);
+    }
+
+    fn handle_input(&mut self, host: HostId, process: &mut Process, input: Option<Input>) {
+        match input {
+            None | Some(Input::Frames(..)) => {}
+            Some(Input::Open(_)) => self.charge_work(
+                host,
+                Work {
+                    handshakes: 1,
+                    ..Work::default()
+                },
+            ),
+            Some(_) => self.charge_work(
+                host,
+                Work {
+                    messages: 1,
+                    ..Work::default()
+                },
+            ),
+        }
+        let now = self.read_clock(host);
         let (name, time) = (&self.peers[host].name, self.timeline.now);
         let out = &mut HostOutbox {
             host,

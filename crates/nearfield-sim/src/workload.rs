@@ -49,6 +49,8 @@ pub struct Call {
     pub follows_save: bool,
     /// The call was made after every fault had healed.
     pub is_final: bool,
+    /// A load run has requested the identity before.
+    pub is_repeat: bool,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Call {
             remaining_retries: 0,
             follows_save: false,
             is_final: false,
+            is_repeat: false,
         }
     }
 }
@@ -194,6 +197,14 @@ impl Simulation {
     }
 
     fn start_call(&mut self, call: Call) {
+        self.send_call(
+            call,
+            self.workload.subjects[call.subject_index].request.clone(),
+        );
+    }
+
+    /// `request` has the identity of the call's subject.
+    pub fn send_call(&mut self, call: Call, request: Request) {
         let devices = self.list_hosts(Role::Device);
         let device = call
             .device
@@ -204,9 +215,7 @@ impl Simulation {
             self,
             "call {id} of {:?} from {}: {call:?}", subject.key, self.peers[device].name
         );
-        let request = subject
-            .request
-            .clone()
+        let request = request
             .with_deadline(call.deadline)
             .with_method(call.method)
             .with_priority(call.priority)

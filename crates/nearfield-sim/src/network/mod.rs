@@ -4,6 +4,7 @@
 //! heals or the connection times out. The two ends learn of a failure separately, so frames of an
 //! old connection can arrive after those of its replacement.
 
+mod bandwidth;
 mod faults;
 mod outbox;
 
@@ -15,13 +16,20 @@ use nearfield_wire::{FaceId, Peer, Role, Time};
 use rand::Rng;
 use slotmap::{DefaultKey, SlotMap};
 
+use self::bandwidth::UplinkSender;
+pub use self::bandwidth::{Channel, HostLink, Uplink};
 pub use self::outbox::HostOutbox;
+use crate::cpu::Processors;
 use crate::host::{HostId, Input};
 use crate::timeline::{Event, Timeline};
 
 const RETRANSMISSION_SECONDS: RangeInclusive<f64> = 0.02..=0.4;
 const REDIAL_SECONDS: RangeInclusive<f64> = 0.01..=0.75;
 const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// What a kernel accepts from its process beyond the bytes that it has sent.
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+/// What each end sends during a TLS handshake.
+const HANDSHAKE_BYTES: usize = 2_000;
 
 #[derive(Clone, Debug)]
 pub struct NetworkModel {
@@ -69,6 +77,7 @@ pub enum Priority {
 pub enum NetworkEvent {
     Dial { from: HostId, to: HostId },
     Flush(SocketId, Priority),
+    SendWindow(SocketId),
     Deliver(SocketId),
     CheckSilence(SocketId),
 }
@@ -77,6 +86,16 @@ enum Segment {
     Hello,
     Frames(Vec<u8>),
     Close,
+}
+
+impl Segment {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Hello => HANDSHAKE_BYTES,
+            Self::Frames(frames) => frames.len(),
+            Self::Close => 0,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -92,6 +111,7 @@ struct Socket {
     face: Option<FaceId>,
     /// Indexed by [`Priority`].
     buffers: [SendBuffer; 2],
+    uplink_sender: UplinkSender,
     /// Sent segments, each with its earliest arrival time.
     in_flight: VecDeque<(Time, Segment)>,
     is_delivery_scheduled: bool,
@@ -114,6 +134,8 @@ struct Interface {
     is_device: bool,
     is_powered: bool,
     is_listening: bool,
+    /// The end of the process's latest batch, before which it writes nothing.
+    batch_end_time: Time,
 }
 
 pub struct Network {
@@ -124,6 +146,12 @@ pub struct Network {
     connections: SlotMap<DefaultKey, [Socket; 2]>,
     /// The number of partitions that block each directed path.
     blocked_paths: BTreeMap<(HostId, HostId), usize>,
+    /// Indexed by [`HostId`]. Without them, bytes and handshakes take no time.
+    pub host_links: Vec<HostLink>,
+    pub uplink: Option<Uplink>,
+    /// Here, so that an outbox can charge what it sends.
+    pub cpu: Processors,
+    pub dial_count: u64,
     pub loss_probability: f64,
     pub arrivals: VecDeque<(HostId, Input)>,
 }
@@ -148,6 +176,10 @@ impl Network {
             addresses,
             connections: SlotMap::new(),
             blocked_paths: BTreeMap::new(),
+            host_links: Vec::new(),
+            uplink: None,
+            cpu: Processors::default(),
+            dial_count: 0,
             loss_probability: 0.0,
             arrivals: VecDeque::new(),
         }
@@ -180,10 +212,20 @@ impl Network {
         match event {
             NetworkEvent::Dial { from, to } => self.dial_host(timeline, from, to),
             NetworkEvent::Flush(id, _)
+            | NetworkEvent::SendWindow(id)
             | NetworkEvent::Deliver(id)
             | NetworkEvent::CheckSilence(id)
                 if !self.connections.contains_key(id.connection) => {}
-            NetworkEvent::Flush(id, priority) => self.flush_buffer(timeline, id, priority),
+            NetworkEvent::Flush(id, priority) => {
+                let host = self.get_socket(id).host;
+                match self.interfaces[host].batch_end_time {
+                    time if time > timeline.now => {
+                        timeline.schedule_event(time, Event::Network(event))
+                    }
+                    _ => self.flush_buffer(timeline, id, priority),
+                }
+            }
+            NetworkEvent::SendWindow(id) => self.send_window(timeline, id),
             NetworkEvent::Deliver(id) => self.deliver_segment(timeline, id),
             NetworkEvent::CheckSilence(id) => {
                 let [first, second] = &self.connections[id.connection];
@@ -192,6 +234,20 @@ impl Network {
                 }
             }
         }
+    }
+
+    /// Holds the output of the batch that `host` has just run until its CPU time has passed.
+    pub fn end_batch(&mut self, now: Time, host: HostId) {
+        self.interfaces[host].batch_end_time = self.cpu.get_free_time(now, host);
+    }
+
+    pub fn get_batch_end_time(&self, host: HostId) -> Time {
+        self.interfaces[host].batch_end_time
+    }
+
+    /// Nodes wait for the other end's Hello. So do devices, if handshakes take time.
+    fn awaits_hello(&self, host: HostId) -> bool {
+        !self.interfaces[host].is_device || !self.host_links.is_empty()
     }
 
     fn get_socket(&mut self, id: SocketId) -> &mut Socket {
@@ -237,8 +293,8 @@ impl Network {
         let face = self.get_socket(dialer).face;
         self.interfaces[from].dial_targets.insert(to, face);
         self.send_segment(timeline, dialer, Segment::Hello);
-        // Only nodes wait for the other end's Hello.
-        if self.interfaces[from].is_device {
+        self.dial_count += 1;
+        if !self.awaits_hello(from) {
             self.arrivals
                 .extend(face.map(|face| (from, Input::Open(face))));
         }
@@ -252,13 +308,18 @@ impl Network {
     }
 
     fn send_segment(&mut self, timeline: &mut Timeline, id: SocketId, segment: Segment) {
+        let hosts = [id, id.get_remote()].map(|id| self.get_socket(id).host);
+        if self.uplink.is_some() && self.interfaces[hosts[0]].is_device {
+            return self.send_through_uplink(timeline, id, segment);
+        }
         let is_lost = timeline.rng.random_bool(self.loss_probability);
         let latency = if is_lost {
             RETRANSMISSION_SECONDS
         } else {
             self.model.min_latency_seconds..=self.model.max_latency_seconds
         };
-        let arrival = timeline.now + timeline.draw_duration(latency);
+        let sent_at = self.pass_host_links(timeline.now, hosts, segment.count_bytes());
+        let arrival = sent_at + timeline.draw_duration(latency);
         self.get_socket(id).in_flight.push_back((arrival, segment));
         self.schedule_delivery(timeline, id);
     }

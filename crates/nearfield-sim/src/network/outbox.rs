@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use nearfield_wire::{FaceId, Outbox};
 
-use super::{Network, NetworkEvent, Priority, Segment, SocketId};
+use super::{Network, NetworkEvent, Priority, SOCKET_BUFFER_BYTES, Segment, SocketId};
+use crate::cpu::Work;
 use crate::host::HostId;
 use crate::timeline::{Event, Timeline};
 
 const LAZY_DELAY: Duration = Duration::from_millis(50);
-const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct HostOutbox<'a> {
     pub host: HostId,
@@ -24,9 +24,7 @@ impl HostOutbox<'_> {
         let face = &mut self.network.interfaces[self.host].faces[face];
         face.has_opened = true;
         let remote = face.remote;
-        if let Some(id) =
-            socket.filter(|id| id.side == 1 && !self.network.interfaces[remote].is_device)
-        {
+        if let Some(id) = socket.filter(|id| id.side == 1 && self.network.awaits_hello(remote)) {
             self.network.send_segment(self.timeline, id, Segment::Hello);
         }
         remote
@@ -62,13 +60,22 @@ impl HostOutbox<'_> {
         };
         let buffer = &mut self.network.get_socket(id).buffers[priority as usize];
         buffer.frames.reserve(256);
+        let previous_length = buffer.frames.len();
         write(&mut buffer.frames);
+        let work = Work {
+            messages: 1,
+            bytes: (buffer.frames.len() - previous_length) as u64,
+            ..Work::default()
+        };
         let time = self.timeline.now + delay;
         if buffer.flush_time.is_none_or(|scheduled| time < scheduled) {
             buffer.flush_time = Some(time);
             self.timeline
                 .schedule_event(time, Event::Network(NetworkEvent::Flush(id, priority)));
         }
+        self.network
+            .cpu
+            .charge_work(self.timeline.now, self.host, work);
     }
 }
 
@@ -99,13 +106,18 @@ impl Outbox for HostOutbox<'_> {
             .iter()
             .map(|buffer| buffer.frames.len())
             .sum();
-        buffered_bytes + in_flight.sum::<usize>().saturating_sub(SOCKET_BUFFER_BYTES)
+        let written_bytes = socket.uplink_sender.count_unsent_bytes() + in_flight.sum::<usize>();
+        buffered_bytes + written_bytes.saturating_sub(SOCKET_BUFFER_BYTES)
     }
 
     fn close(&mut self, face: FaceId) {
         if let Some(id) = self.find_open_socket(face) {
             self.network
                 .flush_buffer(self.timeline, id, Priority::Normal);
+            self.network
+                .get_socket(id)
+                .uplink_sender
+                .drop_unwritten_segments();
             self.network.send_segment(self.timeline, id, Segment::Close);
             self.network.close_socket(self.timeline, id);
         }

@@ -1,0 +1,186 @@
+//! The faults and overloads that a load run can apply, as sequences of phases.
+
+use std::time::Duration;
+
+use nearfield_wire::Role;
+
+use super::traffic::{DEADLINE, IMAGE_BYTES, REQUESTS_PER_COMPUTE_NODE};
+use super::{LoadOptions, LoadRun, PhaseReport};
+use crate::host::{HostId, Input};
+use crate::network::{Channel, Uplink};
+
+const EVEN_ZONES: [f64; 3] = [1.0; 3];
+const WARM_UP_PERIOD: Duration = Duration::from_millis(500);
+const TRIGGER_SECONDS: u32 = 3;
+/// What is left of the CPU time or of the uplink's rate during the trigger.
+const TRIGGER_SHARE: f64 = 0.05;
+const SERVER_ROLES: [Role; 3] = [Role::Compute, Role::ZoneRouter, Role::Edge];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Situation {
+    /// One zone of three is cut off for 15 s, and returns
+    ZoneLoss,
+    /// A compute node is restarted, and another joins
+    NodeRestart,
+    /// 80% and 90% of all workers are busy, and the zones get 45%, 33% and 22% of the requests
+    HighUtilization,
+    /// Compute nodes and zone routers share a half-busy processor, and lose 95% of it for 3 s
+    CpuShortage,
+    /// All devices share an uplink that is 80% full, and lose 95% of it for 3 s
+    SlowUplink,
+    /// All nodes share a processor, and get 1.5 and 3 times the highest rate that it can serve
+    CpuOverload,
+    /// One edge router in sixteen has hardly the CPU time that its devices need
+    SlowEdgeCpu,
+    /// One edge router in sixteen is 50 ms slower
+    SlowEdgeNetwork,
+}
+
+impl Situation {
+    pub(super) fn run_phases(self, options: LoadOptions) -> Vec<PhaseReport> {
+        let zone_shares = match self {
+            Self::HighUtilization => [45.0, 33.0, 22.0],
+            _ => EVEN_ZONES,
+        };
+        let mut run = LoadRun::start(options, zone_shares);
+        match self {
+            Self::ZoneLoss => run.cut_off_zone(),
+            Self::NodeRestart => run.restart_and_add_nodes(),
+            Self::HighUtilization => {
+                run.run_steady_phase();
+                run.run_phase("80% busy", 3, 1.6);
+                run.run_phase("90% busy", 4, 1.8);
+            }
+            Self::CpuShortage => run.withhold_cpu(),
+            Self::SlowUplink => run.slow_down_uplink(),
+            Self::CpuOverload => return overload_cpu(options),
+            Self::SlowEdgeCpu | Self::SlowEdgeNetwork => run.slow_down_edges(self),
+        }
+        run.finish()
+    }
+}
+
+impl LoadRun {
+    /// Before it, nodes measure the function. After it, its last requests end before any fault.
+    fn run_steady_phase(&mut self) {
+        self.send_requests(WARM_UP_PERIOD, 1.0);
+        self.run_phase("steady", 2, 1.0);
+        self.send_requests(Duration::from_millis(200), 1.0);
+    }
+
+    fn run_recovery_phases(&mut self) {
+        self.run_phase("trigger", TRIGGER_SECONDS, 1.0);
+        self.run_phase("after 0-3 s", 3, 1.0);
+        self.run_phase("after 3-6 s", 3, 1.0);
+        self.run_phase("after 6-12 s", 6, 1.0);
+    }
+
+    /// The cut outlasts the leases, so the zone's compute nodes return as new incarnations.
+    fn cut_off_zone(&mut self) {
+        self.run_steady_phase();
+        let paths = self.list_paths_of_first_zone();
+        for &(from, to) in &paths {
+            (self.simulation.network).block_path(&mut self.simulation.timeline, from, to);
+        }
+        self.run_phase("cut 0-1 s", 1, 1.0);
+        self.run_phase("cut 1-4 s", 3, 1.0);
+        self.run_phase("cut 4-15 s", 11, 1.0);
+        for &(from, to) in &paths {
+            (self.simulation.network).unblock_path(&mut self.simulation.timeline, from, to);
+        }
+        self.run_phase("back 0-3 s", 3, 1.0);
+        self.run_phase("back 3-10 s", 7, 1.0);
+    }
+
+    fn restart_and_add_nodes(&mut self) {
+        self.run_steady_phase();
+        let nodes = self.simulation.list_hosts(Role::Compute);
+        self.simulation.push_input(nodes.start, Input::Drain);
+        self.run_phase("restart", 4, 1.0);
+        self.simulation.end_outage(nodes.end - 1);
+        self.run_phase("join", 4, 1.0);
+    }
+
+    fn withhold_cpu(&mut self) {
+        let index = self.share_processor(&[Role::Compute, Role::ZoneRouter], 0.45);
+        self.run_steady_phase();
+        let end = self.simulation.timeline.now + Duration::from_secs(TRIGGER_SECONDS.into());
+        self.simulation.network.cpu.processors[index].shortage = (end, TRIGGER_SHARE);
+        self.run_recovery_phases();
+    }
+
+    fn slow_down_uplink(&mut self) {
+        let request_rate = REQUESTS_PER_COMPUTE_NODE * f64::from(self.options.compute_nodes);
+        let bytes_per_second = request_rate * (IMAGE_BYTES + 600) as f64 / 0.8;
+        self.simulation.network.uplink = Some(Uplink {
+            channel: Channel::new(bytes_per_second),
+            buffer: Duration::from_millis(200),
+        });
+        self.run_steady_phase();
+        for (seconds, share) in [(0, TRIGGER_SHARE), (TRIGGER_SECONDS, 1.0)] {
+            let delay = Duration::from_secs(seconds.into());
+            (self.simulation.timeline).schedule_callback(delay, move |simulation| {
+                let uplink = simulation.network.uplink.as_mut();
+                uplink.expect("it was just set").channel.bytes_per_second =
+                    share * bytes_per_second;
+            });
+        }
+        self.run_recovery_phases();
+    }
+
+    fn slow_down_edges(&mut self, situation: Situation) {
+        self.run_steady_phase();
+        let edges = self.simulation.list_hosts(Role::Edge);
+        // The edge router of the rank at one quarter has the mean load.
+        let slow_edges = (edges.clone().skip(edges.len() / 4)).take(edges.len().div_ceil(16));
+        for edge in slow_edges {
+            match situation {
+                Situation::SlowEdgeCpu => self.limit_cpu_to_recent_use(edge),
+                _ => {
+                    self.simulation.network.host_links[edge].extra_delay = Duration::from_millis(50)
+                }
+            }
+        }
+        self.run_phase("slow 0-3 s", 3, 1.0);
+        self.run_phase("slow 3-10 s", 7, 1.0);
+        self.run_phase("slow 10-13 s", 3, 1.0);
+    }
+
+    fn limit_cpu_to_recent_use(&mut self, host: HostId) {
+        let cpu = &mut self.simulation.network.cpu;
+        let index = cpu.find_index(host).expect("a node has a processor");
+        let (first, last) = (
+            &self.phases[0].1[0],
+            &self.phases[self.phases.len() - 1].1[1],
+        );
+        cpu.processors[index].speed *= last.compute_utilization(first, index);
+    }
+}
+
+/// Each rate gets a new cluster. The highest is the one, to within 3%, at which 99.9% of the requests
+/// have a result and the p99 is under a quarter of the deadline.
+fn overload_cpu(options: LoadOptions) -> Vec<PhaseReport> {
+    let measure_load = |name, seconds, load| {
+        let mut run = LoadRun::start(options, EVEN_ZONES);
+        run.share_processor(&SERVER_ROLES, 0.15);
+        run.send_requests(WARM_UP_PERIOD, 0.2);
+        run.send_requests(2 * WARM_UP_PERIOD, load);
+        run.run_phase(name, seconds, load);
+        run.finish()
+    };
+    let is_served = |phase: &PhaseReport| {
+        phase.get_result_share() >= 0.999 && phase.latencies[1] < DEADLINE / 4
+    };
+    let (mut highest_load, mut step, mut phases) = (0.3, 0.2, Vec::new());
+    for _ in 0..5 {
+        let candidate = measure_load("highest rate", 2, highest_load + step);
+        if candidate.iter().all(is_served) {
+            (highest_load, phases) = (highest_load + step, candidate);
+        }
+        step /= 2.0;
+    }
+    phases.extend(measure_load("1.5 times", 4, 1.5 * highest_load));
+    phases.extend(measure_load("3 times", 4, 3.0 * highest_load));
+    phases
+}
