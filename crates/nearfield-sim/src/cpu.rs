@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nearfield_wire::{Role, Time};
 
-use crate::host::{HostId, Input};
+use crate::host::{Frames, HostId, Input};
 
 /// An event loop reads this much from one face before it visits the next.
 const BYTES_PER_TURN: usize = 128 << 10;
@@ -111,7 +111,7 @@ pub fn take_turn(inputs: &mut Vec<Input>) -> Vec<Input> {
         };
         let byte_count: &mut usize = byte_counts.entry(face).or_default();
         let has_room = *byte_count < BYTES_PER_TURN;
-        if let Input::Frames(_, frames, _) = input {
+        if let Input::Frames(_, Frames { frames, .. }) = input {
             *byte_count += frames.len();
         }
         has_room

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, Endpoint, FaceId, Packet, Time, tlv};
+use nearfield_wire::{Channel, Endpoint, FaceId, Packet, tlv};
 
 use crate::cpu::Work;
-use crate::host::{HostId, Process, with_endpoint};
+use crate::host::{Frames, HostId, Process, with_endpoint};
 use crate::network::HostOutbox;
 use crate::simulation::{Simulation, compute_hash};
 use crate::trace::{describe_frame, trace};
@@ -20,15 +20,16 @@ pub struct Link {
 }
 
 impl Simulation {
-    /// `due_time` is when `frames` would have arrived without a fault.
     pub fn receive_frames(
         &mut self,
         receiver: HostId,
         process: &mut Process,
         face: FaceId,
-        frames: &[u8],
-        due_time: Time,
+        input: &Frames,
     ) {
+        let (frames, due_time) = (&input.frames[..], input.due_time);
+        self.network
+            .set_input_arrival_time(receiver, Some(input.arrival_time));
         let time = self.timeline.now;
         self.recorder.fingerprint = compute_hash((self.recorder.fingerprint, time, frames));
         self.recorder.traffic_bytes += frames.len() as u64;
@@ -54,6 +55,7 @@ impl Simulation {
                 self.deliver_frame(link, process, frame);
             }
         }
+        self.network.set_input_arrival_time(receiver, None);
     }
 
     pub fn deliver_frame(&mut self, link: Link, process: &mut Process, frame: &[u8]) {

@@ -4,7 +4,7 @@ use nearfield_claims::SyncId;
 use nearfield_client::{Device, Request};
 use nearfield_control::{Command, HostLockId, Operation};
 use nearfield_forwarder::Forwarder;
-use nearfield_wire::{Capabilities, FaceId, Identity, Peer, Role, Time};
+use nearfield_wire::{FaceId, Identity, Peer, Role, Time};
 
 use crate::clock::Clock;
 use crate::compute::ComputeProcess;
@@ -39,11 +39,19 @@ macro_rules! with_endpoint {
 }
 pub(crate) use with_endpoint;
 
+/// Whole frames in a socket.
+pub struct Frames {
+    pub frames: Vec<u8>,
+    /// When they would have arrived without a fault.
+    pub due_time: Time,
+    /// When their first byte arrived.
+    pub arrival_time: Time,
+}
+
 /// An event that waits for the process's next batch.
 pub enum Input {
     Open(FaceId),
-    /// Whole frames, and the time at which they would have arrived without a fault.
-    Frames(FaceId, Vec<u8>, Time),
+    Frames(FaceId, Frames),
     /// A frame that a message filter has held back.
     DelayedFrame(FaceId, Vec<u8>),
     Close(FaceId),
@@ -155,9 +163,8 @@ pub fn list_peers(topology: &Topology) -> Vec<Peer> {
     ]
     .into_iter()
     .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
-    .map(|(role, index)| Peer {
-        capabilities: Capabilities::SUPPORTED,
-        ..Peer::new_node(
+    .map(|(role, index)| {
+        Peer::new_node(
             format!("{role}-{index}"),
             role,
             format!("zone-{}", index % topology.zone_count),

@@ -270,8 +270,8 @@ impl Simulation {
                 with_endpoint!(process, |endpoint| endpoint
                     .handle_open(now, face, peer, out));
             }
-            (Some(Input::Frames(face, frames, due_time)), process) => {
-                self.receive_frames(host, process, face, &frames, due_time)
+            (Some(Input::Frames(face, frames)), process) => {
+                self.receive_frames(host, process, face, &frames)
             }
             (Some(Input::DelayedFrame(face, frame)), process) => {
                 if let Some(sender) = self.network.find_sender(host, face) {

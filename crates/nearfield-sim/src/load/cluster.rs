@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_wire::Role;
+use nearfield_wire::{Capabilities, Role};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -26,6 +26,13 @@ impl LoadRun {
         let scenario = create_scenario(options.compute_nodes.into());
         let rng = SmallRng::seed_from_u64(options.seed);
         let mut simulation = Simulation::new(scenario, rng, options.trace);
+        for peer in simulation
+            .peers
+            .iter_mut()
+            .filter(|peer| peer.role != Role::Device)
+        {
+            peer.capabilities = Capabilities::SUPPORTED;
+        }
         let zone_router_speed = ZONE_ROUTER_CORES_PER_COMPUTE_NODE
             * f64::from(options.compute_nodes)
             / simulation.list_hosts(Role::ZoneRouter).len() as f64;

@@ -49,8 +49,8 @@ impl Situation {
             Self::NodeRestart => run.restart_and_add_nodes(),
             Self::HighUtilization => {
                 run.run_steady_phase();
-                run.run_phase("80% busy", 3, 1.6);
-                run.run_phase("90% busy", 4, 1.8);
+                run.run_phase("80% busy", 3, 1.5);
+                run.run_phase("90% busy", 4, 1.69);
             }
             Self::CpuShortage => run.withhold_cpu(),
             Self::SlowUplink => run.slow_down_uplink(),

@@ -16,7 +16,8 @@ use crate::workload::Call;
 
 pub const REQUESTS_PER_COMPUTE_NODE: f64 = 400.0;
 pub const IMAGE_BYTES: usize = 64 << 10;
-pub const RUNTIME: Duration = Duration::from_millis(20);
+/// A function of 20 ms holds its worker this long, so the port's load uses 53% of the workers.
+pub const RUNTIME: Duration = Duration::from_micros(21_250);
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const MAX_BURST_SIZE: usize = 50;
 const BURST_WINDOW: Duration = Duration::from_millis(10);

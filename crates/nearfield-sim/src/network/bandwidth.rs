@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::{Network, NetworkEvent, SOCKET_BUFFER_BYTES, Segment, SocketId};
+use super::{Network, NetworkEvent, Segment, SocketId};
 use crate::host::HostId;
 use crate::timeline::{Event, Timeline};
 
@@ -70,7 +70,11 @@ pub(super) struct UplinkSender {
     unsent: VecDeque<Segment>,
     /// The part of the first segment that has been sent.
     sent_bytes: usize,
+    /// When the first of those bytes arrives.
+    first_arrival: Time,
     window_bytes: usize,
+    /// The bytes of the window whose acknowledgement is awaited.
+    flight_bytes: usize,
     /// Consecutive windows that were dropped.
     drop_count: u32,
     /// It waits for an acknowledgement or for its retransmission timeout.
@@ -78,17 +82,28 @@ pub(super) struct UplinkSender {
 }
 
 impl UplinkSender {
-    pub fn count_unsent_bytes(&self) -> usize {
+    /// `undelivered_bytes` are those of the whole segments that have left this sender.
+    pub fn count_unacknowledged_bytes(&self, undelivered_bytes: usize) -> usize {
+        let bytes_in_flight = if self.is_waiting {
+            self.flight_bytes
+        } else {
+            undelivered_bytes
+        };
+        self.count_unsent_bytes() + bytes_in_flight
+    }
+
+    fn count_unsent_bytes(&self) -> usize {
         self.unsent.iter().map(Segment::count_bytes).sum::<usize>() - self.sent_bytes
     }
 
-    /// Drops what a closing process has not yet written. Its kernel still sends the rest.
-    pub fn drop_unwritten_segments(&mut self) {
+    /// Drops the segments that do not start within the next `kept_bytes`.
+    pub fn drop_segments(&mut self, kept_bytes: usize) {
+        self.sent_bytes *= usize::from(kept_bytes > 0);
         let mut byte_count = 0;
         self.unsent.retain(|segment| {
-            let is_written = byte_count < self.sent_bytes + SOCKET_BUFFER_BYTES;
+            let is_kept = byte_count < self.sent_bytes + kept_bytes;
             byte_count += segment.count_bytes();
-            is_written
+            is_kept
         });
     }
 }
@@ -131,6 +146,7 @@ impl Network {
             .expect("the socket is behind the uplink");
         let socket = &mut self.connections[id.connection][id.side];
         let sender = &mut socket.uplink_sender;
+        sender.flight_bytes = 0;
         sender.is_waiting = !sender.unsent.is_empty();
         if !sender.is_waiting {
             return;
@@ -146,11 +162,19 @@ impl Network {
             let latency = timeline.draw_duration(latency);
             let arrival = uplink.channel.transmit(timeline.now, byte_count) + latency;
             (sender.window_bytes, sender.drop_count) = (sender.window_bytes + byte_count, 0);
+            if sender.sent_bytes == 0 {
+                sender.first_arrival = arrival;
+            }
+            sender.flight_bytes = byte_count;
             sender.sent_bytes += byte_count;
-            while let Some(segment) =
+            while let Some(mut segment) =
                 (sender.unsent).pop_front_if(|segment| segment.count_bytes() <= sender.sent_bytes)
             {
                 sender.sent_bytes -= segment.count_bytes();
+                if let Segment::Frames(_, transfer_time) = &mut segment {
+                    *transfer_time =
+                        arrival - std::mem::replace(&mut sender.first_arrival, arrival);
+                }
                 socket.in_flight.push_back((arrival, segment));
             }
             arrival + latency

@@ -20,7 +20,7 @@ use self::bandwidth::UplinkSender;
 pub use self::bandwidth::{Channel, HostLink, Uplink};
 pub use self::outbox::HostOutbox;
 use crate::cpu::Processors;
-use crate::host::{HostId, Input};
+use crate::host::{Frames, HostId, Input};
 use crate::timeline::{Event, Timeline};
 
 const RETRANSMISSION_SECONDS: RangeInclusive<f64> = 0.02..=0.4;
@@ -84,7 +84,8 @@ pub enum NetworkEvent {
 
 enum Segment {
     Hello,
-    Frames(Vec<u8>),
+    /// With the time from the arrival of their first byte to that of their last.
+    Frames(Vec<u8>, Duration),
     Close,
 }
 
@@ -92,7 +93,7 @@ impl Segment {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Hello => HANDSHAKE_BYTES,
-            Self::Frames(frames) => frames.len(),
+            Self::Frames(frames, _) => frames.len(),
             Self::Close => 0,
         }
     }
@@ -136,6 +137,8 @@ struct Interface {
     is_listening: bool,
     /// The end of the process's latest batch, before which it writes nothing.
     batch_end_time: Time,
+    /// When the frame that the process is handling began to arrive.
+    input_arrival_time: Option<Time>,
 }
 
 pub struct Network {
@@ -241,6 +244,10 @@ impl Network {
         self.interfaces[host].batch_end_time = self.cpu.get_free_time(now, host);
     }
 
+    pub fn set_input_arrival_time(&mut self, host: HostId, time: Option<Time>) {
+        self.interfaces[host].input_arrival_time = time;
+    }
+
     pub fn get_batch_end_time(&self, host: HostId) -> Time {
         self.interfaces[host].batch_end_time
     }
@@ -303,7 +310,7 @@ impl Network {
     fn flush_buffer(&mut self, timeline: &mut Timeline, id: SocketId, priority: Priority) {
         let frames = std::mem::take(&mut self.get_socket(id).buffers[priority as usize]).frames;
         if !frames.is_empty() {
-            self.send_segment(timeline, id, Segment::Frames(frames));
+            self.send_segment(timeline, id, Segment::Frames(frames, Duration::ZERO));
         }
     }
 
@@ -354,9 +361,15 @@ impl Network {
             (Some((_, Segment::Hello)), Some(face)) => {
                 self.arrivals.push_back((to, Input::Open(face)))
             }
-            (Some((due_time, Segment::Frames(frames))), Some(face)) => self
-                .arrivals
-                .push_back((to, Input::Frames(face, frames, due_time))),
+            (Some((due_time, Segment::Frames(frames, transfer_time))), Some(face)) => {
+                let arrival_time = timeline.now - transfer_time;
+                let frames = Frames {
+                    frames,
+                    due_time,
+                    arrival_time,
+                };
+                self.arrivals.push_back((to, Input::Frames(face, frames)))
+            }
         }
     }
 

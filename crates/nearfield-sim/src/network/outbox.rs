@@ -47,6 +47,25 @@ impl HostOutbox<'_> {
         self.network.is_open(id).then_some(id)
     }
 
+    /// Returns the bytes of `face` that await a flush, and those that await an acknowledgement.
+    fn count_output_bytes(&self, face: FaceId) -> (usize, usize) {
+        let Some(id) = self.find_open_socket(face) else {
+            return (0, 0);
+        };
+        let socket = &self.network.connections[id.connection][id.side];
+        let buffered_bytes = socket.buffers.iter().map(|buffer| buffer.frames.len());
+        let in_flight = socket.in_flight.iter().map(|(_, segment)| match segment {
+            Segment::Frames(frames, _) => frames.len(),
+            Segment::Hello | Segment::Close => 0,
+        });
+        (
+            buffered_bytes.sum(),
+            socket
+                .uplink_sender
+                .count_unacknowledged_bytes(in_flight.sum()),
+        )
+    }
+
     /// The flush is a later event, so a crash at the end of this batch loses the frames.
     fn buffer_frames(
         &mut self,
@@ -93,21 +112,28 @@ impl Outbox for HostOutbox<'_> {
     }
 
     fn get_queued_bytes(&self, face: FaceId) -> usize {
-        let Some(id) = self.find_open_socket(face) else {
-            return 0;
-        };
-        let socket = &self.network.connections[id.connection][id.side];
-        let in_flight = socket.in_flight.iter().map(|(_, segment)| match segment {
-            Segment::Frames(frames) => frames.len(),
-            Segment::Hello | Segment::Close => 0,
-        });
-        let buffered_bytes: usize = socket
-            .buffers
-            .iter()
-            .map(|buffer| buffer.frames.len())
-            .sum();
-        let written_bytes = socket.uplink_sender.count_unsent_bytes() + in_flight.sum::<usize>();
+        let (buffered_bytes, written_bytes) = self.count_output_bytes(face);
         buffered_bytes + written_bytes.saturating_sub(SOCKET_BUFFER_BYTES)
+    }
+
+    fn get_unacknowledged_bytes(&self, face: FaceId) -> usize {
+        let (buffered_bytes, written_bytes) = self.count_output_bytes(face);
+        buffered_bytes + written_bytes
+    }
+
+    fn get_input_delay(&self) -> Duration {
+        let now = self.network.cpu.get_free_time(self.timeline.now, self.host);
+        let arrival_time = self.network.interfaces[self.host].input_arrival_time;
+        now - arrival_time.unwrap_or(now)
+    }
+
+    fn abort(&mut self, face: FaceId) {
+        if let Some(id) = self.find_open_socket(face) {
+            let socket = self.network.get_socket(id);
+            socket.buffers = Default::default();
+            socket.uplink_sender.drop_segments(0);
+        }
+        self.close(face);
     }
 
     fn close(&mut self, face: FaceId) {
@@ -117,7 +143,7 @@ impl Outbox for HostOutbox<'_> {
             self.network
                 .get_socket(id)
                 .uplink_sender
-                .drop_unwritten_segments();
+                .drop_segments(SOCKET_BUFFER_BYTES);
             self.network.send_segment(self.timeline, id, Segment::Close);
             self.network.close_socket(self.timeline, id);
         }
