@@ -25,6 +25,7 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 # The audit's own processes yield the CPU to the nodes, whose timing is under test.
 NICENESS = 10
 PYTHON_COMMAND = ["nice", f"-n{NICENESS}", "python3", "-m"]
+SEARCH_PATH = {"environment.PYTHONPATH": str(REPOSITORY)}
 KEYS_SINCE_0_3 = ("max_batch_size", "max_requests_per_worker", "error_retention")
 
 Declaration = dict[str, object]
@@ -34,12 +35,12 @@ def declare_worker(
     history_directory: Path, name: str, version: str = "1", *arguments: str, **keys: object
 ) -> Declaration:
     command = [*PYTHON_COMMAND, "audit.worker", str(history_directory.resolve()), name, version]
-    declaration = {"name": name, "version": version, "kind": "worker", "directory": str(REPOSITORY)}
+    declaration = {"name": name, "version": version, "kind": "worker", **SEARCH_PATH}
     return declaration | {"command": [*command, *arguments]} | keys
 
 
 def declare_program(name: str, **keys: object) -> Declaration:
-    declaration = {"name": name, "version": "1", "kind": "program", "directory": str(REPOSITORY)}
+    declaration = {"name": name, "version": "1", "kind": "program", **SEARCH_PATH}
     return declaration | {"command": [*PYTHON_COMMAND, "audit.program"]} | keys
 
 

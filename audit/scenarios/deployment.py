@@ -5,7 +5,7 @@ import secrets
 import tempfile
 from pathlib import Path
 
-from audit.functions import DEPLOYED_FUNCTION, REPOSITORY, declare_worker, format_functions_file
+from audit.functions import DEPLOYED_FUNCTION, declare_worker, format_functions_file
 from audit.records import Deployment, Probe
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 
@@ -64,6 +64,5 @@ class DeploymentScenario(Scenario):
         (directory / MODEL_FILE).write_text(model)
         history = self.options.history_directory
         declaration = declare_worker(history, DEPLOYED_FUNCTION, version, MODEL_FILE)
-        declaration |= {"directory": ".", "environment.PYTHONPATH": str(REPOSITORY)}
         (directory / "functions.toml").write_text(format_functions_file([declaration]))
         return ["function", "deploy", str(directory / "functions.toml")]

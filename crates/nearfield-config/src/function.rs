@@ -108,7 +108,7 @@ pub struct FunctionConfig {
     #[serde(default)]
     pub directory: PathBuf,
     /// Globs, in `directory`, of the files that the version pins besides those that `command`
-    /// names. A leading `!` excludes. With a glob, the function runs from a copy of the files.
+    /// names. A leading `!` excludes. The function runs from a copy of the pinned files.
     pub files: Option<Vec<String>>,
     /// A pip requirements file in `directory`, which each node installs for the function.
     pub requirements: Option<String>,
@@ -220,16 +220,6 @@ impl FunctionConfig {
     /// Returns whether `node` satisfies both `nodes` and `labels`.
     pub fn is_placed_on(&self, node: &NodeConfig) -> bool {
         self.runs_on_node(&node.name) && self.labels.iter().all(|label| node.labels.contains(label))
-    }
-
-    /// Returns whether an installed version runs from a copy of its files, and not in `directory`.
-    pub fn runs_from_copy(&self) -> bool {
-        self.requirements.is_some()
-            || self
-                .files
-                .iter()
-                .flatten()
-                .any(|glob| !glob.starts_with('!'))
     }
 }
 

@@ -20,7 +20,7 @@ use crate::calls;
 use crate::controller_links::maintain_controller_links;
 use crate::driver::{Driver, exit_process};
 use crate::function_host::create_runner_options;
-use crate::functions::{FunctionHost, FunctionTable, PackageRelay};
+use crate::functions::{FunctionHost, FunctionTable, PackageRelay, append_files_hint};
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, open_store};
 use crate::systemd::extend_stop_timeout;
@@ -168,23 +168,16 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
         Event::Started { id, function_index } => {
             reactor.with(|driver, now, _| driver.functions.record_start(now, id, function_index))
         }
-        Event::Ended { id, ending } => {
-            match reactor.inspect(|driver| driver.functions.find_reply_check(id)) {
-                None => end_execution(reactor, id, ending),
-                Some(check) => {
-                    let reactor = reactor.clone();
-                    spawn_task(async move {
-                        end_execution(&reactor, id, check.verify_ending(ending).await)
-                    });
-                }
-            }
-        }
+        Event::Ended { id, ending } => end_execution(reactor, id, ending),
         Event::Workers {
             function_index,
             status,
         } => reactor.with(|driver, _, _| {
             let usable_count = status.count_usable();
-            let start_error = status.error.filter(|_| usable_count == 0);
+            let start_error = status
+                .error
+                .filter(|_| usable_count == 0)
+                .map(append_files_hint);
             driver.node.set_start_error(function_index, start_error);
             (driver.node).set_ready_workers(function_index, usable_count, status.accepts_batches);
         }),
@@ -205,7 +198,7 @@ fn convert_ending(ending: Ending) -> nearfield_compute::Ending {
     use nearfield_compute::Ending as Target;
     match ending {
         Ending::Result(content) => Target::Result(content),
-        Ending::Error(message) => Target::Error(message),
+        Ending::Error(message) => Target::Error(append_files_hint(message)),
         Ending::Transient(message) => Target::Transient(message),
         Ending::Crashed(message) => Target::Crashed(message),
         Ending::NotStarted(StartError::DiskFull) => Target::DiskFull,

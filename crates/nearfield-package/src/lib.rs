@@ -5,15 +5,18 @@
 //!
 //! - [`FileScanner`] builds the manifest of a declaration from its directory.
 //! - [`plan_functions`] compares a node's declarations with the map, and says what the node runs.
-//! - [`PackageStore`] holds a node's copies of files, which nothing edits.
+//! - [`PackageStore`] holds a node's copies of files, from which every function runs.
 //! - [`Relay`] moves a package's chunks between nodes, along the trees of [`SourceTree`].
 //!
 //! The crate reads and writes files, but has no runtime and opens no socket.
 
+mod disk;
 mod manifest;
+mod package;
 mod pinning;
 mod privacy;
 mod relay;
+mod relocation;
 mod scanner;
 mod selection;
 mod sources;
@@ -22,11 +25,13 @@ mod store;
 use std::path::{Path, PathBuf};
 
 pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
+pub use package::Package;
 pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
 pub use relay::{Relay, RelayEvent};
+pub use relocation::relocate_function;
 pub use scanner::FileScanner;
 pub use sources::{SourceTree, list_keepers};
-pub use store::{Package, PackageStore};
+pub use store::PackageStore;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PackageError {
@@ -43,6 +48,16 @@ pub enum PackageError {
         .0.display()
     )]
     Private(PathBuf),
+    #[error(
+        "no space for {} MiB: the disk has {} MiB free, of which {} MiB are reserved for results; \
+         retire versions, delete results or enlarge the disk",
+        byte_count >> 20, free_bytes >> 20, reserved_bytes >> 20
+    )]
+    NoSpace {
+        byte_count: u64,
+        free_bytes: u64,
+        reserved_bytes: u64,
+    },
 }
 
 /// Returns a function that adds `path` to an I/O error.

@@ -71,22 +71,7 @@ impl FileScanner {
         Ok(manifest)
     }
 
-    /// Fails unless `directory` has every file of `manifest` unchanged.
-    pub fn verify_files(&self, directory: &Path, manifest: &Manifest) -> Result<(), PackageError> {
-        for (path, expected) in &manifest.files {
-            let path = directory.join(path);
-            if self.scan_file(&path)? != *expected {
-                return Err(PackageError::Invalid(format!(
-                    "{} has changed",
-                    path.display()
-                )));
-            }
-        }
-        Ok(())
-    }
-
     fn scan_file(&self, path: &Path) -> Result<FileEntry, PackageError> {
-        // The lock makes workers that start together hash a model once.
         let mut entries = self.entries.lock().expect("hashing does not panic");
         let scanned_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let metadata = path.metadata().map_err(describe_io(path))?;

@@ -1,10 +1,11 @@
 //! Keeps the functions that this node runs equal to those that the cluster map gives it.
 
+mod hints;
 mod installation;
 mod packages;
 mod relay;
-mod reply_check;
 mod requirements;
+mod storage;
 mod table;
 mod upload;
 
@@ -18,6 +19,7 @@ use nearfield_package::{Assignment, FileScanner, LocalDeclaration, Origin, plan_
 use nearfield_server::{NodeContext, Reactor, spawn_task};
 use tokio::sync::oneshot;
 
+pub(crate) use self::hints::append_files_hint;
 use self::packages::Packages;
 pub(crate) use self::relay::PackageRelay;
 pub(crate) use self::table::FunctionTable;
@@ -26,7 +28,6 @@ use crate::driver::Driver;
 
 /// How often a node that differs from the map reads its files again.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(2);
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the tasks of this module share.
 pub(crate) struct FunctionHost {
@@ -51,13 +52,14 @@ async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 impl FunctionHost {
     pub fn start(context: Rc<NodeContext>, reactor: Reactor<Driver>) -> Rc<Self> {
         let host = Rc::new(Self {
-            packages: Packages::new(context.directory.join("packages")),
+            packages: Packages::new(storage::create_store(&context)),
             scanner: Arc::default(),
             context,
             reactor,
         });
         (host.reactor).with(|driver, _, _| driver.packages.host = Some(host.clone()));
         spawn_task(host.clone().follow_map());
+        spawn_task(host.clone().clean_up_packages());
         host
     }
 
@@ -71,18 +73,12 @@ impl FunctionHost {
             let differs = self
                 .get_map()
                 .is_some_and(|map| self.apply_map(&map, &declarations, &mut installations));
-            let interval = if differs {
-                RESCAN_INTERVAL
-            } else {
-                CLEANUP_INTERVAL
-            };
-            if tokio::time::timeout(interval, changed.notified())
+            if !differs {
+                changed.notified().await;
+            } else if tokio::time::timeout(RESCAN_INTERVAL, changed.notified())
                 .await
-                .is_ok()
+                .is_err()
             {
-                continue;
-            }
-            if differs {
                 // An edit must not stop the workers of a version that matched when they started.
                 for (known, scanned) in declarations.iter_mut().zip(self.scan_declarations().await)
                 {
@@ -92,7 +88,6 @@ impl FunctionHost {
                     }
                 }
             }
-            self.delete_unused_packages().await;
         }
     }
 

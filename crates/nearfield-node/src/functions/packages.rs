@@ -1,8 +1,7 @@
-//! Gets the packages that the node runs or keeps from other nodes, and deletes those that it does not.
+//! Gets the packages that the node runs or keeps from other nodes.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +24,6 @@ const CONCURRENT_CHUNKS: usize = 16;
 const ATTEMPTS_PER_CHUNK: usize = 5;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// An upload precedes its version in the map, and a failed deployment's chunks speed up the next.
-const MIN_UNUSED_AGE: Duration = Duration::from_secs(3600);
 
 /// `None` until the first attempt has ended.
 type Acquisition = Option<Result<Arc<Package>, String>>;
@@ -42,15 +39,15 @@ pub(super) struct Packages {
 }
 
 impl Packages {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(store: PackageStore) -> Self {
         Self {
-            store: Arc::new(PackageStore::new(directory)),
+            store: Arc::new(store),
             held: RefCell::default(),
         }
     }
 }
 
-fn iter_live_versions(map: &ClusterMap) -> impl Iterator<Item = &FunctionVersion> {
+pub(super) fn iter_live_versions(map: &ClusterMap) -> impl Iterator<Item = &FunctionVersion> {
     let versions = map
         .get_functions()
         .values()
@@ -110,26 +107,6 @@ impl FunctionHost {
             .map_err(anyhow::Error::msg)
     }
 
-    pub(super) async fn delete_unused_packages(&self) {
-        let Some(map) = self.get_map() else { return };
-        let mut used = BTreeSet::from_iter(
-            iter_live_versions(&map).filter_map(|version| version.files_digest),
-        );
-        (self.reactor).inspect(|driver| {
-            used.extend(
-                driver
-                    .functions
-                    .entries
-                    .values()
-                    .filter_map(|entry| entry.package),
-            )
-        });
-        let store = self.packages.store.clone();
-        if let Err(error) = run_blocking(move || store.delete_unused(&used, MIN_UNUSED_AGE)).await {
-            tracing::warn!(%error, "cannot delete a package");
-        }
-    }
-
     async fn hold_package(
         self: Rc<Self>,
         digest: Sha256Digest,
@@ -164,11 +141,11 @@ impl FunctionHost {
         let tree = self.build_source_tree(&map, &digest);
         let store = self.packages.store.clone();
         let manifest = match run_blocking(move || store.read_manifest(&digest)).await {
-            Some(manifest) => manifest.into(),
-            None => self.fetch_chunk(&map, &tree, &digest, digest).await?,
+            Some(manifest) => manifest,
+            None => self.fetch_chunk(&map, &tree, &digest, digest).await?.into(),
         };
-        let store = self.packages.store.clone();
-        let package = run_blocking(move || store.open_package(&manifest)).await?;
+        let package = self.open_package(manifest).await?;
+        package.set_uploading(false);
         stream::iter(package.list_missing_chunks())
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_CHUNKS, async |chunk| {

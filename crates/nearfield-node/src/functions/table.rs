@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_compute::ComputeNode;
@@ -9,12 +10,12 @@ use nearfield_config::FunctionKind;
 use nearfield_control::ClusterMap;
 use nearfield_function::{Ending, Runner};
 use nearfield_monitor::functions::{FunctionsStatus, VersionPhase, VersionStatus};
-use nearfield_package::{Assignment, Origin};
+use nearfield_package::{Assignment, Package};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Sha256Digest, Time};
 use tokio::sync::Notify;
 
-use super::reply_check::ReplyCheck;
+use super::append_files_hint;
 
 pub(super) struct Entry {
     pub status: VersionStatus,
@@ -22,9 +23,8 @@ pub(super) struct Entry {
     pub function_index: Option<usize>,
     pub is_offered: bool,
     max_runtime: Duration,
-    pub reply_check: Option<Rc<ReplyCheck>>,
-    /// The package that holds the version's files, if it does not run in place.
-    pub package: Option<Sha256Digest>,
+    /// Holding it keeps the version's files on the disk.
+    pub package: Option<Arc<Package>>,
 }
 
 #[derive(Default)]
@@ -60,16 +60,6 @@ impl FunctionTable {
         self.executions.insert(execution_id, (function_index, now));
     }
 
-    /// Returns the check that the ending of a running execution must pass, if it has one.
-    pub fn find_reply_check(&self, execution_id: u64) -> Option<Rc<ReplyCheck>> {
-        let index = self.executions.get(&execution_id)?.0;
-        let mut entries = self.entries.values();
-        entries
-            .find(|entry| entry.function_index == Some(index))?
-            .reply_check
-            .clone()
-    }
-
     pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &Ending) {
         if let Some((index, started_at)) = self.executions.remove(&execution_id)
             && !matches!(ending, Ending::NotStarted(_) | Ending::Cancelled)
@@ -93,7 +83,7 @@ impl FunctionTable {
                 let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
                 status.ready_workers = workers.count_usable().min(status.expected_workers);
                 status.dead_workers = workers.dead;
-                status.error = workers.error;
+                status.error = workers.error.map(append_files_hint);
                 status.worker_restarts = counters.worker_restarts;
                 status.dropped_log_lines = counters.dropped_log_lines;
                 let executions = self.executions.values();
@@ -157,11 +147,7 @@ impl FunctionTable {
     }
 
     pub(super) fn add_entry(&mut self, assignment: &Assignment) -> u64 {
-        let Assignment {
-            config,
-            digest,
-            origin,
-        } = assignment;
+        let Assignment { config, digest, .. } = assignment;
         let status = VersionStatus {
             function: config.name.to_string(),
             version: config.version.clone(),
@@ -173,20 +159,13 @@ impl FunctionTable {
             phase: VersionPhase::Fetching,
             ..VersionStatus::default()
         };
-        let package = match origin {
-            Origin::Package(digest) => *digest,
-            Origin::Installed(manifest) => manifest
-                .compute_digest()
-                .filter(|_| config.runs_from_copy()),
-        };
         self.next_id += 1;
         let entry = Entry {
             status,
             function_index: None,
             is_offered: false,
             max_runtime: config.max_runtime,
-            reply_check: None,
-            package,
+            package: None,
         };
         self.entries.insert(self.next_id, entry);
         self.next_id

@@ -1,5 +1,6 @@
 //! Receives a package from `nearfield function deploy`. The server admits only an administrator.
 
+use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
 use nearfield_monitor::functions::PACKAGES_PATH;
@@ -21,27 +22,39 @@ pub(crate) async fn handle_upload(
     let body = body
         .map_err(|error| refuse(format!("invalid request body: {error}")))?
         .to_bytes();
-    let store = host.packages.store.clone();
-    let missing_chunks = run_blocking(move || {
-        let Some(package) = suffix.strip_prefix('/') else {
-            return Ok(store.open_package(&body)?.list_missing_chunks());
-        };
-        let mut digest = Sha256Digest::default();
-        let package = (hex::decode_to_slice(package, &mut digest).ok())
-            .and_then(|()| store.find_package(&digest))
-            .ok_or_else(|| {
-                PackageError::Invalid(format!("the node has no manifest of package {package:?}"))
-            })?;
-        package
-            .write_chunk(&compute_sha256(&body), &body)
-            .map(|()| Vec::new())
-    });
-    let missing_chunks = missing_chunks.await.map_err(|error| match error {
-        PackageError::Invalid(message) => refuse(message),
-        error => Failure::new(ErrorCode::Unavailable, error.to_string()),
-    })?;
+    let missing_chunks = store_upload(host, &suffix, body)
+        .await
+        .map_err(|error| match error {
+            PackageError::Invalid(message) => refuse(message),
+            error => Failure::new(ErrorCode::Unavailable, error.to_string()),
+        })?;
     Ok(create_json_response(
         StatusCode::OK,
         &Vec::from_iter(missing_chunks.iter().map(hex::encode)),
     ))
+}
+
+/// `body` is a manifest, whose missing chunks this returns, or a chunk of the package `/DIGEST`.
+async fn store_upload(
+    host: &FunctionHost,
+    suffix: &str,
+    body: Bytes,
+) -> Result<Vec<Sha256Digest>, PackageError> {
+    let Some(name) = suffix.strip_prefix('/') else {
+        let package = host.open_package(body.into()).await?;
+        package.set_uploading(true);
+        return Ok(package.list_missing_chunks());
+    };
+    let mut digest = Sha256Digest::default();
+    let package = (hex::decode_to_slice(name, &mut digest).ok())
+        .and_then(|()| host.packages.store.find_package(&digest))
+        .ok_or_else(|| {
+            PackageError::Invalid(format!("the node has no manifest of package {name:?}"))
+        })?;
+    run_blocking(move || {
+        let result = package.write_chunk(&compute_sha256(&body), &body);
+        package.set_uploading(result.is_ok());
+        result.map(|()| Vec::new())
+    })
+    .await
 }

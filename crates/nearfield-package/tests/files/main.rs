@@ -1,6 +1,7 @@
 //! Scanning a declaration's files, and storing them as a package.
 
 mod privacy;
+mod relocation;
 mod scanning;
 mod storage;
 

@@ -95,14 +95,15 @@ fn an_edit_that_keeps_the_length_and_the_modification_time_is_detected() {
     );
     // The scanner caches only a file that is older than its timestamp's granularity.
     std::thread::sleep(Duration::from_millis(50));
-    scanner.verify_files(directory.path(), &manifest).unwrap();
+    let config = declare_function(directory.path(), &[], Some(&["a"]));
+    assert_eq!(scanner.scan_function(&config).unwrap(), manifest);
     let modified_at = path.metadata().unwrap().modified().unwrap();
     fs::write(&path, "b").unwrap();
     fs::File::open(&path)
         .unwrap()
         .set_modified(modified_at)
         .unwrap();
-    assert!(scanner.verify_files(directory.path(), &manifest).is_err());
+    assert_ne!(scanner.scan_function(&config).unwrap(), manifest);
 }
 
 #[test]

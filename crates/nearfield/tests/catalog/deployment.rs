@@ -199,13 +199,43 @@ fn a_node_that_was_down_is_empty_or_has_a_damaged_copy_gets_the_package_by_itsel
     cluster.stop()?;
     for package in std::fs::read_dir(cluster.get_directory().join("nodes/compute-2/packages"))? {
         let path = package?.path().join("files/model.txt");
-        std::fs::remove_file(&path)?;
-        std::fs::write(path, "bad\n")?;
+        if path.exists() {
+            std::fs::remove_file(&path)?;
+            std::fs::write(path, "bad\n")?;
+        }
     }
     cluster.resume(&[])?;
     wait_for_ready_workers(&cluster, 3)?;
     assert_answers(&cluster, 0..30, "1", "old");
     Ok(())
+}
+
+#[test]
+fn a_package_that_would_take_the_space_of_results_is_refused() -> Result<()> {
+    let usage = nix::sys::statvfs::statvfs(&std::env::temp_dir())?;
+    // The free space is above the store's floor, and within the packages' reserve.
+    let floor_bytes = usage.blocks_available() * usage.fragment_size() / 5 * 4;
+    let setting = format!("store.free_space_floor_bytes={floor_bytes}");
+    let (project, cluster) = (Project::new("")?, start_cluster(&["--set", &setting])?);
+    project.deploy_model(&cluster, "1", "old")?;
+    project.write_file("weights.txt", create_weights(2 << 20))?;
+    assert_fails_with(
+        project.deploy_model(&cluster, "2", "new"),
+        "reserved for results",
+    );
+    assert_answers(&cluster, 0..6, "1", "old");
+
+    cluster.run_command(&["function", "retire", FUNCTION, "1", "--force"])?;
+    wait_until("the unused packages are deleted", TIMEOUT, || {
+        let paths = NODES.map(|node| {
+            cluster
+                .get_directory()
+                .join(format!("nodes/{node}/packages/objects"))
+        });
+        Ok(paths
+            .iter()
+            .all(|path| path.read_dir().is_ok_and(|entries| entries.count() == 0)))
+    })
 }
 
 #[test]

@@ -55,62 +55,59 @@ fn a_node_that_differs_serves_nothing_and_status_names_the_difference() -> Resul
 }
 
 #[test]
-fn a_program_does_not_run_from_an_edited_file() -> Result<()> {
-    let project = Project::new(&format!("version = '1'\n{PROGRAM_KEYS}"))?;
-    let cluster = project.start_cluster()?;
-    assert_answers(&cluster, 0..3, "1", "old\n");
-    project.write_file("model.txt", "new\n")?;
-    for index in 3..9 {
-        let error = call_model(&cluster, index).unwrap_err().to_string();
-        assert!(error.contains("unavailable"), "{error}");
+fn an_edit_does_not_reach_a_running_version() -> Result<()> {
+    for keys in [
+        "kind = 'program'\ncommand = ['./solver']",
+        "kind = 'program'\ncommand = ['sed', '-z', 's/\\n//', 'model.txt']",
+        "kind = 'worker'\ncommand = ['sh', 'worker.sh', 'model.txt']",
+        "kind = 'worker'\ncommand = ['sh', 'worker.sh', 'model.txt']\nmax_requests_per_worker = 1",
+    ] {
+        let project = Project::new(&format!("version = '1'\n{keys}"))?;
+        project.write_file("solver", "#!/bin/sh\nprintf old")?;
+        std::fs::set_permissions(project.get_path("solver"), PermissionsExt::from_mode(0o755))?;
+        let cluster = project.start_cluster()?;
+        assert_answers(&cluster, 0..3, "1", "old");
+        project.write_file("solver", "#!/bin/sh\nprintf new")?;
+        project.write_file("model.txt", "new\n")?;
+        project.write_file("worker.sh", "exit 1")?;
+        assert_answers(&cluster, 3..12, "1", "old");
+        cluster.run_command(&["status", "--wait", "60s"])?;
     }
-    wait_until("a caller learns the cause", TIMEOUT, || {
-        Ok(call_model(&cluster, 3)
-            .unwrap_err()
-            .to_string()
-            .contains("model.txt has changed"))
-    })?;
-    assert_answers(&cluster, 0..3, "1", "old\n");
-
-    project.write_file("model.txt", "old\n")?;
-    wait_until("the nodes accept the restored file", TIMEOUT, || {
-        Ok(call_model(&cluster, 3).is_ok())
-    })?;
-    assert_answers(&cluster, 3..4, "1", "old\n");
     Ok(())
 }
 
 #[test]
-fn a_worker_does_not_restart_from_an_edited_script() -> Result<()> {
-    let keys = "version = '1'\nkind = 'worker'\ncommand = ['sh', 'worker.sh']\nmax_requests_per_worker = 1";
-    let project = Project::new(keys)?;
-    // An executable is checked only when a worker starts.
-    let make_executable =
-        |name| std::fs::set_permissions(project.get_path(name), PermissionsExt::from_mode(0o755));
-    make_executable("worker.sh")?;
-    let cluster = project.start_cluster()?;
-    wait_until("every worker is ready", TIMEOUT, || {
-        Ok(list_versions(&cluster)?[0]["ready_workers"] == 3)
-    })?;
-    // A rename leaves the script that the running shells read intact.
-    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
-    project.write_file(
-        "edited.sh",
-        script.replace("read -r answer < model.txt", "answer=new"),
-    )?;
-    make_executable("edited.sh")?;
-    std::fs::rename(project.get_path("edited.sh"), project.get_path("worker.sh"))?;
-    let mut index = 0;
-    wait_until("a replacement is refused", TIMEOUT, || {
-        index += 1;
-        Ok(match call_model(&cluster, index) {
-            Ok((_, answer)) => {
-                assert_eq!(answer, "old");
-                false
-            }
-            Err(error) => index > 12 && error.to_string().contains("worker.sh has changed"),
-        })
-    })
+fn an_unlisted_file_is_absent_and_its_error_names_the_key() -> Result<()> {
+    let project = Project::new("kind = 'program'\ncommand = ['sh', '-c', 'cat model.txt']")?;
+    let mut cluster = project.start_cluster()?;
+    assert_fails_with(
+        call_model(&cluster, 0).map(|reply| reply.1),
+        "`files` lists",
+    );
+
+    project.write_declaration("kind = 'worker'\ncommand = ['sh', '-c', 'exec sh worker.sh']")?;
+    cluster.stop()?;
+    cluster.resume(&[])?;
+    wait_for_status_text(&cluster, "`files` lists").map(drop)
+}
+
+#[test]
+fn every_file_can_be_pinned_beside_the_data_and_the_keys_of_a_cluster() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.write_declaration("kind = 'program'\ncommand = ['ls']\nfiles = ['**']")?;
+    project.write_file("hosts.txt", "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n")?;
+    let status = std::process::Command::new(env!("CARGO_BIN_EXE_nearfield"))
+        .args(["init", "hosts.txt"])
+        .current_dir(project.get_path(""))
+        .status()?;
+    assert!(status.success());
+    std::os::unix::fs::symlink(cluster.get_directory(), project.get_path("data"))?;
+    project.deploy(&cluster)?;
+    assert_eq!(
+        call_model(&cluster, 0)?.1,
+        "functions.toml\nhosts.txt\nmodel.txt\nworker.sh\n"
+    );
+    Ok(())
 }
 
 #[test]
@@ -190,27 +187,5 @@ fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
         cluster.run_command(&["status", "--wait", "1s"]),
         "No module named cv2",
     );
-    Ok(())
-}
-
-#[test]
-fn a_running_worker_does_not_answer_from_an_edited_model() -> Result<()> {
-    let keys = "version = '1'\nkind = 'worker'\ncommand = ['sh', 'worker.sh', 'model.txt']";
-    let project = Project::new(keys)?;
-    let cluster = project.start_cluster()?;
-    assert_answers(&cluster, 0..6, "1", "old");
-    project.write_file("model.txt", "new\n")?;
-    for index in 6..12 {
-        let error = call_model(&cluster, index).unwrap_err().to_string();
-        assert!(error.contains("unavailable"), "{error}");
-    }
-    wait_for_status_text(&cluster, "model.txt has changed")?;
-
-    project.write_file("model.txt", "old\n")?;
-    cluster.run_command(&["status", "--wait", "60s"])?;
-    wait_until("the request runs again", TIMEOUT, || {
-        Ok(call_model(&cluster, 6).is_ok())
-    })?;
-    assert_answers(&cluster, 6..7, "1", "old");
     Ok(())
 }

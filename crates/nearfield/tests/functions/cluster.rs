@@ -25,6 +25,8 @@ struct Deployment {
 impl Deployment {
     fn start(script: &str, extra_keys: &str) -> Result<Self> {
         let directory = TempDir::new()?;
+        // The worker runs from a read-only copy, and exchanges files with the test here.
+        let script = format!("cd {:?}\n{script}", directory.path());
         fs::write(directory.path().join("worker.sh"), script)?;
         let functions_path = directory.path().join("functions.toml");
         let declaration = r#"

@@ -19,8 +19,9 @@ fn start_versioned_cluster() -> Result<(TempDir, LocalCluster)> {
     let mut functions = String::new();
     for version in ["old", "new"] {
         fs::write(directory.path().join(version), version)?;
+        let path = directory.path().join(version).display().to_string();
         functions += &format!(
-            "[[function]]\nname = '{FUNCTION}'\nversion = '{version}'\nkind = 'program'\ncommand = ['sh', '-c', 'cat {version}']\n"
+            "[[function]]\nname = '{FUNCTION}'\nversion = '{version}'\nkind = 'program'\ncommand = ['sh', '-c', 'cat {path}']\n"
         );
     }
     let path = directory.path().join("functions.toml");

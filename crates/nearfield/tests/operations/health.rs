@@ -37,7 +37,8 @@ fn is_healthy(cluster: &LocalCluster, timeout: &str) -> bool {
 fn dead_workers_fail_the_wait_until_they_start() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let functions = directory.path().join("functions.toml");
-    fs::write(directory.path().join("worker.sh"), WORKER)?;
+    let script = format!("cd {:?}\n{WORKER}", directory.path());
+    fs::write(directory.path().join("worker.sh"), script)?;
     fs::write(&functions, FUNCTIONS)?;
     let option = format!("--functions={}", functions.display());
     let cluster = LocalCluster::start(BINARY, &["--compute-nodes=3", &option])?;
