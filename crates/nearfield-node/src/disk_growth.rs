@@ -39,6 +39,7 @@ mod tests {
         let usage = DiskUsage {
             used_bytes: 0,
             free_bytes: 24_000,
+            table_bytes: 0,
         };
         let get_time = |hour: u64| Time::from_millis(hour * 3_600_000);
         (0..10).for_each(|hour| growth.record_size(get_time(hour), hour * 1000));

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::{FileEntry, PackageError, describe_io};
@@ -13,7 +14,7 @@ const OBJECTS_DIRECTORY: &str = "objects";
 pub(crate) struct Disk {
     pub directory: PathBuf,
     /// The free space that packages leave to results.
-    reserved_bytes: u64,
+    pub reserved_bytes: AtomicU64,
     write_lock: Mutex<()>,
 }
 
@@ -21,7 +22,7 @@ impl Disk {
     pub fn new(directory: PathBuf, reserved_bytes: u64) -> Self {
         Self {
             directory,
-            reserved_bytes,
+            reserved_bytes: reserved_bytes.into(),
             write_lock: Mutex::default(),
         }
     }
@@ -36,12 +37,13 @@ impl Disk {
         let usage = nix::sys::statvfs::statvfs(&self.directory)
             .map_err(|errno| describe_io(&self.directory)(errno.into()))?;
         let free_bytes = usage.blocks_available() * usage.fragment_size();
-        match free_bytes >= self.reserved_bytes.saturating_add(byte_count) {
+        let reserved_bytes = self.reserved_bytes.load(Ordering::Relaxed);
+        match free_bytes >= reserved_bytes.saturating_add(byte_count) {
             true => Ok(()),
             false => Err(PackageError::NoSpace {
                 byte_count,
                 free_bytes,
-                reserved_bytes: self.reserved_bytes,
+                reserved_bytes,
             }),
         }
     }

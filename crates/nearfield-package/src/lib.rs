@@ -6,17 +6,20 @@
 //! - [`FileScanner`] builds the manifest of a declaration from its directory.
 //! - [`plan_functions`] compares a node's declarations with the map, and says what the node runs.
 //! - [`PackageStore`] holds a node's copies of files, from which every function runs.
+//! - [`Requirements`] pins a function's wheels, and an [`Installation`] holds them unpacked.
 //! - [`Relay`] moves a package's chunks between nodes, along the trees of [`SourceTree`].
 //!
-//! The crate reads and writes files, but has no runtime and opens no socket.
+//! The crate reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
 
 mod disk;
+mod installations;
 mod manifest;
 mod package;
 mod pinning;
 mod privacy;
 mod relay;
 mod relocation;
+mod requirements;
 mod scanner;
 mod selection;
 mod sources;
@@ -24,11 +27,13 @@ mod store;
 
 use std::path::{Path, PathBuf};
 
+pub use installations::{Installation, get_installation_link};
 pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
 pub use package::Package;
 pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
 pub use relay::{Relay, RelayEvent};
 pub use relocation::relocate_function;
+pub use requirements::{Requirements, find_interpreter, write_lock_file};
 pub use scanner::FileScanner;
 pub use sources::{SourceTree, list_keepers};
 pub use store::PackageStore;
@@ -49,9 +54,9 @@ pub enum PackageError {
     )]
     Private(PathBuf),
     #[error(
-        "no space for {} MiB: the disk has {} MiB free, of which {} MiB are reserved for results; \
+        "the disk has {} MiB free, {} MiB are reserved for results, and the package needs {} MiB more; \
          retire versions, delete results or enlarge the disk",
-        byte_count >> 20, free_bytes >> 20, reserved_bytes >> 20
+        free_bytes >> 20, reserved_bytes >> 20, byte_count >> 20
     )]
     NoSpace {
         byte_count: u64,

@@ -25,7 +25,7 @@ const BLOCK_BYTES: u64 = 4096;
 /// Every method blocks.
 pub struct Package {
     pub manifest: Manifest,
-    disk: Arc<Disk>,
+    pub(crate) disk: Arc<Disk>,
     directory: PathBuf,
     /// Includes the manifest, under the package's digest.
     locations: HashMap<Sha256Digest, Vec<ChunkLocation>>,

@@ -7,7 +7,7 @@ use nearfield_control::{ClusterMap, CodeSource, FunctionVersion, VersionProposal
 use nearfield_wire::Sha256Digest;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
-use crate::{Manifest, format_short_digest};
+use crate::{FileScanner, Manifest, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
 const MAX_LISTED_FILES: usize = 64;
@@ -17,6 +17,8 @@ const MAX_LISTED_FILES: usize = 64;
 pub struct LocalDeclaration {
     pub config: FunctionConfig,
     pub manifest: Result<Manifest, String>,
+    /// A requirement without a hash. Only a version that release 0.4.0 pinned may have one.
+    pub unpinned_requirement: Option<String>,
 }
 
 /// Where the files of an [`Assignment`] come from.
@@ -62,6 +64,16 @@ impl Assignment {
 }
 
 impl LocalDeclaration {
+    /// Reads the files of `config`. It blocks.
+    pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
+        let requirements = Requirements::load(&config).ok().flatten();
+        Self {
+            manifest: (scanner.scan_function(&config)).map_err(|error| error.to_string()),
+            unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
+            config,
+        }
+    }
+
     /// Returns the installed version that the declaration defines.
     pub fn to_version(&self) -> Result<FunctionVersion, String> {
         let manifest = self.manifest.as_ref()?;
@@ -258,7 +270,12 @@ impl FunctionPlan {
                     .expect_err("no version has matched");
                 self.add_difference(&name, &own_name, &problem);
             }
-            (None, Ok(own)) => self.add_proposal(name, own, is_default),
+            (None, Ok(own)) => match &local.unpinned_requirement {
+                None => self.add_proposal(name, own, is_default),
+                Some(line) => self.differences.push(format!(
+                    "cannot pin {name}: the requirement {line:?} needs a `--hash`, which `uv pip compile --generate-hashes` adds"
+                )),
+            },
             (None, Err(problem)) => self
                 .differences
                 .push(format!("cannot pin {name}: {problem}")),

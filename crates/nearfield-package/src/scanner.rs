@@ -53,9 +53,6 @@ pub struct FileScanner {
 impl FileScanner {
     /// Returns the manifest of the files that `config` pins in its directory.
     pub fn scan_function(&self, config: &FunctionConfig) -> Result<Manifest, PackageError> {
-        if let Some(path) = &config.requirements {
-            check_requirements(&config.directory.join(path))?;
-        }
         let mut manifest = Manifest::default();
         for path in list_pinned_paths(config)? {
             let entry = self.scan_file(&config.directory.join(&path))?;
@@ -125,24 +122,4 @@ pub(crate) fn hash_file(
         chunk.clear();
     }
     Ok(entry)
-}
-
-/// Refuses a requirement that could resolve to other code on another node or on another day.
-fn check_requirements(path: &Path) -> Result<(), PackageError> {
-    let text = std::fs::read_to_string(path).map_err(describe_io(path))?;
-    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let requirement = line.split(['#', ';']).next().unwrap_or_default().trim();
-        let is_exact = requirement.contains("==") && !requirement.contains('*');
-        if !(is_exact
-            || requirement.is_empty()
-            || requirement.starts_with("--")
-            || requirement.contains(".whl"))
-        {
-            return Err(PackageError::Invalid(format!(
-                "{}:{line_number}: {requirement:?} must be NAME==VERSION or a wheel; `uv pip compile` writes such a file",
-                path.display()
-            )));
-        }
-    }
-    Ok(())
 }

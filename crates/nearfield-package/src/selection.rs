@@ -9,8 +9,8 @@ use glob::Pattern;
 use nearfield_config::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::PackageError;
 use crate::privacy::PrivatePaths;
+use crate::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
 const BYTECODE_DIRECTORY: &str = "__pycache__";
@@ -38,7 +38,8 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
     for glob in exclusions {
         paths = &paths - &expand_glob(directory, &glob[1..], &mut private_paths)?;
     }
-    let requirements = config.requirements.iter();
+    let installed_path = Requirements::load(config)?.map(|requirements| requirements.path);
+    let requirements = config.requirements.iter().chain(&installed_path);
     paths.extend(requirements.filter_map(|path| make_relative(directory, Path::new(path))));
     let check_path = |path: PathBuf| {
         if private_paths.is_private(&directory.join(&path)) {

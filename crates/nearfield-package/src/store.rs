@@ -3,12 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
 use crate::disk::{Disk, list_directory};
+use crate::installations::delete_unlinked_installations;
 use crate::package::MANIFEST_FILE_NAME;
 use crate::{Package, PackageError, describe_io};
 
@@ -25,6 +27,12 @@ impl PackageStore {
             disk: Arc::new(Disk::new(directory, reserved_bytes)),
             packages: Mutex::default(),
         }
+    }
+
+    pub fn set_reserved_bytes(&self, reserved_bytes: u64) {
+        self.disk
+            .reserved_bytes
+            .store(reserved_bytes, Ordering::Relaxed);
     }
 
     /// Returns a package that this process has opened.
@@ -103,6 +111,7 @@ impl PackageStore {
             }
         }
         if has_deleted {
+            delete_unlinked_installations(&self.disk)?;
             self.disk.delete_unlinked_objects()?;
         }
         Ok(())

@@ -17,6 +17,8 @@ pub struct DiskUsage {
     pub used_bytes: u64,
     /// What may be written before the store reaches its free-space floor or its `max_bytes`.
     pub free_bytes: u64,
+    /// The free space that the store needs above its floor, for a copy of its tables.
+    pub table_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,7 @@ pub(crate) struct SpaceMonitor {
     used_bytes: AtomicU64,
     free_bytes: AtomicU64,
     available_bytes: AtomicU64,
+    table_bytes: AtomicU64,
     /// `statvfs` shows neither a user's quota nor a lack of space that has ended since.
     /// Indexed by [`Job`].
     has_failed_write: [AtomicBool; 2],
@@ -44,6 +47,7 @@ impl SpaceMonitor {
             used_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
+            table_bytes: AtomicU64::new(0),
             has_failed_write: Default::default(),
         }
     }
@@ -56,6 +60,7 @@ impl SpaceMonitor {
     pub fn get_usage(&self) -> DiskUsage {
         DiskUsage {
             used_bytes: self.used_bytes.load(Ordering::Relaxed),
+            table_bytes: self.table_bytes.load(Ordering::Relaxed),
             free_bytes: if self
                 .has_failed_write
                 .iter()
@@ -86,6 +91,7 @@ impl SpaceMonitor {
             used_bytes = sum_file_lengths(&self.directory);
             free_bytes = free_bytes.min(max_bytes.saturating_sub(used_bytes));
         }
+        self.table_bytes.store(tree.table_bytes, Ordering::Relaxed);
         self.used_bytes.store(used_bytes, Ordering::Relaxed);
         self.free_bytes.store(free_bytes, Ordering::Relaxed);
         self.available_bytes

@@ -11,7 +11,6 @@ use nearfield_wire::limits::DEFAULT_DEADLINE;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::requirements::install_requirements;
 use super::{FunctionHost, run_blocking};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -44,7 +43,11 @@ impl FunctionHost {
         }
     }
 
-    async fn install_version(&self, id: u64, assignment: &Assignment) -> anyhow::Result<()> {
+    async fn install_version(
+        self: &Rc<Self>,
+        id: u64,
+        assignment: &Assignment,
+    ) -> anyhow::Result<()> {
         let mut config = assignment.config.clone();
         if matches!(config.kind, FunctionKind::Worker | FunctionKind::Program) {
             let package = self.prepare_package(assignment).await?;
@@ -58,7 +61,7 @@ impl FunctionHost {
             });
             if config.requirements.is_some() {
                 self.update_status(id, |status| status.phase = VersionPhase::Installing);
-                install_requirements(&mut config).await?;
+                self.install_requirements(&mut config, package).await?;
             }
         }
         let index = self.reactor.with(|driver, _, _| {

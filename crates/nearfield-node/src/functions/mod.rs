@@ -5,6 +5,7 @@ mod installation;
 mod packages;
 mod relay;
 mod requirements;
+mod sandboxed_command;
 mod storage;
 mod table;
 mod upload;
@@ -100,14 +101,13 @@ impl FunctionHost {
         let (scanner, node) = (self.scanner.clone(), self.context.node.clone());
         let functions = self.context.config.functions.clone();
         run_blocking(move || {
-            let scan = |config: nearfield_config::FunctionConfig| LocalDeclaration {
-                manifest: match config.is_placed_on(&node) {
-                    true => scanner
-                        .scan_function(&config)
-                        .map_err(|error| error.to_string()),
-                    false => Err("the node does not run the function".into()),
+            let scan = |config: nearfield_config::FunctionConfig| match config.is_placed_on(&node) {
+                true => LocalDeclaration::scan(config, &scanner),
+                false => LocalDeclaration {
+                    config,
+                    manifest: Err("the node does not run the function".into()),
+                    unpinned_requirement: None,
                 },
-                config,
             };
             functions.into_iter().map(scan).collect()
         })

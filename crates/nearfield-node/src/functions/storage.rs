@@ -17,11 +17,17 @@ const MIN_UNUSED_AGE: Duration = Duration::from_secs(3600);
 /// With less than this above the reserved space, unused packages are deleted at once.
 const LOW_SPACE_BYTES: u64 = 2 << 30;
 
-/// Packages stop short of the store's floor by half of it, which leaves room for results.
 pub(super) fn create_store(context: &NodeContext) -> PackageStore {
+    PackageStore::new(
+        context.directory.join("packages"),
+        compute_reserved_bytes(context, 0),
+    )
+}
+
+/// Packages leave half of the store's floor above the level at which the store counts as full.
+fn compute_reserved_bytes(context: &NodeContext, table_bytes: u64) -> u64 {
     let floor_bytes = context.config.store.free_space_floor_bytes;
-    let reserved_bytes = floor_bytes.saturating_add(floor_bytes / 2);
-    PackageStore::new(context.directory.join("packages"), reserved_bytes)
+    floor_bytes.saturating_add(floor_bytes / 2 + table_bytes)
 }
 
 impl FunctionHost {
@@ -49,6 +55,11 @@ impl FunctionHost {
         loop {
             tokio::time::sleep(CLEANUP_INTERVAL).await;
             let store = self.packages.store.clone();
+            if let Some(usage) =
+                (self.reactor).inspect(|driver| Some(driver.node.get_storage()?.get_usage()))
+            {
+                store.set_reserved_bytes(compute_reserved_bytes(&self.context, usage.table_bytes));
+            }
             let min_age = match run_blocking(move || store.check_space(LOW_SPACE_BYTES)).await {
                 Ok(()) => MIN_UNUSED_AGE,
                 Err(_) => Duration::ZERO,

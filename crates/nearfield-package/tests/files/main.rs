@@ -2,6 +2,7 @@
 
 mod privacy;
 mod relocation;
+mod requirements;
 mod scanning;
 mod storage;
 

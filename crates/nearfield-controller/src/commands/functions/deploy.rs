@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use nearfield_config::{FunctionConfig, NodeConfig, load_functions_file};
 use nearfield_control::{ClusterMap, FunctionChange, FunctionVersion, QUORUM};
 use nearfield_monitor::functions::{FunctionsStatus, VersionPhase};
-use nearfield_package::{FileScanner, LocalDeclaration, Manifest};
+use nearfield_package::{FileScanner, Manifest};
 
 use super::retention::RetentionChange;
+use super::scanning::scan_declaration;
 use super::{ControllerClient, FULL_SHARE_PPM};
 
 /// Nodes retry a published version, so their errors may predate this command's upload.
@@ -37,13 +38,8 @@ impl Deployment {
         map: &ClusterMap,
     ) -> anyhow::Result<Self> {
         let name = config.name.to_string();
-        let manifest = scanner
-            .scan_function(&config)
-            .with_context(|| name.clone())?;
-        let mut local = LocalDeclaration {
-            config,
-            manifest: Ok(manifest.clone()),
-        };
+        let mut local = scan_declaration(config, scanner, map)?;
+        let manifest = local.manifest.clone().map_err(anyhow::Error::msg)?;
         let mut version = local.to_package_version().map_err(anyhow::Error::msg)?;
         let retention_change = RetentionChange::find(map, &name, &version);
         if let Some(RetentionChange { previous, .. }) = &retention_change {
@@ -98,13 +94,7 @@ impl Deployment {
                 .filter(|_| version.ready_workers < version.expected_workers)
                 && (self.previous.is_none() || elapsed > STALE_ERROR_TIMEOUT)
             {
-                let hint = match self.config.files {
-                    None => {
-                        "\nWithout `files`, the package holds only the files that `command` names."
-                    }
-                    Some(_) => "",
-                };
-                bail!("{} failed on {}: {error}{hint}", self.describe(), node.name);
+                bail!("{} failed on {}: {error}", self.describe(), node.name);
             }
             fetching_count += usize::from(version.phase != VersionPhase::Running);
             ready_workers += version.ready_workers;

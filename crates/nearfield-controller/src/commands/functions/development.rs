@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use nearfield_control::{FunctionChange, VersionState};
 use nearfield_package::{FileScanner, LocalDeclaration};
 use tokio::time::sleep;
 
 use super::ControllerClient;
+use super::scanning::scan_declaration;
 use crate::commands::client::POLL_INTERVAL;
 
 impl ControllerClient {
@@ -17,24 +18,13 @@ impl ControllerClient {
     ///
     /// It waits up to `timeout` for controllers that can change the map.
     pub async fn apply_functions_file(&self, timeout: Duration) -> anyhow::Result<Vec<String>> {
-        let scanner = FileScanner::default();
-        let declarations = self.config.functions.iter().map(|config| {
-            let manifest = scanner
-                .scan_function(config)
-                .with_context(|| config.name.to_string())?;
-            anyhow::Ok(LocalDeclaration {
-                config: config.clone(),
-                manifest: Ok(manifest),
-            })
-        });
-        let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;
         let deadline = Instant::now() + timeout;
-        loop {
-            match self.apply_declarations(&declarations).await {
-                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                result => return result,
-            }
-        }
+        let map = retry_until(deadline, || self.read_map()).await?;
+        let scanner = FileScanner::default();
+        let configs = self.config.functions.iter().cloned();
+        let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
+        let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;
+        retry_until(deadline, || self.apply_declarations(&declarations)).await
     }
 
     async fn apply_declarations(
@@ -87,5 +77,17 @@ impl ControllerClient {
             }
         }
         Ok(notes)
+    }
+}
+
+async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
+    deadline: Instant,
+    attempt: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
     }
 }

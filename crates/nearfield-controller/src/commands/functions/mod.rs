@@ -7,6 +7,7 @@ mod development;
 mod list;
 mod propagation;
 mod retention;
+mod scanning;
 mod upload;
 
 use std::path::PathBuf;
