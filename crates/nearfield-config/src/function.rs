@@ -15,6 +15,8 @@ use crate::{ClusterConfig, ConfigError, InvalidKey, NodeConfig, load_document, r
 
 pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
 pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
+/// The node sets it for a function with the key `gpus`.
+pub const GPU_VARIABLE: &str = "CUDA_VISIBLE_DEVICES";
 const STAND_IN_MAX_RUNTIME: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -132,6 +134,10 @@ pub struct FunctionConfig {
     /// The labels that a node needs to run the function.
     #[serde(default)]
     pub labels: Vec<String>,
+    /// How many of its node's `gpus` each process gets. Release 0.4.0 rejects the key, so it is
+    /// omitted if zero.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub gpus: u32,
     /// The parameters that hold blob digests, as dot-separated keys. An array at any step stands
     /// for each of its elements.
     #[serde(default)]
@@ -175,6 +181,10 @@ fn get_default_timeout() -> Duration {
     DEFAULT_DEADLINE
 }
 
+fn is_zero(count: &u32) -> bool {
+    *count == 0
+}
+
 fn get_default_batch_size() -> u32 {
     1
 }
@@ -198,6 +208,7 @@ impl FunctionConfig {
             progress: ProgressMode::default(),
             nodes: None,
             labels: Vec::new(),
+            gpus: 0,
             blobs: Vec::new(),
             calls: Vec::new(),
             predates_calls: false,
@@ -217,9 +228,11 @@ impl FunctionConfig {
         (self.nodes.as_ref()).is_none_or(|nodes| nodes.iter().any(|node| node == node_name))
     }
 
-    /// Returns whether `node` satisfies both `nodes` and `labels`.
+    /// Returns whether `node` satisfies `nodes`, `labels` and `gpus`.
     pub fn is_placed_on(&self, node: &NodeConfig) -> bool {
-        self.runs_on_node(&node.name) && self.labels.iter().all(|label| node.labels.contains(label))
+        self.runs_on_node(&node.name)
+            && self.labels.iter().all(|label| node.labels.contains(label))
+            && self.gpus as usize <= node.gpus.len()
     }
 }
 

@@ -18,6 +18,6 @@ pub use compute::*;
 pub use control::*;
 pub use document::{ConfigError, InvalidKey, load_document, parse_document, require};
 pub use function::*;
-pub use node::{Listener, NodeConfig, is_valid_label, split_address};
+pub use node::{GpuId, Listener, NodeConfig, is_valid_label, split_address};
 pub use router::*;
 pub use store::*;

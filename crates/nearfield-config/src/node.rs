@@ -1,5 +1,6 @@
 //! One `[[node]]` table of the cluster file.
 
+use std::fmt;
 use std::net::IpAddr;
 
 use nearfield_wire::{FunctionName, Peer, Role};
@@ -24,6 +25,23 @@ impl Listener {
     }
 }
 
+/// A device, as `CUDA_VISIBLE_DEVICES` names it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "must be a GPU's index or its UUID")]
+pub enum GpuId {
+    Index(u32),
+    Name(String),
+}
+
+impl fmt::Display for GpuId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Index(index) => index.fmt(formatter),
+            Self::Name(name) => name.fmt(formatter),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -44,6 +62,9 @@ pub struct NodeConfig {
     /// What a compute node offers to functions, such as `gpu`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<String>,
+    /// The devices that a compute node divides among functions with the key `gpus`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gpus: Vec<GpuId>,
     /// The listeners that accept anyone, without TLS, even off loopback.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub open_listeners: Vec<Listener>,
@@ -70,6 +91,7 @@ impl NodeConfig {
             slots: None,
             long_slots: None,
             labels: Vec::new(),
+            gpus: Vec::new(),
             open_listeners: Vec::new(),
             open_prefixes: None,
         }
@@ -119,11 +141,25 @@ impl NodeConfig {
             )?;
             require(slots != Some(0), key, "must be at least 1")?;
         }
-        require(
-            self.labels.is_empty() || self.role == Role::Compute,
-            "labels",
-            "applies only to compute nodes",
-        )?;
+        for (key, is_empty) in [
+            ("labels", self.labels.is_empty()),
+            ("gpus", self.gpus.is_empty()),
+        ] {
+            require(
+                is_empty || self.role == Role::Compute,
+                key,
+                "applies only to compute nodes",
+            )?;
+        }
+        let gpus = Vec::from_iter(self.gpus.iter().map(GpuId::to_string));
+        for (index, gpu) in gpus.iter().enumerate() {
+            let is_valid_byte = |byte: u8| byte.is_ascii_graphic() && byte != b',';
+            require(
+                !gpu.is_empty() && gpu.bytes().all(is_valid_byte) && !gpus[..index].contains(gpu),
+                format!("gpus[{index}]"),
+                format_args!("{gpu:?} must be one GPU's index or UUID, and be listed once"),
+            )?;
+        }
         let opens_only_device_listener = self
             .open_listeners
             .iter()

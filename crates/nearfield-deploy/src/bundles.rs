@@ -12,6 +12,11 @@ use crate::layout::get_host_address;
 
 pub(crate) const CREDENTIALS_DIRECTORY: &str = "credentials";
 const TARGETS_FILE_NAME: &str = "prometheus-targets.json";
+const GPU_SETUP: &str = "\
+# CUDA creates missing device files with a setuid program, which NoNewPrivileges disables.
+ExecStartPre=-+/usr/bin/nvidia-smi --list-gpus
+ExecStartPre=-+/usr/bin/nvidia-modprobe --unified-memory --create-nvidia-device-file=0
+";
 
 pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
     let directory = output_directory.join(CREDENTIALS_DIRECTORY);
@@ -47,9 +52,16 @@ pub(crate) fn write_bundles(
     let quoted_directory = format!("'{}'", data_directory.replace('\'', r"'\''"));
     for node in &config.nodes {
         let bundle = get_bundle(node);
+        let has_gpus = (config.nodes.iter())
+            .any(|other| get_bundle(other) == bundle && !other.gpus.is_empty());
         write_private_file(
             &bundle.join("install.sh"),
-            &include_str!("../templates/install.sh").replace("@DATA_DIRECTORY@", &quoted_directory),
+            &include_str!("../templates/install.sh")
+                .replace("@DATA_DIRECTORY@", &quoted_directory)
+                .replace(
+                    "@DEVICE_GROUPS@",
+                    if has_gpus { "video render" } else { "" },
+                ),
         )?;
         write_private_file(
             &bundle.join(format!("nearfield-{}.service", node.name)),
@@ -119,6 +131,7 @@ fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
         } else {
             "none"
         },
+        gpu_setup = if node.gpus.is_empty() { "" } else { GPU_SETUP },
         dependencies = format_dependencies(node, config),
         data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),
     )

@@ -12,6 +12,12 @@ elif [ ! -x /usr/local/bin/nearfield ]; then
 fi
 id nearfield >/dev/null 2>&1 ||
     useradd --system --user-group --home-dir /var/lib/nearfield --shell /usr/sbin/nologin nearfield
+# On a host with `gpus`, these groups may own the device files.
+for group in @DEVICE_GROUPS@; do
+    if getent group "$group" >/dev/null; then
+        usermod --append --groups "$group" nearfield
+    fi
+done
 install -d -m 750 -o nearfield -g nearfield @DATA_DIRECTORY@
 
 (cd etc && find . -type f) | while read -r file; do

@@ -64,6 +64,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         execution_log_path: directory.path().join("executions.jsonl"),
         scratch_directory: directory.path().join("scratch"),
         homes_directory: directory.path().join("homes"),
+        gpus: Vec::new(),
         reaper_executable: "/proc/self/exe".into(),
         slot_count: 1,
         environment: Vec::new(),

@@ -30,6 +30,8 @@ pub struct RunnerOptions {
     pub reaper_executable: PathBuf,
     /// How many executions the node runs at once. They share its cores.
     pub slot_count: u32,
+    /// The node's devices, as `CUDA_VISIBLE_DEVICES` names them.
+    pub gpus: Vec<String>,
     /// Variables for every function. A function's own `environment` overrides them.
     pub environment: Vec<(&'static str, OsString)>,
     pub sandbox: Option<Sandbox>,
@@ -64,6 +66,8 @@ pub(crate) struct RunnerContext {
     /// Has an entry for each execution that has not ended.
     pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
     pub startup_limiter: StartupLimiter,
+    /// For each of the node's GPUs, the function index of each process that has it.
+    pub gpu_users: RefCell<Vec<Vec<usize>>>,
     pub sandbox_mechanism: tokio::sync::OnceCell<SandboxMechanism>,
 }
 
@@ -72,7 +76,7 @@ pub(crate) struct FunctionContext {
     pub runner: Rc<RunnerContext>,
     pub config: FunctionConfig,
     pub start_check: Option<StartCheck>,
-    index: usize,
+    pub index: usize,
     status: RefCell<WorkerStatus>,
     counters: Cell<FunctionCounters>,
 }
@@ -152,6 +156,7 @@ impl Runner {
         }
         Ok(Self {
             context: Rc::new(RunnerContext {
+                gpu_users: RefCell::new(vec![Vec::new(); options.gpus.len()]),
                 options,
                 on_event: Box::new(on_event),
                 is_cancelled_by_id: RefCell::default(),

@@ -39,6 +39,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         execution_log_path: log_path.clone(),
         scratch_directory: directory.path().join("scratch"),
         homes_directory: directory.path().join("homes"),
+        gpus: Vec::new(),
         reaper_executable: "unused".into(),
         slot_count: 1,
         environment: Vec::new(),

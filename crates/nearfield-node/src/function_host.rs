@@ -22,6 +22,7 @@ pub(crate) fn create_runner_options(
         execution_log_path: config.get_executions_directory().join(log_name),
         scratch_directory: context.directory.join("scratch"),
         homes_directory: std::path::absolute(context.directory.join("homes"))?,
+        gpus: node.gpus.iter().map(ToString::to_string).collect(),
         reaper_executable: "/proc/self/exe".into(),
         slot_count: node.slots.unwrap_or(config.compute.slots)
             + node.long_slots.unwrap_or(config.compute.long_slots),

@@ -90,6 +90,7 @@ impl FunctionConfig {
             requirements: self.requirements.clone(),
             nodes: self.nodes.clone(),
             labels: self.labels.clone(),
+            gpus: self.gpus,
             ..Self::new(self.name.clone(), &self.version, self.kind).with_cluster_settings(self)
         }
     }

@@ -58,6 +58,7 @@ fn errors_name_the_line_and_the_key() {
             "applies only to kind",
         ),
         (append("labels = ['gpu']"), ":6: function[0].labels"),
+        (append("gpus = 1"), ":6: function[0].gpus"),
         (
             append("files = ['*.py', '../a']"),
             ":6: function[0].files[1]",

@@ -7,7 +7,7 @@ use nearfield_wire::Role;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 use serde::{Deserialize, Deserializer};
 
-use super::{FunctionConfig, FunctionKind};
+use super::{FunctionConfig, FunctionKind, GPU_VARIABLE};
 use crate::{ClusterConfig, InvalidKey, require};
 
 pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(
@@ -62,15 +62,7 @@ impl FunctionConfig {
                 format!("the cluster has no compute node named {name:?}"),
             )?;
         }
-        require(
-            self.labels.is_empty()
-                || (cluster.list_nodes(Role::Compute)).any(|node| self.is_placed_on(node)),
-            "labels",
-            format!(
-                "no compute node that may run the function has all of {:?}",
-                self.labels
-            ),
-        )?;
+        self.validate_placement(cluster)?;
         for (index, callee) in self.calls.iter().enumerate() {
             require(
                 !callee.as_bytes().is_empty(),
@@ -87,6 +79,37 @@ impl FunctionConfig {
             )?;
         }
         Ok(())
+    }
+
+    fn validate_placement(&self, cluster: &ClusterConfig) -> Result<(), InvalidKey> {
+        let has_node = |config: &Self| {
+            (cluster.list_nodes(Role::Compute)).any(|node| config.is_placed_on(node))
+        };
+        let without_gpus = Self {
+            gpus: 0,
+            ..self.clone()
+        };
+        require(
+            self.labels.is_empty() || has_node(&without_gpus),
+            "labels",
+            format!(
+                "no compute node that may run the function has all of {:?}",
+                self.labels
+            ),
+        )?;
+        require(
+            self.gpus == 0 || has_node(self),
+            "gpus",
+            format!(
+                "no compute node that may run the function lists {} or more `gpus` in the cluster file",
+                self.gpus
+            ),
+        )?;
+        require(
+            self.gpus == 0 || !self.environment.contains_key(GPU_VARIABLE),
+            "gpus",
+            format!("sets {GPU_VARIABLE}, so `environment` must not"),
+        )
     }
 
     fn validate_paths(&self) -> Result<(), InvalidKey> {

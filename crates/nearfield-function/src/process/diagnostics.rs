@@ -124,7 +124,10 @@ impl Diagnostics {
     pub fn append_tail(&self, summary: String) -> String {
         match self.get_tail().as_str() {
             "" => summary,
-            tail => format!("{summary}: {tail}"),
+            tail => match split_traceback(tail) {
+                Some((traceback, exception)) => format!("{summary}: {exception}\n{traceback}"),
+                None => format!("{summary}: {tail}"),
+            },
         }
     }
 
@@ -134,4 +137,13 @@ impl Diagnostics {
         let start = tail.ceil_char_boundary(tail.len().saturating_sub(MAX_MESSAGE_BYTES));
         tail.drain(..start);
     }
+}
+
+/// Splits output after the last frame of a Python traceback. The exception follows it, and would
+/// otherwise be the part of a message that a log or a table cuts off.
+fn split_traceback(output: &str) -> Option<(&str, &str)> {
+    let last_frame = output.rfind("  File \"")?;
+    let mut line_ends = (output[last_frame..].match_indices('\n')).map(|(end, _)| last_frame + end);
+    let end = line_ends.find(|end| !output[end + 1..].starts_with(' '))?;
+    Some((&output[..end], &output[end + 1..]))
 }

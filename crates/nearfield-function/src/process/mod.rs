@@ -4,6 +4,7 @@ mod activity;
 mod batch;
 mod calls;
 mod diagnostics;
+mod gpus;
 mod groups;
 mod health;
 mod home;

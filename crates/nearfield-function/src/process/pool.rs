@@ -11,13 +11,16 @@ use nearfield_server::{Task, read_clock, spawn_scoped_task, spawn_task};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
+use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
+use super::launch::build_command;
 use super::successor::SuccessorSlot;
 use super::worker::{BatchEnd, Worker, describe_ending};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
 use crate::{Ending, WorkerStatus};
 
+const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
 /// A worker that ends sooner without having read a request has failed to start.
@@ -94,10 +97,11 @@ impl WorkerPool {
     /// Keeps one worker running, for ever.
     async fn maintain_worker(self: Rc<Self>, index: usize) {
         self.report_status();
+        let gpus = GpuAssignment::acquire(&self.function);
         let mut restart_delay = MIN_RESTART_DELAY;
         let mut is_first_worker = true;
         loop {
-            let error = match self.start_worker(index).await {
+            let error = match self.start_worker(index, &gpus).await {
                 Ok((mut worker, startup_duration)) => {
                     let is_quick = startup_duration <= QUICK_STARTUP_DURATION;
                     let mut request_limit = self.function.config.max_requests_per_worker;
@@ -127,13 +131,20 @@ impl WorkerPool {
     }
 
     /// Returns a ready worker, and how long its process took to become ready.
-    async fn start_worker(&self, index: usize) -> Result<(Worker, Duration), String> {
+    async fn start_worker(
+        &self,
+        index: usize,
+        gpus: &GpuAssignment,
+    ) -> Result<(Worker, Duration), String> {
+        let mut command = build_command(&self.function);
+        command.env(WORKER_INDEX_VARIABLE, index.to_string());
+        gpus.set_variable(&mut command);
         let mut startup = pin!(async {
             let turn = self.startup_turn.lock().await;
             let permit = self.function.runner.startup_limiter.acquire_permit().await;
             drop(turn);
             let start_time = Instant::now();
-            let worker = Worker::start(&self.function, permit).await?;
+            let worker = Worker::start(&self.function, command, permit).await?;
             Ok((worker, start_time.elapsed()))
         });
         if let Ok(outcome) = timeout(QUEUE_TIMEOUT, &mut startup).await {

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
+use super::gpus::GpuAssignment;
 use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
@@ -107,6 +108,8 @@ impl Program {
         blob_directory: Option<PathBuf>,
     ) -> Result<Ending, StartError> {
         let mut command = build_command(&self.function);
+        let gpus = GpuAssignment::acquire(&self.function);
+        gpus.set_variable(&mut command);
         let endpoint = open_endpoint(&self.function, &mut command)?;
         if let Some(endpoint) = &endpoint {
             endpoint.set_execution(run.id);

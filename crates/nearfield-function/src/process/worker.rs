@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
-use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
+use super::launch::{ProcessTree, describe_spawn_error, run_start_check};
 use super::protocol::{
     EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
     create_connection, describe_oversized_result,
@@ -72,9 +72,10 @@ impl Worker {
     /// Starts a worker and waits until it is ready.
     pub async fn start(
         function: &Rc<FunctionContext>,
+        command: Command,
         permit: SemaphorePermit<'_>,
     ) -> Result<Self, String> {
-        let mut worker = Self::spawn(function).await?;
+        let mut worker = Self::spawn(function, command).await?;
         let startup_timeout = function.config.startup_timeout;
         let reaper_pid = worker.process.reaper_pid;
         let first_message = timeout(startup_timeout, worker.read_first_message());
@@ -99,8 +100,7 @@ impl Worker {
         Err(worker.diagnostics.append_tail(message))
     }
 
-    async fn spawn(function: &Rc<FunctionContext>) -> Result<Self, String> {
-        let mut command = build_command(function);
+    async fn spawn(function: &Rc<FunctionContext>, mut command: Command) -> Result<Self, String> {
         let (writer, reader, output) = redirect_streams(&mut command)
             .map_err(|error| describe_spawn_error(&function.config, error))?;
         let writer = Rc::new(RefCell::new(Rc::new(writer)));

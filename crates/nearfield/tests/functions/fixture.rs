@@ -86,6 +86,7 @@ impl TestRunner {
             execution_log_path: directory.path().join("executions.jsonl"),
             scratch_directory: directory.path().join("scratch"),
             homes_directory: directory.path().join("homes"),
+            gpus: ["a", "b", "c"].map(String::from).into(),
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
             slot_count: 1024,
             environment: Vec::new(),

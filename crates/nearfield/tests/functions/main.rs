@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod fixture;
+mod gpus;
 mod programs;
 mod recovery;
 mod retention;

@@ -35,6 +35,15 @@ fn a_failure_quotes_stderr_and_discards_partial_output() {
 }
 
 #[test]
+fn a_python_exception_precedes_its_traceback() {
+    let script =
+        r#"python3 -c 'import json; json.loads("{}", object_hook=lambda map: map["bay"])'"#;
+    let message = run_script(script, "{}").unwrap_err();
+    let expected = "error: the program exited with code 1: KeyError: 'bay'\nTraceback";
+    assert!(message.starts_with(expected), "{message}");
+}
+
+#[test]
 fn output_is_bounded() {
     assert_error_contains(run_script("cat /dev/zero", "{}"), "exceeds the limit");
     let message = run_script("seq 100000 >&2; false", "{}").unwrap_err();

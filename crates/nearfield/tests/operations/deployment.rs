@@ -243,6 +243,31 @@ fn units_leave_a_draining_node_its_dependencies_and_its_drain_timeout() -> Resul
 }
 
 #[test]
+fn only_a_host_with_gpus_gets_access_to_devices() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let output_directory = directory.path().join("nearfield-cluster");
+    fs::write(directory.path().join("hosts"), "a quay\nb quay\nc yard")?;
+    run_command(directory.path(), &["init", "hosts"])?;
+    let config_path = output_directory.join("cluster.toml");
+    let name_line = "name = \"compute-0\"\n";
+    let config = fs::read_to_string(&config_path)?;
+    fs::write(
+        config_path,
+        config.replace(name_line, &format!("{name_line}gpus = [0]\n")),
+    )?;
+    run_command(directory.path(), &["init", "hosts"])?;
+    for (host, node, has_gpus) in [("a", "compute-0", true), ("b", "compute-1", false)] {
+        let read_file =
+            |name| fs::read_to_string(output_directory.join("hosts").join(host).join(name));
+        let unit = read_file(format!("nearfield-{node}.service"))?;
+        assert_eq!(unit.contains("nvidia-modprobe"), has_gpus, "{unit}");
+        let script = read_file("install.sh".into())?;
+        assert_eq!(script.contains("in video render;"), has_gpus, "{script}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_controller_that_moves_to_another_host_gets_a_new_certificate() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let issue_certificates =

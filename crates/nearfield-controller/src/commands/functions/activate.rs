@@ -152,7 +152,7 @@ impl ControllerClient {
             (100.0 * required_fraction).ceil(),
             cause
                 .as_deref()
-                .unwrap_or("no running compute node satisfies its `nodes` and `labels`")
+                .unwrap_or("no running compute node satisfies its `nodes`, `labels` and `gpus`")
         );
         Ok(())
     }

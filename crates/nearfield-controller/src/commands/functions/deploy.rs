@@ -102,7 +102,7 @@ impl Deployment {
         }
         ensure!(
             fetching_count > 0 || expected_workers > 0,
-            "no running compute node satisfies the `nodes` and `labels` of {}; nodes read their labels when they start",
+            "no running compute node satisfies the `nodes`, `labels` and `gpus` of {}; nodes read their labels and GPUs when they start",
             self.describe()
         );
         let is_stored = self
