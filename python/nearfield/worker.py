@@ -329,7 +329,8 @@ _MARKED_DECIMAL = re.compile(f'"{_DECIMAL_MARKER}([^"]*)"')
 _encode_json = json.JSONEncoder(
     allow_nan=False, separators=(",", ":"), default=_convert_value
 ).encode
-_decode_json = json.JSONDecoder(parse_float=_parse_fraction).decode
+# Unlike `decode`, this runs no regular expression. It also returns the end's offset.
+_decode_json = json.JSONDecoder(parse_float=_parse_fraction).raw_decode
 
 
 class _Blobs(dict[str, bytes]):
@@ -420,7 +421,7 @@ class _Connection:
             if not line.endswith(b"\n"):
                 return []
             text = line.decode()
-            header = _decode_json(text)
+            header, _ = _decode_json(text)
             batch_size = header.get("batch_size", 1)
             blobs = {}
             for blob in header["blobs"]:
@@ -435,7 +436,7 @@ class _Connection:
         """Returns a request that shares no mutable object with an earlier one for `message`."""
         params, message.unused_params = message.unused_params, None
         if params is None:
-            params = _decode_json(message.line)["params"]
+            params = _decode_json(message.line)[0]["params"]
         on_progress = partial(self.send_progress, message.request_id)
         request = Request(params, _Blobs(message.blobs), on_progress)
         self._requests[message.request_id] = request

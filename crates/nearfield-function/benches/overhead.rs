@@ -79,7 +79,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
             let _ = sender.send((ending, Instant::now()));
         }
     })?;
-    runner.add_function(0, function, None)?;
+    runner.add_function(0, function)?;
     let params = json!({"chunks": vec!["ab".repeat(32); 4], "model_version": "2027-01-08"});
     let params = Bytes::from(nearfield_canonical::canonicalize_json(
         params.to_string().as_bytes(),

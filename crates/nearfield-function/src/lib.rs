@@ -14,5 +14,5 @@ pub use event::{Ending, Event, FunctionCounters, StartError, WorkerStatus};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
 pub use process::sandbox::{Sandbox, SandboxMechanism};
-pub use runner::{Execution, Runner, RunnerError, RunnerOptions, StartCheck};
+pub use runner::{Execution, Runner, RunnerError, RunnerOptions};
 pub use stand_in::ocr::derive_container_number;

@@ -5,7 +5,6 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,10 +38,6 @@ pub struct RunnerOptions {
     pub gateway: Option<Rc<Gateway>>,
 }
 
-/// Returns why a function must not run, such as a changed file. It may block. The runner calls it
-/// before a process starts, and again once a worker is ready or a program has exited.
-pub type StartCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
-
 pub struct Execution {
     /// Chosen by the caller, to match events with executions.
     pub id: u64,
@@ -75,7 +70,6 @@ pub(crate) struct RunnerContext {
 pub(crate) struct FunctionContext {
     pub runner: Rc<RunnerContext>,
     pub config: FunctionConfig,
-    pub start_check: Option<StartCheck>,
     pub index: usize,
     status: RefCell<WorkerStatus>,
     counters: Cell<FunctionCounters>,
@@ -172,12 +166,10 @@ impl Runner {
         &mut self,
         function_index: usize,
         config: FunctionConfig,
-        start_check: Option<StartCheck>,
     ) -> Result<(), RunnerError> {
         let context = Rc::new(FunctionContext {
             runner: self.context.clone(),
             config,
-            start_check,
             index: function_index,
             status: RefCell::default(),
             counters: Cell::default(),

@@ -11,7 +11,6 @@ use nix::sys::signal::kill;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::spawn_blocking;
 
 use super::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
 use super::{home, reaper};
@@ -118,14 +117,6 @@ async fn choose_mechanism(
         .copied()
 }
 
-pub(super) async fn run_start_check(function: &FunctionContext) -> Result<(), String> {
-    let Some(check) = function.start_check.clone() else {
-        return Ok(());
-    };
-    let outcome = spawn_blocking(move || check()).await;
-    outcome.expect("the check does not panic")
-}
-
 pub(super) fn describe_spawn_error(
     config: &FunctionConfig,
     error: impl std::fmt::Display,
@@ -141,13 +132,12 @@ pub(super) struct ProcessTree {
 }
 
 impl ProcessTree {
-    /// Spawns a command from [`build_command`], if the function passes its start check.
+    /// Spawns a command from [`build_command`].
     pub async fn spawn(
         function: &FunctionContext,
         mut command: Command,
         blob_directory: Option<PathBuf>,
     ) -> Result<Self, String> {
-        run_start_check(function).await?;
         let home_directory = home::create_directory(function).await?;
         if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
             sandbox.mechanism = Some(choose_mechanism(&function.runner, &sandbox).await?);

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::gpus::GpuAssignment;
-use super::launch::{ProcessTree, build_command, describe_spawn_error, run_start_check};
+use super::launch::{ProcessTree, build_command, describe_spawn_error};
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
 use crate::run::Run;
@@ -75,11 +75,10 @@ impl Program {
         }
     }
 
-    /// Marks the function as unavailable while it is not installed or fails its start check.
+    /// Marks the function as unavailable while it is not installed.
     pub async fn monitor_availability(self: Rc<Self>) {
         loop {
-            let outcome = (run_start_check(&self.function).await)
-                .and_then(|()| check_executable(&self.function.config));
+            let outcome = check_executable(&self.function.config);
             self.function.set_start_error(outcome.clone().err());
             match outcome {
                 Ok(()) => self.start_failed.notified().await,
@@ -128,8 +127,6 @@ impl Program {
             ending = watch_process(config, reaper_pid, &assignment) => Ok(ending),
         };
         process.kill_and_wait().await;
-        // The program may have read a file that changed while it ran.
-        run.report_during(run_start_check(&self.function)).await?;
         outcome
     }
 

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
-use super::launch::{ProcessTree, describe_spawn_error, run_start_check};
+use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
     EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
     create_connection, describe_oversized_result,
@@ -88,7 +88,7 @@ impl Worker {
                 worker.accepts_batches = batch;
                 // The gateway would take the calls of an early request for its predecessor's.
                 worker.accepts_early_requests = pipeline && function.config.calls.is_empty();
-                return run_start_check(function).await.map(|()| worker);
+                return Ok(worker);
             }
             Ok(Ok(_)) => format!(
                 r#"the first message must be {{"type":"ready","protocol":{PROTOCOL_VERSION}}}"#

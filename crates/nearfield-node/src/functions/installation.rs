@@ -68,7 +68,7 @@ impl FunctionHost {
             let index = driver
                 .node
                 .install_version(config.clone(), assignment.digest);
-            driver.runner.add_function(index, config, None)?;
+            driver.runner.add_function(index, config)?;
             let workers = driver.runner.get_status(index);
             (driver.node).set_ready_workers(index, workers.count_usable(), workers.accepts_batches);
             let entry = driver.functions.edit_entry(id);

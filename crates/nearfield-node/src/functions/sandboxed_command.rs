@@ -24,7 +24,7 @@ pub(super) async fn run_sandboxed_command(
             let _ = sender.try_send(ending);
         }
     })?;
-    runner.add_function(0, config, None)?;
+    runner.add_function(0, config)?;
     let execution = Execution {
         id: 0,
         params: EMPTY_PARAMS.into(),

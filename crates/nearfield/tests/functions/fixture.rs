@@ -4,9 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{
-    Ending, Event, Execution, Runner, RunnerOptions, Sandbox, StartCheck, WorkerStatus,
-};
+use nearfield_function::{Ending, Event, Execution, Runner, RunnerOptions, Sandbox, WorkerStatus};
 use nearfield_server::Runtime;
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -65,14 +63,13 @@ impl TestRunner {
         script: &str,
         configure: impl FnOnce(&mut FunctionConfig),
     ) -> Self {
-        Self::with_restrictions(kind, script, configure, None, Sandbox::default())
+        Self::with_sandbox(kind, script, configure, Sandbox::default())
     }
 
-    pub fn with_restrictions(
+    pub fn with_sandbox(
         kind: FunctionKind,
         script: &str,
         configure: impl FnOnce(&mut FunctionConfig),
-        start_check: Option<StartCheck>,
         sandbox: Sandbox,
     ) -> Self {
         let directory = TempDir::new().unwrap();
@@ -95,7 +92,7 @@ impl TestRunner {
         let (sender, events) = unbounded_channel();
         let runtime = nearfield_server::create_runtime().unwrap();
         let mut runner = Runner::new(options, move |event| _ = sender.send(event)).unwrap();
-        (runtime.block_on(async { runner.add_function(0, function, start_check) })).unwrap();
+        (runtime.block_on(async { runner.add_function(0, function) })).unwrap();
         Self {
             fractions: Vec::new(),
             status: WorkerStatus::default(),

@@ -1,7 +1,6 @@
 //! Workers that exit, stop, keep failing or load slowly.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_config::FunctionKind::{Program, Worker};
@@ -153,37 +152,6 @@ fn a_cancelled_execution_ends_after_its_processes() {
         runner.runner.cancel(id);
         assert_eq!(runner.wait_for_result(id).unwrap_err(), "cancelled");
         assert!(!is_process_alive(&runner.get_path("running.pid")));
-    }
-}
-
-#[test]
-fn a_file_that_changes_during_a_load_or_a_run_discards_it() {
-    for (kind, script) in [
-        (
-            Worker,
-            &*build_worker_script("touch changed", "send_result stale"),
-        ),
-        (Program, "touch changed; echo stale"),
-    ] {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("changed");
-        let check = move || match path.exists() {
-            true => Err("model.bin has changed".into()),
-            false => Ok(()),
-        };
-        let mut runner = TestRunner::with_restrictions(
-            kind,
-            script,
-            |function| function.directory = directory.path().into(),
-            Some(Arc::new(check)),
-            Default::default(),
-        );
-        let message = runner.run_execution("{}").unwrap_err();
-        assert!(
-            message.starts_with("not started: ") && message.ends_with("model.bin has changed"),
-            "{message}"
-        );
-        runner.wait_until(|runner| runner.status.error.is_some());
     }
 }
 

@@ -64,7 +64,7 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         let script = build_script(&[&allowed_commands[..], &denied_commands].concat());
         let configure =
             |function: &mut nearfield_config::FunctionConfig| function.directory = root.into();
-        let mut runner = TestRunner::with_restrictions(Program, &script, configure, None, sandbox);
+        let mut runner = TestRunner::with_sandbox(Program, &script, configure, sandbox);
         let id = runner.start_execution("{}", vec![([0; 32], "blob".into())]);
         let output = runner.wait_for_result(id).unwrap();
         assert_eq!(
