@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use nearfield_forwarder::{ForwarderConfig, Limits, Placement};
+use nearfield_forwarder::{ForwarderConfig, Limits};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::{InvalidKey, NodeConfig, require};
@@ -10,8 +11,9 @@ use crate::{InvalidKey, NodeConfig, require};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RouterSettings {
-    /// The compute node that a zone router tries first.
-    pub placement: Placement,
+    /// Has no effect. Cluster files of release 0.4.0 contain it.
+    #[serde(skip_serializing)]
+    placement: IgnoredAny,
     /// In a zone with more compute nodes, edge routers forward only through zone routers.
     pub max_direct_links: usize,
     /// After SIGTERM, how long a router waits for its pending requests before it fails them.
@@ -25,7 +27,7 @@ pub struct RouterSettings {
 impl Default for RouterSettings {
     fn default() -> Self {
         Self {
-            placement: Placement::default(),
+            placement: IgnoredAny,
             max_direct_links: nearfield_forwarder::DEFAULT_MAX_DIRECT_LINKS,
             drain_timeout: nearfield_wire::limits::DEFAULT_DEADLINE,
             result_log_bytes: 1 << 30,
@@ -39,7 +41,6 @@ impl RouterSettings {
     pub fn to_forwarder_config(&self, node: &NodeConfig, seed: u64) -> ForwarderConfig {
         ForwarderConfig {
             seed,
-            placement: self.placement,
             max_direct_links: self.max_direct_links,
             limits: self.limits.clone(),
             ..ForwarderConfig::new(&node.name, &node.zone, node.role)

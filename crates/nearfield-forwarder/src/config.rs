@@ -22,7 +22,8 @@ pub struct ForwarderConfig {
     pub short_hash_mask: u32,
     /// The number of routers and compute nodes that should have a link to this router.
     pub neighbour_count: usize,
-    pub placement: Placement,
+    /// The number of compute nodes that the router's zone should have.
+    pub zone_node_count: usize,
     /// An edge router connects to the compute nodes of its zone, unless they are more than this.
     pub max_direct_links: usize,
     pub limits: Limits,
@@ -40,26 +41,12 @@ impl ForwarderConfig {
             seed: 0,
             short_hash_mask: u32::MAX,
             neighbour_count: 0,
-            placement: Placement::default(),
+            zone_node_count: 0,
             max_direct_links: DEFAULT_MAX_DIRECT_LINKS,
             limits: Limits::default(),
             work_spawner: None,
         }
     }
-}
-
-/// The compute node that a zone router tries first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Placement {
-    /// The identity's replica in the router's zone, unless it has no free slot.
-    #[default]
-    InZoneReplica,
-    /// The node in the zone with the most free slots. It avoids the refusals of a full replica, but
-    /// is off because most claims, stores and lookups then need three remote replicas instead of
-    /// two. Use it when the nodes of a zone differ widely in size. See
-    /// `journal/placement-strategy.md`.
-    LeastLoaded,
 }
 
 /// The bounds on a router's tables. A request that would exceed one gets a busy reply.

@@ -20,7 +20,7 @@ mod strategy;
 mod table;
 mod timing;
 
-pub use config::{DEFAULT_MAX_DIRECT_LINKS, ForwarderConfig, Limits, Placement};
+pub use config::{DEFAULT_MAX_DIRECT_LINKS, ForwarderConfig, Limits};
 pub use local::{
     CallOptions, LocalEvent, LocalFace, LocalReply, LocalRequest, LocalResult, LocalTrace, Params,
 };

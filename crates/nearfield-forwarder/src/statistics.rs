@@ -47,8 +47,8 @@ pub struct Statistics {
     pub failovers: u64,
     /// Next hops that missed a probe.
     pub suspicions: u64,
-    /// Times that a next hop was avoided because its results kept arriving late.
-    pub slow_next_hops: u64,
+    /// Moves and resends that the retry budget has denied.
+    pub denied_retries: u64,
     /// Frames that were malformed, or that the peer's role may not send.
     pub invalid_frames: u64,
 }

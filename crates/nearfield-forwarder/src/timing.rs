@@ -5,27 +5,19 @@ use std::time::Duration;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::VERSION_LEASE;
 
-/// A next hop with entries pending is probed after this long without a reply.
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(80);
-/// The probe interval of a next hop that is suspected.
-pub const SUSPECTED_PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A next hop that sends no reply for this long after a probe is suspected.
-pub const PROBE_TIMEOUT: Duration = Duration::from_millis(80);
+/// A next hop with entries pending is probed after this long without a reply, and is suspected after
+/// at least as long again.
+pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(80);
 
-/// A next hop that was silent this long is the last choice for [`RECOVERY_PERIOD`] after its first
-/// reply. It answers probes before it has regained its lease and its links to other replicas.
-pub const MIN_OUTAGE: Duration = Duration::from_secs(2);
-pub const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
+/// A zone router describes its zone at most this often.
+pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An edge router that bypasses its zone routers probes them this often, to keep its version lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A next hop that keeps taking longer than this to read its Interests is congested.
-pub const MAX_LINK_DELAY: Duration = Duration::from_millis(100);
-
 /// A timer this late means that the router itself was not running.
 pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
-/// How long the router then reads its sockets before it treats a neighbour as silent.
+/// How long the router then reads its sockets before it lets an entry time out.
 pub const LATE_TIMER_GRACE: Duration = Duration::from_millis(50);
 
 /// An edge router waits this much longer for progress, so that the zone router's failure notice,
@@ -44,9 +36,7 @@ pub const RETRY_AFTER_MS: u32 = 100;
 
 // A failover may delay a request by 300 ms. Detection leaves 90 ms of that for the backlog of moved
 // entries, and for a claim that meets the same silent node as a replica.
-const _: () = assert!(
-    PROBE_INTERVAL.as_millis() + PROBE_TIMEOUT.as_millis() + LATE_TIMER_GRACE.as_millis() <= 210
-);
+const _: () = assert!(2 * MIN_SILENCE_TIMEOUT.as_millis() <= 210);
 // A request that has waited for a route still has time for its first progress report.
 const _: () = assert!(2 * ROUTE_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis());
 // One lost probe does not end the version lease.

@@ -93,7 +93,7 @@ impl MetricWriter<'_> {
         self.write_interest_metrics(counters.requests, counters.merged, counters.identity_mismatches)?;
         self.write_counter("cache_hits", "Requests answered from the content store.", counters.cache_hits)?;
         self.write_counter("failovers", "Pending entries moved to another next hop.", counters.failovers)?;
-        self.write_counter("slow_next_hops", "Times that a next hop was avoided for late results.", counters.slow_next_hops)?;
+        self.write_counter("denied_retries", "Resends that the retry budget denied.", counters.denied_retries)?;
         self.write_gauge("pit_entries", "Pending entries.", router.pit_entries)?;
         self.write_counter("shed", "Requests that could not start work because routers or nodes were overloaded.", counters.shed)?;
         self.write_gauge("blob_store_bytes", "Size of the recent blobs.", router.blob_store_bytes)?;

@@ -64,7 +64,7 @@ pub struct RouterCounters {
     pub cache_hits: u64,
     pub identity_mismatches: u64,
     pub failovers: u64,
-    pub slow_next_hops: u64,
+    pub denied_retries: u64,
     pub shed: u64,
     /// Records that the request logs lost to a slow or full disk.
     pub unlogged_failures: u64,

@@ -11,14 +11,12 @@ use crate::call::CallTable;
 use crate::large_frames::{forward_large_frame, is_large_packet};
 use crate::recorder::ReplyRecorder;
 use crate::router::Router;
-use crate::saturation::SaturationMonitor;
 
 pub(crate) struct RouterEndpoint {
     pub forwarder: Forwarder<ReplyRecorder>,
     pub calls: CallTable,
     pub router: Weak<Router>,
     device_names: HashMap<FaceId, String>,
-    saturation: SaturationMonitor,
     is_shut_down: bool,
 }
 
@@ -29,7 +27,6 @@ impl RouterEndpoint {
             calls: CallTable::default(),
             router: Weak::new(),
             device_names: HashMap::new(),
-            saturation: SaturationMonitor::default(),
             is_shut_down: false,
         }
     }
@@ -93,9 +90,6 @@ impl Endpoint for RouterEndpoint {
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         if self.is_shut_down {
             self.forwarder.shut_down(now, out);
-        }
-        if let Some(is_saturated) = self.saturation.poll_sample(now) {
-            self.forwarder.set_saturated(is_saturated);
         }
         self.forwarder.handle_batch_end(now, out);
         while let Some(event) = self.forwarder.poll_local_event() {

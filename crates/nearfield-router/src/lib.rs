@@ -10,7 +10,6 @@ mod large_frames;
 mod recorder;
 mod request_log;
 mod router;
-mod saturation;
 mod traffic;
 
 use std::process::ExitCode;

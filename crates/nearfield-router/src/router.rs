@@ -45,6 +45,9 @@ impl Router {
         let forwarder = Forwarder::new(
             ForwarderConfig {
                 neighbour_count: count_neighbours(config, node),
+                zone_node_count: (config.list_nodes(Role::Compute))
+                    .filter(|other| other.zone == node.zone)
+                    .count(),
                 work_spawner: Some(create_work_spawner()),
                 ..config.router.to_forwarder_config(node, rand::random())
             },
@@ -100,7 +103,7 @@ impl Router {
                     cache_hits: statistics.cache_hits,
                     identity_mismatches: statistics.identity_mismatches,
                     failovers: statistics.failovers,
-                    slow_next_hops: statistics.slow_next_hops,
+                    denied_retries: statistics.denied_retries,
                     shed: statistics.shed,
                     ..RouterCounters::default()
                 },

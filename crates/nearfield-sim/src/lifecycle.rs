@@ -135,7 +135,9 @@ impl Simulation {
                 .iter()
                 .filter(|other| is_dialed(peer, other) || is_dialed(other, peer))
                 .count(),
-            placement: self.scenario.placement,
+            zone_node_count: (self.peers.iter())
+                .filter(|other| other.role == Role::Compute && other.zone == peer.zone)
+                .count(),
             limits: self.scenario.router_limits.clone(),
             ..ForwarderConfig::new(&peer.name, &peer.zone, peer.role)
         };

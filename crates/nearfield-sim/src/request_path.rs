@@ -89,6 +89,11 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
     let mut simulation = Simulation::new(scenario, SmallRng::seed_from_u64(0), is_tracing);
     simulation.start_cluster();
     simulation.wait_for_recovery();
+    // A device that connected before its own zone could serve is using another edge router.
+    for device in simulation.list_hosts(Role::Device) {
+        simulation.exit_process(device, "restart");
+    }
+    simulation.run_for(Duration::from_secs(3));
 
     let mut measure_calls = |device_index| {
         Vec::from_iter((0..SAMPLE_COUNT).map(|index| simulation.measure_call(index, device_index)))

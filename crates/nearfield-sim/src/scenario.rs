@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nearfield_config::ComputeSettings;
 use nearfield_control::ControlSettings;
-use nearfield_forwarder::{Limits, Placement};
+use nearfield_forwarder::Limits;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -39,7 +39,6 @@ pub struct Scenario {
     pub router_limits: Limits,
     /// Edge routers may forward straight to compute nodes.
     pub has_direct_links: bool,
-    pub placement: Placement,
     pub short_hash_mask: u32,
     /// How long requests and faults arrive.
     pub duration: Duration,
@@ -85,7 +84,6 @@ impl Scenario {
                 content_store_bytes: 1 << 16,
                 ..Limits::default()
             },
-            placement: Placement::default(),
             short_hash_mask: u32::MAX,
             duration: Duration::ZERO,
             identity_count: 0,
@@ -159,9 +157,6 @@ impl Scenario {
         if rng.random_ratio(1, 8) {
             self.router_limits.max_pending_requests = 6;
             self.compute.max_pending_identities = 4;
-        }
-        if rng.random_ratio(1, 4) {
-            self.placement = Placement::LeastLoaded;
         }
         if rng.random_ratio(1, 4) {
             self.short_hash_mask = 0;

@@ -51,6 +51,9 @@ pub enum LinkMessage<'a> {
     /// replaces the sender's previous report. Requires
     /// [`Capabilities::LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS).
     Load(LoadReport),
+    /// From a zone router to the other routers, when a face opens and after a change. It replaces the
+    /// sender's previous one. Requires the same capability.
+    ZoneLoad(ZoneLoad),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -146,6 +149,38 @@ pub struct FunctionLoad {
     /// The time that a new request would spend in the queue, its claim and its store, or
     /// [`CANNOT_SERVE`].
     pub delay_ms: u32,
+}
+
+/// What a zone router concludes from the [`LoadReport`]s of its zone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneLoad {
+    /// At least half of the zone's compute nodes can start work.
+    pub can_serve: bool,
+    /// The versions for which some node has less than its full share.
+    pub functions: Vec<FunctionShares>,
+}
+
+impl Default for ZoneLoad {
+    fn default() -> Self {
+        Self {
+            can_serve: true,
+            functions: Vec::new(),
+        }
+    }
+}
+
+/// One version in a [`ZoneLoad`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionShares {
+    /// The function's name.
+    pub function: FunctionName,
+    /// The version.
+    pub version: String,
+    /// Some node of the zone can start it.
+    pub is_served: bool,
+    /// The first eight bytes of the SHA-256 of a node's name, little-endian, and how many in 255 of
+    /// its identities it takes. A node that is not listed takes all, and one with 0 cannot serve.
+    pub shares: Vec<(u64, u8)>,
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.

@@ -110,6 +110,12 @@ impl SilenceDetector {
 
     /// Like [`record_reply`](Self::record_reply), for a probe.
     pub fn record_probe_reply(&mut self, now: Time, sent_at: Time) -> bool {
+        // Later probes that waited in the same backlog must not shorten the timeout again.
+        let sent_at = if self.probe.is_some() {
+            sent_at
+        } else {
+            sent_at.min(now - self.timeout / 2)
+        };
         self.timeout = (self.timeout).max((2 * (now - sent_at)).min(Self::MAX_TIMEOUT));
         self.record_reply(now, sent_at)
     }

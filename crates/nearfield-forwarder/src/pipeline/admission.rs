@@ -176,10 +176,7 @@ impl<O: Observer> Forwarder<O> {
                 )
             })?;
         let scope = match face.peer.role {
-            Role::ZoneRouter if interest.flags.contains(InterestFlags::MAY_QUEUE) => {
-                Scope::CrossedForQueue
-            }
-            Role::ZoneRouter => Scope::CrossedForSlot,
+            Role::ZoneRouter => Scope::Crossed,
             _ if interest.flags.contains(InterestFlags::NO_NEW_WORK) => Scope::Shed,
             _ => Scope::Origin,
         };
@@ -188,8 +185,7 @@ impl<O: Observer> Forwarder<O> {
             face.clone(),
             InterestFlags::NATIVE
                 | InterestFlags::PROGRESS
-                | (interest.flags
-                    & (DEMAND_FLAGS | InterestFlags::SPILLED | InterestFlags::SUSPECTED)),
+                | (interest.flags & (DEMAND_FLAGS | InterestFlags::SUSPECTED)),
             interest.token,
             NameDigest::Canonical(digest),
         );

@@ -2,20 +2,17 @@
 
 use nearfield_transfer::send_to;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
-use nearfield_wire::link::{StatusReply, decode_token};
-use nearfield_wire::{
-    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time, Trace,
-};
+use nearfield_wire::link::{CANNOT_SERVE, StatusReply, decode_token};
+use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace};
 
 use super::Forwarder;
 use super::invalidation::compute_cache_expiry;
 use super::lookup::Arrival;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::strategy::Choice;
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
-use crate::table::next_hop::HopIndex;
+use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
 use crate::table::waiter::Requester;
 
@@ -28,7 +25,7 @@ impl<O: Observer> Forwarder<O> {
         data: &Data<'_>,
         out: &mut impl Outbox,
     ) {
-        let Some(id) = self.match_reply(now, hop, data.token, data.load) else {
+        let Some(id) = self.match_reply(now, hop, data.token) else {
             return;
         };
         if let Some(short_hash) = self.pit.prefetch_successors(id) {
@@ -44,8 +41,6 @@ impl<O: Observer> Forwarder<O> {
             );
             return self.finish_entry(now, id, Reply::Failure(&failure), out);
         }
-        self.record_latency(now, id, hop);
-        self.record_overhead(now, id, data.trace);
         let sender = self
             .faces
             .get(self.fib.get_hop(hop).face)
@@ -75,7 +70,7 @@ impl<O: Observer> Forwarder<O> {
         status: StatusReply,
         out: &mut impl Outbox,
     ) {
-        match self.match_reply(now, hop, &status.token.to_be_bytes(), None) {
+        match self.match_reply(now, hop, &status.token.to_be_bytes()) {
             Some(id) if self.pit.get(id).get_method() == Method::Call => {
                 self.reject_reply(now, id, hop, "a status for a call", out)
             }
@@ -94,12 +89,7 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         let failure = nack.parse_failure();
-        let load = if failure.code == ErrorCode::Busy {
-            Some(0)
-        } else {
-            nack.load
-        };
-        let Some(id) = self.match_reply(now, hop, nack.token, load) else {
+        let Some(id) = self.match_reply(now, hop, nack.token) else {
             return;
         };
         let entry = self.pit.get(id);
@@ -108,18 +98,14 @@ impl<O: Observer> Forwarder<O> {
         {
             return self.reject_reply(now, id, hop, "the failure of a different request", out);
         }
-        let retry = Choice {
-            hop,
-            is_final: entry.is_final_attempt,
-        };
         let is_current_hop = self.pit.get_hop(id) == Some(hop);
         let has_recent_progress =
             entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - PROGRESS_INTERVAL;
-        let is_abandoned = entry.get_demand().flags.contains(InterestFlags::ABANDONED);
+        let is_stale = entry.is_stale(now);
         match failure.code {
             // The node dropped abandoned work before it heard of a new waiter.
-            ErrorCode::DeadlineExceeded if is_current_hop && !is_abandoned => {
-                self.send_interest(now, id, &digest, retry, out);
+            ErrorCode::DeadlineExceeded if is_current_hop && !is_stale => {
+                self.send_interest(now, id, &digest, hop, out);
             }
             ErrorCode::DeadlineExceeded if is_current_hop => {
                 self.finish_entry(now, id, Reply::Failure(&failure), out)
@@ -129,17 +115,49 @@ impl<O: Observer> Forwarder<O> {
                 self.finish_entry(now, id, Reply::Failure(&failure), out)
             }
             ErrorCode::MissingBlob if is_current_hop && self.reopen_blob_searches(id) => {
-                self.send_interest(now, id, &digest, retry, out);
+                self.send_interest(now, id, &digest, hop, out);
             }
             // Progress has arrived on another path, so only this one has stalled.
-            ErrorCode::ProgressTimeout if is_current_hop && has_recent_progress => {
-                self.send_interest(now, id, &digest, retry, out);
+            ErrorCode::ProgressTimeout if is_current_hop && has_recent_progress && !is_stale => {
+                self.send_interest(now, id, &digest, hop, out);
+            }
+            ErrorCode::Busy => self.handle_busy_reply(now, id, hop, (failure, nack.load), out),
+            // Another path would reach the same stalled execution or the same devices.
+            ErrorCode::ProgressTimeout | ErrorCode::MissingBlob => {
+                self.handle_refusal(now, id, hop, (failure, false), out)
             }
             code if code.is_retryable() || code == ErrorCode::UnknownFunction => {
-                self.handle_refusal(now, id, hop, failure, out)
+                self.handle_refusal(now, id, hop, (failure, true), out)
             }
             _ => self.finish_entry(now, id, Reply::Failure(&failure), out),
         }
+    }
+
+    /// A node is busy only if no idle node would take the request over, so no other is asked. The
+    /// exception is a node that cannot serve at all.
+    fn handle_busy_reply(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        hop: HopIndex,
+        (mut failure, load): (Failure, Option<u32>),
+        out: &mut impl Outbox,
+    ) {
+        let next_hop = self.fib.get_hop(hop);
+        let delay_ms = load.filter(|_| next_hop.reports_load);
+        let is_draining = next_hop.locality == Locality::Direct && next_hop.announcement.draining;
+        if is_draining {
+            // Downstream routers must not take it as final either.
+            failure = Failure::new(ErrorCode::Unavailable, failure.message)
+                .with_node(self.get_hop_name(hop));
+        }
+        let entry = self.pit.get(id);
+        let cannot_serve =
+            is_draining || (delay_ms == Some(CANNOT_SERVE) && entry.may_start_work());
+        if !cannot_serve {
+            self.record_busy_reply(now, id, delay_ms);
+        }
+        self.handle_refusal(now, id, hop, (failure, cannot_serve), out);
     }
 
     /// Counts a reply that does not belong to the entry, and asks another next hop.
@@ -159,7 +177,7 @@ impl<O: Observer> Forwarder<O> {
             format!("{node} returned {description}"),
         )
         .with_node(node);
-        self.handle_refusal(now, id, hop, failure, out);
+        self.handle_refusal(now, id, hop, (failure, true), out);
     }
 
     /// The only way out of the PIT: removes the entry and gives `reply` to every waiter.
@@ -177,6 +195,7 @@ impl<O: Observer> Forwarder<O> {
             other => other,
         };
         let entry = self.pit.remove(id);
+        self.leave_window(now, &entry, reply);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
             target: &entry.target,
@@ -258,15 +277,9 @@ impl<O: Observer> Forwarder<O> {
             .filter(|&id| self.is_awaiting(id, hop))
     }
 
-    /// Records a reply's liveness and load, and returns its entry.
+    /// Records a reply's liveness, and returns its entry.
     #[inline]
-    fn match_reply(
-        &mut self,
-        now: Time,
-        hop: HopIndex,
-        token: &[u8],
-        load: Option<u32>,
-    ) -> Option<EntryId> {
+    fn match_reply(&mut self, now: Time, hop: HopIndex, token: &[u8]) -> Option<EntryId> {
         let id = decode_token(token).and_then(|token| self.find_awaiting_entry(hop, token));
         let first_waiter = id.and_then(|id| self.pit.get(id).first_waiter.as_ref());
         self.record_reply(
@@ -274,14 +287,6 @@ impl<O: Observer> Forwarder<O> {
             hop,
             first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at),
         );
-        self.fib.get_hop_mut(hop).congestion.record_reply(now);
-        if let Some(free_slots) = load
-            && self.pit.get(id?).may_start_work()
-        {
-            self.fib
-                .get_hop_mut(hop)
-                .record_load(now, self.pit.get(id?).target.class, free_slots);
-        }
         id
     }
 }

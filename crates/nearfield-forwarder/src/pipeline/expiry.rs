@@ -7,7 +7,7 @@ use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Sha256Digest, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::table::entry::{AttemptState, WAITER_USAGE};
+use crate::table::entry::WAITER_USAGE;
 use crate::table::next_hop::Locality;
 use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
@@ -94,10 +94,8 @@ impl<O: Observer> Forwarder<O> {
             return self.fail_unroutable_entry(now, id, out);
         };
         // After a failover the current next hop is usually waiting for the one that fell silent.
-        let attempts = self.pit.get(id).get_attempts().iter();
-        let silent_face = attempts
-            .filter(|attempt| attempt.state == AttemptState::Outstanding)
-            .find_map(|attempt| self.faces.get(attempt.face));
+        let silent_face =
+            (self.pit.get(id).iter_unanswered_faces()).find_map(|face| self.faces.get(face));
         let node = silent_face.map_or_else(|| self.get_hop_name(hop), |face| &face.peer.name);
         node.clone_into(failure.node.get_or_insert_default());
         self.finish_entry(now, id, Reply::Failure(failure), out);

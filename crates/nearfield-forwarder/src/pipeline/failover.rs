@@ -3,10 +3,11 @@
 use nearfield_wire::{ErrorCode, Outbox, Time};
 
 use super::Forwarder;
+use super::forwarding::Cause;
 use super::refusal::refuse_unknown_function;
 use crate::Observer;
 use crate::replier::Reply;
-use crate::table::next_hop::{Health, HopIndex, Locality};
+use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
 
 impl<O: Observer> Forwarder<O> {
@@ -17,7 +18,7 @@ impl<O: Observer> Forwarder<O> {
         self.record_route_change(now);
         for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
             self.pit.set_hop(id, None);
-            self.reroute_entry(now, id, Health::Suspected, out);
+            self.reroute_entry(now, id, Cause::NoNextHop, out);
         }
     }
 
@@ -25,9 +26,10 @@ impl<O: Observer> Forwarder<O> {
     /// withdrawn their route. Without an alternative they stay, so a false suspicion fails no
     /// request.
     pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
+        self.awaits_alternative = false;
         for id in self.pit.list_entries(None).into_iter().rev() {
             if self.pit.get(id).target.has_version() {
-                self.reroute_entry(now, id, Health::Suspected, out);
+                self.reroute_entry(now, id, Cause::NoNextHop, out);
             } else if self.fib.has_functions() {
                 // If the function exists, `finish_entry` admits the waiters under its version.
                 let (code, message) =
@@ -40,35 +42,44 @@ impl<O: Observer> Forwarder<O> {
         let has_alternative = |blocked| {
             self.fib
                 .iter_hops()
-                .any(|(index, hop)| index != blocked && !hop.is_suspected)
+                .any(|(index, hop)| index != blocked && !hop.silence.is_suspected())
         };
         let blocked_hops: Vec<_> = self
             .fib
             .iter_hops()
             .filter(|&(index, hop)| match hop.locality == Locality::Parent {
-                true => (hop.is_suspected || self.fib.lacks_route(index)) && has_alternative(index),
-                false => hop.is_suspected,
+                true => {
+                    (hop.silence.is_suspected() || self.fib.lacks_route(index))
+                        && has_alternative(index)
+                }
+                false => hop.silence.is_suspected(),
             })
-            .map(|(index, hop)| (index, hop.is_suspected))
+            .map(|(index, hop)| (index, hop.silence.is_suspected()))
             .collect();
         for (hop, is_suspected) in blocked_hops {
             for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
                 let route = self.fib.get_route(&self.pit.get(id).target);
-                if is_suspected || route.and_then(|route| route.get_cost(hop)).is_none() {
-                    self.reroute_entry(now, id, Health::Draining, out);
+                if route.and_then(|route| route.get_cost(hop)).is_none() {
+                    self.reroute_entry(now, id, Cause::Withdrawal, out);
+                } else if is_suspected {
+                    self.reroute_entry(now, id, Cause::Silence, out);
                 }
             }
         }
     }
 
-    fn reroute_entry(
-        &mut self,
-        now: Time,
-        id: EntryId,
-        worst_health: Health,
-        out: &mut impl Outbox,
-    ) {
-        if self.assign_next_hop(now, id, worst_health, out) {
+    fn reroute_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
+        let entry = self.pit.get(id);
+        // A request that has waited for its first route may start work whatever its deadline.
+        if entry.is_stale(now) && !entry.awaits_first_route {
+            // A retry creates a new entry, and does not join one that nothing moves.
+            let message = "the request's callers left before it could move to another node";
+            let failure = self
+                .replier
+                .create_failure(ErrorCode::DeadlineExceeded, message);
+            return self.finish_entry(now, id, Reply::Failure(&failure), out);
+        }
+        if self.assign_next_hop(now, id, cause, out) {
             self.replier.statistics.failovers += 1;
             return;
         }
@@ -76,9 +87,7 @@ impl<O: Observer> Forwarder<O> {
         let is_busy = entry
             .get_last_refusal()
             .is_some_and(|failure| failure.code == ErrorCode::Busy);
-        if entry.is_speculative()
-            || (is_busy && self.pit.get_hop(id).is_none() && !entry.has_progress)
-        {
+        if is_busy && self.pit.get_hop(id).is_none() && !entry.has_progress {
             self.fail_unroutable_entry(now, id, out);
         }
     }

@@ -1,42 +1,50 @@
 //! Probes next hops that have entries pending, and suspects those that do not answer.
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Outbox, Role, Time};
+use nearfield_wire::{Outbox, Role, SilenceEvent, Time};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
-use crate::timing::{LEASE_RENEWAL_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT};
+use crate::timing::{LEASE_RENEWAL_INTERVAL, MIN_SILENCE_TIMEOUT};
 
 impl<O: Observer> Forwarder<O> {
-    /// Records that `hop` has answered something sent at or after `sent_at`.
+    /// Records that `hop` has answered an Interest sent at or after `sent_at`.
     #[inline]
     pub(super) fn record_reply(&mut self, now: Time, hop: HopIndex, sent_at: Time) {
-        // An activation waits for an edge router's zone routers, but not for its compute nodes.
-        if self.config.role != Role::Edge || self.fib.get_hop(hop).locality == Locality::Parent {
-            self.fib.record_round_trip(sent_at);
-        }
-        let hop = self.fib.get_hop_mut(hop);
-        if hop.unanswered_probe.is_some() {
-            self.next_liveness_check = self.next_liveness_check.min(now + PROBE_INTERVAL);
-        }
-        self.has_route_change |= hop.record_reply(now);
+        self.record_round_trip(now, hop, sent_at);
+        let silence = &mut self.fib.get_hop_mut(hop).silence;
+        self.has_route_change |= silence.record_reply(now, sent_at);
     }
 
-    /// Probes the zone routers of an edge router whose requests bypass them. An idle edge router lets
+    pub(super) fn handle_probe_reply(&mut self, now: Time, hop: HopIndex, sent_at: Time) {
+        self.record_round_trip(now, hop, sent_at);
+        let silence = &mut self.fib.get_hop_mut(hop).silence;
+        self.has_route_change |= silence.record_probe_reply(now, sent_at);
+    }
+
+    #[inline]
+    fn record_round_trip(&mut self, now: Time, index: HopIndex, sent_at: Time) {
+        let hop = self.fib.get_hop(index);
+        if hop.silence.get_unanswered_probe().is_some() {
+            self.next_liveness_check = self.next_liveness_check.min(now + MIN_SILENCE_TIMEOUT);
+            self.has_new_alternative |= self.awaits_alternative;
+        }
+        // An activation waits for an edge router's zone routers, but not for its compute nodes.
+        if self.config.role != Role::Edge || hop.locality == Locality::Parent {
+            self.fib.record_round_trip(sent_at);
+        }
+    }
+
+    /// Probes a zone router of an edge router whose requests bypass them. An idle edge router lets
     /// the lease end, and its next request renews it by passing through a zone router.
     #[inline]
     pub(super) fn renew_version_lease(&mut self, now: Time, out: &mut impl Outbox) {
-        if now < self.next_lease_renewal || self.direct_links.is_empty() {
-            return;
+        if now >= self.next_lease_renewal && !self.direct_links.is_empty() {
+            self.next_lease_renewal = now + LEASE_RENEWAL_INTERVAL;
+            let parent = self.select_reporting_parent().map(|hop| hop.face);
+            self.probe_hops(now, |hop| Some(hop.face) == parent, out);
         }
-        self.next_lease_renewal = now + LEASE_RENEWAL_INTERVAL;
-        for (_, hop) in self.fib.iter_hops_mut() {
-            if hop.locality == Locality::Parent && hop.unanswered_probe.is_none() {
-                send_probe(now, hop, out);
-            }
-        }
-        self.next_liveness_check = self.next_liveness_check.min(now + PROBE_TIMEOUT);
     }
 
     pub(super) fn check_liveness(&mut self, now: Time, out: &mut impl Outbox) {
@@ -44,41 +52,38 @@ impl<O: Observer> Forwarder<O> {
             return;
         }
         self.next_liveness_check = Time::MAX;
-        let suspicion_count = self.replier.statistics.suspicions;
+        let mut needs_alternative = false;
         for (index, hop) in self.fib.iter_hops_mut() {
             let has_entries = self.pit.has_entries(index);
-            let mut check_time = hop.get_check_time(has_entries);
-            let is_awaiting_reply = hop.unanswered_probe.is_some() && !hop.is_suspected;
-            if is_awaiting_reply {
-                check_time = check_time.max(self.grace_until);
+            if let Some(event) = hop.silence.handle_timeout(now, has_entries) {
+                LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
+                self.replier.statistics.suspicions += u64::from(event == SilenceEvent::Suspect);
+                self.has_route_change |= event == SilenceEvent::Suspect;
+                needs_alternative |=
+                    event == SilenceEvent::Suspect || (has_entries && hop.silence.is_suspected());
             }
-            if check_time <= now {
-                self.replier.statistics.suspicions += u64::from(is_awaiting_reply);
-                hop.is_suspected |= is_awaiting_reply;
-                send_probe(now, hop, out);
-                check_time = hop.get_check_time(has_entries);
-            }
+            let check_time = hop.silence.poll_timeout(has_entries);
             self.next_liveness_check = self.next_liveness_check.min(check_time);
         }
-        if self.replier.statistics.suspicions > suspicion_count {
+        if needs_alternative {
             self.probe_idle_hops(now, out);
-            self.reroute_blocked_entries(now, out);
+            self.has_new_alternative = true;
         }
     }
 
     /// Nodes often fall silent together. Probing them all at once keeps an entry from spending a
     /// timeout on each in turn.
     pub(super) fn probe_idle_hops(&mut self, now: Time, out: &mut impl Outbox) {
+        self.probe_hops(now, |hop| !hop.silence.has_just_answered(now), out);
+    }
+
+    fn probe_hops(&mut self, now: Time, filter: impl Fn(&NextHop) -> bool, out: &mut impl Outbox) {
         for (_, hop) in self.fib.iter_hops_mut() {
-            if hop.unanswered_probe.is_none() && hop.silent_since + PROBE_INTERVAL <= now {
-                send_probe(now, hop, out);
+            if hop.silence.get_unanswered_probe().is_none() && filter(hop) {
+                hop.silence.record_probe(now);
+                LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
             }
         }
-        self.next_liveness_check = self.next_liveness_check.min(now + PROBE_TIMEOUT);
+        self.next_liveness_check = self.next_liveness_check.min(now + MIN_SILENCE_TIMEOUT);
     }
-}
-
-fn send_probe(now: Time, hop: &mut NextHop, out: &mut impl Outbox) {
-    hop.unanswered_probe = Some(now);
-    LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
 }

@@ -20,9 +20,6 @@ use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
-/// A device need not send what it has offered, so the admissions that it can save up are bounded.
-const MAX_ADMITTED_OFFERS: u32 = 256;
-
 /// What a request brings besides its identity.
 pub struct Arrival<'a> {
     pub waiter: Waiter,
@@ -71,7 +68,7 @@ impl<O: Observer> Forwarder<O> {
         debug_assert_eq!(short_hash, self.compute_short_hash(identity));
         // Zone routers that answered each other from their content stores could refill one that a
         // deletion has just cleared.
-        if !matches!(scope, Scope::CrossedForSlot | Scope::CrossedForQueue)
+        if scope != Scope::Crossed
             && self.fib.has_version_lease(now)
             && waiter.method != Method::Cancel
             && let Some((content, node, expiry)) =
@@ -102,7 +99,7 @@ impl<O: Observer> Forwarder<O> {
                 .send_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
         let mut pending = pending.filter(|_| waiter.method == Method::Call);
-        if pending.is_none() && !self.admit_new_work(now, &waiter, attachments) {
+        if pending.is_none() && !self.admit_new_work(now, &waiter, request.target, attachments) {
             self.replier.statistics.shed += 1;
             // The uploads stay, because the request may join a job whose other sources leave.
             (scope, attachments) = (Scope::Shed, Attachments::default());
@@ -135,10 +132,7 @@ impl<O: Observer> Forwarder<O> {
             _ => Some(Inputs::new()),
         };
         let Some(inputs) = inputs else {
-            waiter
-                .face
-                .admitted_offer_count
-                .update(|count| MAX_ADMITTED_OFFERS.min(count + 1));
+            self.record_admitted_offer(now, &waiter, request.target);
             return self.replier.request_offered_inputs(waiter, request, out);
         };
         if pending.is_none() && waiter.flags.contains(InterestFlags::SUSPECTED) {
@@ -151,7 +145,7 @@ impl<O: Observer> Forwarder<O> {
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
             None => self.create_entry(
-                last_progress,
+                (now, last_progress),
                 waiter,
                 request,
                 short_hash,
@@ -167,22 +161,6 @@ impl<O: Observer> Forwarder<O> {
             Some(_) => self.send_update(now, id, out),
             None => self.forward_new_entry(now, id, out),
         }
-    }
-
-    /// Returns false if an overloaded edge router sheds the request. A request that was admitted with
-    /// offered inputs is not judged again once the device has sent them.
-    #[inline]
-    fn admit_new_work(&mut self, now: Time, waiter: &Waiter, attachments: Attachments<'_>) -> bool {
-        let offer_count = &waiter.face.admitted_offer_count;
-        if offer_count.get() > 0 && attachments.count_bytes() > 0 {
-            offer_count.update(|count| count - 1);
-            return true;
-        }
-        !waiter.face.is_device()
-            || waiter.method != Method::Call
-            // Refusing a function's inner call would waste its parent's run.
-            || waiter.flags.contains(InterestFlags::CHILD)
-            || self.shedder.admit_request(now, waiter.caller, waiter.priority, self.pit.get_entry_count())
     }
 
     /// Returns the short hash of `identity`, and starts loading what its lookup will read.
@@ -209,19 +187,24 @@ impl<O: Observer> Forwarder<O> {
     #[inline]
     fn create_entry(
         &mut self,
-        last_progress: Time,
+        (now, last_progress): (Time, Time),
         waiter: Waiter,
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
         (attachments, upload_bytes): (Inputs, usize),
     ) -> EntryId {
+        let window = (self.find_window(&waiter, request.target)).filter(|_| scope != Scope::Shed);
+        let is_in_window = window.is_some();
+        if let Some(window) = window {
+            window.add_entry(now, waiter.face.caller);
+        }
         let mut entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
             short_hash,
             scope,
-            is_final_attempt: false,
+            is_in_window,
             creator: waiter.face.clone(),
             last_progress,
             has_progress: false,
@@ -234,6 +217,7 @@ impl<O: Observer> Forwarder<O> {
             entry.ensure_extension().attached_bytes =
                 entry.get_attachments().count_bytes() - upload_bytes;
         }
+        (self.retry_budget).record_request(entry.get_attachments().count_bytes());
         self.faces.add_usage(&entry.creator, entry.get_usage());
         let id = self.pit.insert(entry);
         for waiter in self.pit.get(id).iter_waiters() {

@@ -11,14 +11,15 @@ mod failover;
 mod forwarding;
 mod invalidation;
 mod liveness;
+mod load;
 mod local_faces;
 mod lookup;
-mod measurement;
 mod progress;
 mod refusal;
 mod result_fetch;
 mod routing;
 mod saved_outcomes;
+mod shedding;
 mod stored_blobs;
 mod updates;
 mod version_selection;
@@ -28,10 +29,11 @@ use std::rc::Rc;
 
 use foldhash::fast::FixedState;
 use nearfield_transfer::{Fetcher, send_to};
-use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage};
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Time};
+use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, ZoneLoad};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
 
 use self::blob_relay::RelayTable;
+use self::load::LoadSchedule;
 use self::routing::Announcer;
 use self::stored_blobs::BlobTransfers;
 use crate::params::PreparedFrame;
@@ -42,9 +44,11 @@ use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
 use crate::table::pit::{EntryId, Pit};
-use crate::table::shedder::Shedder;
 use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
 use crate::{ForwarderConfig, Observer, Statistics};
+
+/// The input bytes that a router may resend at once: the pending images of a busy edge router.
+const RETRY_BURST_BYTES: usize = 4 << 20;
 
 /// An edge router or a zone router. Its driver dials the next hops.
 #[derive(Debug)]
@@ -59,13 +63,18 @@ pub struct Forwarder<O = ()> {
     result_fetcher: Fetcher<FaceId, EntryId>,
     relays: RelayTable,
     blob_store: BlobStore,
-    shedder: Shedder,
+    retry_budget: RetryBudget,
+    load_schedule: LoadSchedule,
     blob_transfers: BlobTransfers,
     /// The address of each compute node that an edge router dials, by name.
     direct_links: BTreeMap<String, String>,
     announcer: Announcer,
-    /// A next hop has announced, closed or recovered in the current batch of events.
+    /// A next hop has announced, closed, fallen silent or recovered in the current batch of events.
     has_route_change: bool,
+    /// An entry of a silent next hop waits for another to answer a probe.
+    awaits_alternative: bool,
+    /// One may have done so in the current batch of events.
+    has_new_alternative: bool,
     /// When a next hop last announced or closed, or else when the first request arrived.
     routes_changed_at: Option<Time>,
     first_route_change_at: Option<Time>,
@@ -77,7 +86,7 @@ pub struct Forwarder<O = ()> {
     waiter_count: u64,
     /// No next hop needs a probe or a suspicion before this time.
     next_liveness_check: Time,
-    /// After the router itself was paused, no neighbour counts as silent until then.
+    /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
     next_lease_renewal: Time,
     drain_started_at: Option<Time>,
@@ -90,10 +99,17 @@ impl<O: Observer> Forwarder<O> {
             "role {} is not a router",
             config.role
         );
+        let mut fib = Fib::default();
+        if config.role == Role::ZoneRouter {
+            fib.set_zone_load(ZoneLoad {
+                can_serve: config.zone_node_count == 0,
+                functions: Vec::new(),
+            });
+        }
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
-            fib: Fib::default(),
+            fib,
             pit: Pit::default(),
             content_store: ContentStore::new(config.limits.content_store_bytes),
             replier: Replier::new(&config, observer),
@@ -110,11 +126,14 @@ impl<O: Observer> Forwarder<O> {
                 },
                 FixedState::with_seed(config.seed),
             ),
-            shedder: Shedder::default(),
+            retry_budget: RetryBudget::new(RETRY_BURST_BYTES),
+            load_schedule: LoadSchedule::default(),
             blob_transfers: BlobTransfers::default(),
             direct_links: BTreeMap::new(),
             announcer: Announcer::default(),
             has_route_change: false,
+            awaits_alternative: false,
+            has_new_alternative: false,
             routes_changed_at: None,
             first_route_change_at: None,
             progress_batches: BTreeMap::new(),
@@ -127,11 +146,6 @@ impl<O: Observer> Forwarder<O> {
             drain_started_at: None,
             config,
         }
-    }
-
-    /// Tells an edge router whether its event loop has a standing backlog, and so must shed work.
-    pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.shedder.is_saturated = is_saturated;
     }
 
     pub fn get_observer(&self) -> &O {
@@ -162,7 +176,7 @@ impl<O: Observer> Forwarder<O> {
             suspected_next_hops: self
                 .fib
                 .iter_hops()
-                .filter(|(_, hop)| hop.is_suspected)
+                .filter(|(_, hop)| hop.silence.is_suspected())
                 .count() as u64,
             ..self.replier.statistics
         }
@@ -238,15 +252,12 @@ impl<O: Observer> Forwarder<O> {
     ) {
         face.is_native.set(true);
         match (message, face.hop) {
-            (LinkMessage::Probe(value), _) => LinkMessage::ProbeReply(value).send(id, out),
+            (LinkMessage::Probe(value), _) => self.answer_probe(now, face, value, out),
             (LinkMessage::ProbeReply(value), Some(hop)) => {
-                let sent_at = Time::from_nanos(value).min(now);
-                self.fib
-                    .get_hop_mut(hop)
-                    .congestion
-                    .record_probe_reply(now, sent_at);
-                self.record_reply(now, hop, sent_at)
+                self.handle_probe_reply(now, hop, Time::from_nanos(value).min(now))
             }
+            (LinkMessage::Load(report), Some(hop)) => self.handle_load_report(hop, report),
+            (LinkMessage::ZoneLoad(load), Some(hop)) => self.handle_zone_load(hop, load),
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.apply_retention_changes(&announcement);
                 self.fib.set_announcement(hop, announcement);
@@ -304,6 +315,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .get_locality(peer)
             .map(|locality| self.fib.add_hop(NextHop::new(id, peer, locality)));
         let face = self.faces.open(id, peer, hop);
+        self.send_zone_load(&face, out);
         self.send_announcement(&face, out);
     }
 
@@ -345,9 +357,16 @@ impl<O: Observer> Endpoint for Forwarder<O> {
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.send_progress_batches(out);
         self.check_orphaned_entries(now, out);
-        if std::mem::take(&mut self.has_route_change) {
+        let has_route_change = std::mem::take(&mut self.has_route_change);
+        if has_route_change {
+            self.refresh_shares();
+        }
+        self.update_zone_load(now, out);
+        if has_route_change {
             self.update_announcements(out);
             self.update_direct_links(now, out);
+        }
+        if std::mem::take(&mut self.has_new_alternative) || has_route_change {
             self.reroute_blocked_entries(now, out);
         }
     }
@@ -362,6 +381,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .get_next_timer()
             .min(self.next_liveness_check)
             .min(self.next_orphan_check)
+            .min(self.load_schedule.get_update_time())
             .min(self.replier.get_pacing_time());
         Some(transfer_times.into_iter().flatten().fold(time, Time::min))
             .filter(|&time| time != Time::MAX)

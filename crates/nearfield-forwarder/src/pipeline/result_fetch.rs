@@ -100,7 +100,7 @@ impl<O: Observer> Forwarder<O> {
                     self.get_hop_name(hop)
                 );
                 let failure = self.replier.create_failure(ErrorCode::Unavailable, message);
-                self.handle_refusal(now, id, hop, failure, out);
+                self.handle_refusal(now, id, hop, (failure, true), out);
             }
             // The entry is waiting for a route, and asks again when it has one.
             (_, None) => {}

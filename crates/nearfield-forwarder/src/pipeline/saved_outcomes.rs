@@ -4,7 +4,6 @@ use nearfield_wire::{Method, Outbox, Role, Time, get_shard};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::strategy::Choice;
 use crate::table::entry::{Entry, Scope};
 use crate::table::next_hop::{Health, HopIndex, Locality};
 use crate::table::pit::EntryId;
@@ -23,9 +22,9 @@ impl<O: Observer> Forwarder<O> {
             return false;
         };
         let entry = self.pit.get_mut(id);
-        entry.ensure_extension().has_asked_storage = true;
-        let (digest, is_final) = (entry.compute_digest(), true);
-        self.send_interest(now, id, &digest, Choice { hop, is_final }, out);
+        entry.ensure_retries().has_asked_storage = true;
+        let digest = entry.compute_digest();
+        self.send_interest(now, id, &digest, hop, out);
         true
     }
 
@@ -42,7 +41,7 @@ impl<O: Observer> Forwarder<O> {
     #[inline]
     fn select_storage_hop(&self, entry: &Entry) -> Option<HopIndex> {
         let route = self.fib.get_route(&entry.target)?;
-        let list_hops = || (self.fib.iter_hops()).filter(|(_, hop)| !hop.is_suspected);
+        let list_hops = || (self.fib.iter_hops()).filter(|(_, hop)| !hop.silence.is_suspected());
         if list_hops().any(|(index, _)| route.get_cost(index).is_some())
             || has_asked_storage(entry)
             || entry.get_method() == Method::Cancel
@@ -74,5 +73,7 @@ impl<O: Observer> Forwarder<O> {
 }
 
 fn has_asked_storage(entry: &Entry) -> bool {
-    (entry.extension.as_ref()).is_some_and(|extension| extension.has_asked_storage)
+    entry
+        .get_retries()
+        .is_some_and(|retries| retries.has_asked_storage)
 }

@@ -8,7 +8,6 @@ use nearfield_wire::{InterestFlags, Outbox, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::table::demand::DEMAND_FLAGS;
-use crate::table::entry::AttemptState;
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
@@ -84,12 +83,8 @@ impl<O: Observer> Forwarder<O> {
         }
         demands.sent = demand;
         let message = LinkMessage::Update(demand.to_update(now, id.to_token()));
-        let attempts = self.pit.get(id).get_attempts().iter();
-        let outstanding_faces = attempts
-            .filter(|attempt| attempt.state == AttemptState::Outstanding)
-            .map(|attempt| attempt.face);
         let current_face = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop).face);
-        for face in outstanding_faces.chain(current_face) {
+        for face in self.pit.get(id).iter_unanswered_faces().chain(current_face) {
             match is_urgent {
                 true => message.send(face, out),
                 false => out.send_lazy(face, |buffer| message.encode(buffer)),

@@ -11,7 +11,6 @@ use nearfield_wire::{
 
 use super::demand::Demand;
 use super::face::{Face, Usage};
-use super::next_hop::Locality;
 use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
 use crate::LocalTrace;
@@ -30,10 +29,8 @@ pub const WAITER_USAGE: Usage = Usage {
 pub enum Scope {
     /// The request is from this zone.
     Origin,
-    /// Another zone router is looking for a free slot, and tries elsewhere after a busy reply.
-    CrossedForSlot,
-    /// Another zone router allows the request to queue here.
-    CrossedForQueue,
+    /// The request is from another zone router.
+    Crossed,
     /// An overloaded edge router asks only for a saved result or a pending execution.
     Shed,
 }
@@ -44,8 +41,8 @@ pub struct Entry {
     pub params: Box<[u8]>,
     pub short_hash: u32,
     pub scope: Scope,
-    /// Whether the Interest to the current next hop allowed queueing.
-    pub is_final_attempt: bool,
+    /// Whether its function's window counts the entry.
+    pub is_in_window: bool,
     /// Charged for the entry until it ends, even if its own waiter leaves earlier.
     pub creator: Rc<Face>,
     pub first_waiter: Option<Waiter>,
@@ -66,10 +63,7 @@ pub struct Extension {
     pub merged_waiters: Vec<Waiter>,
     /// The earliest deadline among `merged_waiters`.
     pub earliest_deadline: Option<Time>,
-    /// The next hops that were asked before the current one.
-    pub attempts: Vec<Attempt>,
-    /// The reply for the waiters if no other next hop remains.
-    pub last_refusal: Option<Failure>,
+    retries: Option<Box<Retries>>,
     /// Large parameters and blobs that the router serves for requesters that cannot.
     pub uploads: BTreeMap<Sha256Digest, Upload>,
     /// The inputs that travel with each of the entry's Interests.
@@ -82,8 +76,6 @@ pub struct Extension {
     pub fetched_result_trace: Option<LocalTrace>,
     /// Its result may have been deleted, so it is not cached, and no request merges into the entry.
     pub is_invalidated: bool,
-    /// A next hop without a route has been asked for the saved outcome.
-    pub has_asked_storage: bool,
     /// `None` while the first waiter alone determines the demand.
     demands: Option<Demands>,
     /// The first waiter's method, once it has left.
@@ -99,21 +91,25 @@ pub struct Demands {
     pub sent: Demand,
 }
 
-/// An earlier Interest of an entry.
-#[derive(Clone, Copy, Debug)]
-pub struct Attempt {
-    pub face: FaceId,
-    pub locality: Locality,
-    pub is_final: bool,
-    pub state: AttemptState,
+/// State of an entry that has needed more than one next hop.
+#[derive(Debug, Default)]
+pub struct Retries {
+    /// The next hops that were asked before the current one.
+    pub out_records: Vec<OutRecord>,
+    /// The reply for the waiters if no other next hop remains.
+    pub last_refusal: Option<Failure>,
+    /// The entry has used its one move outside the retry budget.
+    pub has_moved: bool,
+    /// A next hop without a route has been asked for the saved outcome.
+    pub has_asked_storage: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AttemptState {
-    /// The next hop was suspected and has not answered. Its reply is still accepted.
-    Outstanding,
-    Busy,
-    Failed,
+/// An earlier Interest of an entry.
+#[derive(Clone, Copy, Debug)]
+pub struct OutRecord {
+    pub face: FaceId,
+    /// Otherwise the next hop has not answered, and its reply is still accepted.
+    pub is_refused: bool,
 }
 
 #[derive(Debug)]
@@ -253,32 +249,56 @@ impl Entry {
             .unwrap_or_default()
     }
 
-    /// Whether the edge router that created the entry sent `flag` about the identity's replica.
-    pub fn has_hint(&self, flag: InterestFlags) -> bool {
+    /// Whether the edge router that created the entry has found the identity's replica unusable.
+    #[inline]
+    pub fn is_replica_suspected(&self) -> bool {
         self.first_waiter
             .as_ref()
-            .is_some_and(|waiter| waiter.flags.contains(flag))
+            .is_some_and(|waiter| waiter.flags.contains(InterestFlags::SUSPECTED))
     }
 
     pub fn ensure_extension(&mut self) -> &mut Extension {
         self.extension.get_or_insert_default()
     }
 
+    pub fn ensure_retries(&mut self) -> &mut Retries {
+        self.ensure_extension().retries.get_or_insert_default()
+    }
+
     #[inline]
-    pub fn get_attempts(&self) -> &[Attempt] {
-        self.extension
-            .as_ref()
-            .map_or(&[], |extension| &extension.attempts)
+    pub fn get_retries(&self) -> Option<&Retries> {
+        self.extension.as_ref()?.retries.as_deref()
+    }
+
+    #[inline]
+    pub fn get_out_records(&self) -> &[OutRecord] {
+        self.get_retries()
+            .map_or(&[], |retries| &retries.out_records)
+    }
+
+    #[inline]
+    pub fn has_used_face(&self, face: FaceId) -> bool {
+        (self.get_out_records().iter()).any(|record| record.face == face)
+    }
+
+    /// Lists the earlier next hops that still owe a reply.
+    #[inline]
+    pub fn iter_unanswered_faces(&self) -> impl Iterator<Item = FaceId> {
+        let records = self.get_out_records().iter();
+        records.filter_map(|record| (!record.is_refused).then_some(record.face))
     }
 
     pub fn get_last_refusal(&self) -> Option<&Failure> {
-        self.extension.as_ref()?.last_refusal.as_ref()
+        self.get_retries()?.last_refusal.as_ref()
     }
 
-    /// Whether another zone router is only looking for a free slot, and will try elsewhere after a
-    /// busy reply.
-    pub fn is_speculative(&self) -> bool {
-        self.scope == Scope::CrossedForSlot
+    /// Whether no caller can use the entry's result, so that a compute node would drop its Interest.
+    pub fn is_stale(&self, now: Time) -> bool {
+        let Demand {
+            deadline, flags, ..
+        } = self.get_demand();
+        !flags.contains(InterestFlags::DETACH)
+            && (flags.contains(InterestFlags::ABANDONED) || deadline <= now)
     }
 
     pub fn get_merged_waiters(&self) -> &[Waiter] {

@@ -1,20 +1,21 @@
 //! The forwarding information base, rebuilt from the next hops' announcements.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use hashbrown::HashMap;
 use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
-use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE};
+use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE, ZoneLoad};
 use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
 use super::bound_targets::BoundTargets;
-use super::next_hop::{Health, HopIndex, Locality, NextHop};
+use super::next_hop::{HopIndex, Locality, NextHop};
 pub use super::route::Route;
 use super::route::{FunctionEntry, find_cost};
+use super::shares::{FULL_SHARE, find_share};
 use super::target::Target;
+use super::window::Window;
 
 #[derive(Debug, Default)]
 pub struct Fib {
@@ -31,6 +32,8 @@ pub struct Fib {
     /// The send time of the latest completed round trip. Announcements precede replies on a link,
     /// so the FIB was current then.
     confirmed_at: Time,
+    /// Describes this router's zone.
+    zone_load: ZoneLoad,
 }
 
 impl Fib {
@@ -50,15 +53,12 @@ impl Fib {
     pub fn remove_hop(&mut self, index: HopIndex) {
         self.replace_shards(index, &[]);
         self.hops[index.0 as usize] = None;
-        for route in &mut self.routes {
-            route.latency.remove_hop(index);
-        }
         self.rebuild();
     }
 
     pub fn set_announcement(&mut self, index: HopIndex, announcement: Announcement) {
         self.replace_shards(index, &announcement.shards);
-        self.get_hop_mut(index).set_announcement(announcement);
+        self.get_hop_mut(index).announcement = announcement;
         self.rebuild();
     }
 
@@ -227,34 +227,32 @@ impl Fib {
         self.confirmed_at = self.confirmed_at.max(sent_at);
     }
 
-    /// Records that `hop` took `latency` for a result. Returns whether that marks it as slow.
     #[inline]
-    pub fn record_latency(
-        &mut self,
-        now: Time,
-        hop: HopIndex,
-        target: &Target,
-        latency: Duration,
-    ) -> bool {
-        let is_late = target
-            .route_index
-            .is_some_and(|index| self.routes[index].latency.record_result(hop, latency));
-        let is_slow = self.get_hop_mut(hop).slowness.record_result(now, is_late)
-            && self.has_timely_half(now, self.get_hop(hop).locality);
-        if is_slow {
-            self.get_hop_mut(hop).slowness.mark_slow(now);
-        }
-        is_slow
+    pub fn get_window(&mut self, target: &Target) -> Option<&mut Window> {
+        Some(&mut self.routes[target.route_index?].window)
     }
 
-    /// If most next hops of one `locality` are late, the cause is shared, and avoiding them would overload the rest.
-    #[cold]
-    fn has_timely_half(&self, now: Time, locality: Locality) -> bool {
-        let list_hops = || self.iter_hops().filter(|(_, hop)| hop.locality == locality);
-        let timely_count = list_hops()
-            .filter(|(_, hop)| hop.get_health() == Health::Healthy && hop.slowness.is_timely(now))
-            .count();
-        2 * timely_count >= list_hops().count()
+    pub fn has_suspected_hop(&self) -> bool {
+        self.iter_hops().any(|(_, hop)| hop.silence.is_suspected())
+    }
+
+    pub fn get_zone_load(&self) -> &ZoneLoad {
+        &self.zone_load
+    }
+
+    pub fn set_zone_load(&mut self, zone_load: ZoneLoad) {
+        self.zone_load = zone_load;
+        self.update_shares();
+    }
+
+    pub fn update_shares(&mut self) {
+        for route in &mut self.routes {
+            let key = (&route.target.function, &*route.target.version);
+            route.shares.clear();
+            route.shares.extend(self.hops.iter().map(|hop| {
+                (hop.as_ref()).map_or(FULL_SHARE, |hop| find_share(&self.zone_load, hop, key))
+            }));
+        }
     }
 
     /// Whether the active versions are recent enough to answer from the content store.

@@ -7,9 +7,10 @@ use nearfield_wire::Time;
 use nearfield_wire::binding::is_in_share;
 use nearfield_wire::link::{FunctionClass, FunctionRoute};
 
-use super::latency::RouteLatency;
 use super::next_hop::HopIndex;
+use super::shares::FULL_SHARE;
 use super::target::Target;
+use super::window::Window;
 
 /// The next hops of one version of a function.
 #[derive(Debug)]
@@ -19,13 +20,20 @@ pub struct Route {
     pub(super) target: Rc<Target>,
     /// The cost through each next hop, by hop index.
     pub(super) costs: Vec<Option<u8>>,
-    pub(super) latency: RouteLatency,
+    /// The share of its identities that each next hop takes, by hop index.
+    pub(super) shares: Vec<u8>,
+    pub(super) window: Window,
 }
 
 impl Route {
     #[inline]
     pub fn get_cost(&self, hop: HopIndex) -> Option<u8> {
         *self.costs.get(hop.0 as usize)?
+    }
+
+    #[inline]
+    pub fn get_share(&self, hop: HopIndex) -> u8 {
+        *self.shares.get(hop.0 as usize).unwrap_or(&FULL_SHARE)
     }
 }
 
@@ -155,12 +163,12 @@ impl FunctionEntry {
             .unwrap_or(routes.len());
         let create_target = || Target::new(index, &self.description.function, version, class);
         if index == routes.len() {
-            let (target, latency) = (create_target(), RouteLatency::default());
             routes.push(Route {
                 retention: None,
-                target,
+                target: create_target(),
                 costs: Vec::new(),
-                latency,
+                shares: Vec::new(),
+                window: Window::default(),
             });
             self.route_indexes.push(index);
         }

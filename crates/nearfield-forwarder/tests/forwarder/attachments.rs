@@ -1,7 +1,7 @@
 //! Inputs that travel with the Interest, and the edge router's blob store.
 
 use bytes::Bytes;
-use nearfield_wire::{ErrorCode, InterestFlags, Sha256Digest, compute_sha256};
+use nearfield_wire::{ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::blobs::{Download, create_content};
 use crate::peers::*;
@@ -88,36 +88,4 @@ fn forged_blob_in_the_store_does_not_fail_another_device() {
             _ = network.serve_content(zone.devices[0], Some(&content))
         });
     assert!(result == Ok(content));
-}
-
-#[test]
-fn shed_request_travels_without_its_inputs_and_still_gets_a_saved_result() {
-    let (mut network, zone) = create_zone(1, 1);
-    let input = create_input(100);
-    network.run_handler(zone.edges[0], |forwarder, _, _| {
-        forwarder.set_saturated(true)
-    });
-    let jobs = Vec::from_iter((0..500).map(|id| {
-        network.advance_ms(1);
-        network.start_job(&zone, &create_call(id, &input))
-    }));
-    let (first, last) = (&jobs[0], &jobs[499]);
-    assert!(!first.flags.contains(InterestFlags::NO_NEW_WORK) && !first.attachments.is_empty());
-    assert!(last.flags.contains(InterestFlags::NO_NEW_WORK) && last.attachments.is_empty());
-    network.send_result(last);
-    network.assert_result(zone.devices[0], 499);
-
-    let blob = create_content(200);
-    // A new caller is admitted until it exceeds its share.
-    for id in 500..600 {
-        network.submit_local(
-            zone.edges[0],
-            &encode_params(id),
-            std::slice::from_ref(&blob),
-        );
-    }
-    let job = network.take_jobs(&zone.computes).pop().unwrap();
-    assert!(job.flags.contains(InterestFlags::NO_NEW_WORK) && job.attachments.is_empty());
-    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
-    assert!(download.wait_for_result(&mut network, |_| {}) == Ok(blob));
 }

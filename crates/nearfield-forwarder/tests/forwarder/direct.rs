@@ -9,7 +9,7 @@ use crate::network::Network;
 use crate::peers::*;
 
 /// Every compute node announces an address, and the edge routers' dials succeed.
-fn create_direct_zone(
+pub fn create_direct_zone(
     compute_count: usize,
     configure: fn(&mut ForwarderConfig),
 ) -> (Network, Zone) {
@@ -82,8 +82,7 @@ fn short_request_queues_at_its_replica_and_costs_one_interest() {
     for id in 0..100 {
         let job = network.start_job(&zone, &Call::new(id));
         assert!(job.flags.contains(InterestFlags::MAY_QUEUE));
-        let shard = usize::from(job.identity.compute_key().get_shard());
-        assert_eq!(job.node, zone.computes[shard % 3]);
+        assert_eq!(job.node, zone.get_replica(&job));
         network.send_failure(&job, ErrorCode::Busy);
         network.assert_failure(zone.devices[0], ErrorCode::Busy);
     }
@@ -171,27 +170,4 @@ fn links_are_dropped_when_the_zone_outgrows_the_limit_or_a_node_leaves() {
         );
     }
     assert!(network.out.dials.contains(&("quay-compute-1".into(), None)));
-}
-
-#[test]
-fn replica_is_avoided_for_2_s_after_an_outage() {
-    let (mut network, zone) = create_direct_zone(2, |_| {});
-    let node = network.start_job(&zone, &Call::new(0)).node;
-    network.set_paused(node, true);
-    network.advance_ms(DETECTION_MS);
-    let job = expect_one(network.take_jobs(&zone.computes));
-    network.send_result(&job);
-    network.advance_ms(2500);
-    network.set_paused(node, false);
-    network.take_jobs(&zone.computes);
-    let is_used = [1, 21].map(|first_id| {
-        let nodes = Vec::from_iter((first_id..first_id + 20).map(|id| {
-            let job = network.start_job(&zone, &Call::new(id));
-            network.send_result(&job);
-            job.node
-        }));
-        network.advance_ms(2000);
-        nodes.contains(&node)
-    });
-    assert_eq!(is_used, [false, true]);
 }

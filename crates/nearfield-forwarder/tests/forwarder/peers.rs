@@ -6,12 +6,13 @@ use bytes::Bytes;
 use nearfield_forwarder::{ForwarderConfig, LocalEvent, LocalReply, LocalRequest, Params};
 use nearfield_wire::limits::SHARD_COUNT;
 use nearfield_wire::link::{
-    Announcement, FunctionClass, FunctionRoute, LinkMessage, ProgressReport, decode_token,
+    Announcement, FunctionClass, FunctionLoad, FunctionRoute, LinkMessage, LoadReport,
+    ProgressReport, decode_token,
 };
 use nearfield_wire::{
-    Attachments, Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity, IdentityRef,
-    InterestFlags, InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet, Peer, Priority,
-    Role, Sha256Digest, Signature, compute_parameters_digest, compute_sha256,
+    Attachments, Capabilities, Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity,
+    IdentityRef, InterestFlags, InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet,
+    Peer, Priority, Role, Sha256Digest, Signature, compute_parameters_digest, compute_sha256,
 };
 
 use crate::network::{Network, NodeId};
@@ -60,6 +61,12 @@ pub struct Zone {
     pub computes: Vec<NodeId>,
     pub edges: [NodeId; 2],
     pub devices: [NodeId; 2],
+}
+
+impl Zone {
+    pub fn get_replica(&self, job: &Job) -> NodeId {
+        self.computes[usize::from(job.identity.compute_key().get_shard()) % self.computes.len()]
+    }
 }
 
 pub fn create_zone(router_count: usize, compute_count: usize) -> (Network, Zone) {
@@ -159,8 +166,10 @@ pub struct Job {
 
 impl Network {
     pub fn add_zone(&mut self, zone: &str, router_count: usize, compute_count: usize) -> Zone {
-        let create_peer =
-            |role: Role, index| Peer::new_node(format!("{zone}-{role}-{index}"), role, zone);
+        let create_peer = |role: Role, index| Peer {
+            capabilities: Capabilities::SUPPORTED,
+            ..Peer::new_node(format!("{zone}-{role}-{index}"), role, zone)
+        };
         let mut routers = Vec::new();
         for index in 0..router_count {
             routers.push(self.add_peer(create_peer(Role::ZoneRouter, index), &routers));
@@ -208,6 +217,21 @@ impl Network {
 
     pub fn send_announcement(&mut self, node: NodeId, announcement: Announcement) {
         let message = LinkMessage::Announcement(announcement);
+        for face in self.list_faces(node) {
+            self.send_frame(face, |buffer| message.encode(buffer));
+        }
+    }
+
+    /// Reports `delay_ms` for version 1 of both functions.
+    pub fn send_load_report(&mut self, node: NodeId, delay_ms: u32) {
+        let functions = [OCR, PLAN].map(|name| FunctionLoad {
+            function: name.parse().unwrap(),
+            version: "1".into(),
+            delay_ms,
+        });
+        let message = LinkMessage::Load(LoadReport {
+            functions: functions.into(),
+        });
         for face in self.list_faces(node) {
             self.send_frame(face, |buffer| message.encode(buffer));
         }
@@ -302,10 +326,14 @@ impl Network {
     }
 
     pub fn send_failure(&mut self, job: &Job, code: ErrorCode) {
+        self.send_refusal(job, code, None);
+    }
+
+    pub fn send_refusal(&mut self, job: &Job, code: ErrorCode, load: Option<u32>) {
         let body = Failure::new(code, "scripted").to_json();
         let nack = Nack {
             token: &job.token.to_be_bytes(),
-            load: None,
+            load,
             name: &job.name,
             body: &body,
         };

@@ -26,8 +26,7 @@ bitflags::bitflags! {
         const ABANDONED = 1 << 7;
         /// The caller may cancel running work and other callers' work. Only an edge router sets it.
         const MAY_CANCEL_RUNNING = 1 << 8;
-        /// To a zone router: the identity's replica in the zone has no free slot.
-        const SPILLED = 1 << 9;
+        // Edge routers of release 0.4.0 set `1 << 9`.
         /// To a zone router: the edge router suspects the identity's replica in the zone.
         const SUSPECTED = 1 << 10;
         /// An edge router is shedding load. The node answers from a pending job or from its own copy

@@ -1,0 +1,237 @@
+//! The edge router's window on new work.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nearfield_wire::{ErrorCode, InterestFlags, Peer, Priority, Time, compute_sha256};
+
+use crate::blobs::{Download, create_content};
+use crate::direct::create_direct_zone;
+use crate::network::{Network, NodeId};
+use crate::peers::*;
+
+/// An edge router with one compute node, whose event loop serves `capacity` Interests a second.
+struct Load {
+    network: Network,
+    zone: Zone,
+    devices: Vec<NodeId>,
+    capacity: u64,
+    /// Added to every result, as by a slow disk.
+    latency: Duration,
+    /// The node refuses an Interest at once if this many are waiting.
+    max_backlog: usize,
+    /// Changes the call of the device with an index.
+    customize_call: fn(usize, &mut Call),
+    backlog: VecDeque<Job>,
+    finished: VecDeque<(Time, Job)>,
+    call_count: usize,
+    step: u64,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    /// For each device.
+    result_counts: Vec<u64>,
+    failure_counts: Vec<u64>,
+    refusal_count: u64,
+    max_backlog: u64,
+}
+
+impl Load {
+    fn new(device_count: usize, capacity: u64) -> Self {
+        let (mut network, zone) = create_direct_zone(1, |_| {});
+        let devices = (0..device_count)
+            .map(|index| network.add_peer(Peer::new_device(index.to_string()), &zone.edges[..1]))
+            .collect();
+        Self {
+            network,
+            zone,
+            devices,
+            capacity,
+            latency: Duration::from_millis(20),
+            max_backlog: usize::MAX,
+            customize_call: |_, _| {},
+            backlog: VecDeque::new(),
+            finished: VecDeque::new(),
+            call_count: 0,
+            step: 0,
+        }
+    }
+
+    /// Each device sends its element of `rates` per second, with a deadline of 2 s.
+    fn run_seconds(&mut self, seconds: u64, rates: &[u64]) -> Outcome {
+        let count_events = |step: u64, rate: u64| (step + 1) * rate / 1000 - step * rate / 1000;
+        let mut outcome = Outcome::default();
+        let network = &mut self.network;
+        for _ in 0..seconds * 1000 {
+            for (index, (&device, &rate)) in self.devices.iter().zip(rates).enumerate() {
+                for _ in 0..count_events(self.step + 37 * index as u64, rate) {
+                    let mut call = Call {
+                        lifetime_ms: 2000,
+                        ..Call::new(self.call_count)
+                    };
+                    self.call_count += 1;
+                    (self.customize_call)(index, &mut call);
+                    network.send_call(device, &call);
+                }
+            }
+            for job in network.take_jobs(&self.zone.computes) {
+                if job.flags.contains(InterestFlags::NO_NEW_WORK) || job.lifetime_ms < 10 {
+                    network.send_refusal(&job, ErrorCode::Busy, Some(10));
+                } else if self.backlog.len() >= self.max_backlog {
+                    outcome.refusal_count += 1;
+                    network.send_refusal(&job, ErrorCode::Busy, Some(1000));
+                } else {
+                    self.backlog.push_back(job);
+                }
+            }
+            for _ in 0..count_events(self.step, self.capacity) {
+                let end = network.now + self.latency;
+                (self.finished).extend(self.backlog.pop_front().map(|job| (end, job)));
+            }
+            while let Some((_, job)) = self.finished.pop_front_if(|(end, _)| *end <= network.now) {
+                network.send_result(&job);
+            }
+            outcome.max_backlog = outcome.max_backlog.max(self.backlog.len() as u64);
+            network.advance_ms(1);
+            self.step += 1;
+        }
+        for &device in &self.devices {
+            let replies = network.take_replies(device);
+            let result_count = replies.iter().flatten().count();
+            outcome.result_counts.push(result_count as u64);
+            (outcome.failure_counts).push((replies.len() - result_count) as u64);
+        }
+        outcome
+    }
+}
+
+#[test]
+fn overload_keeps_the_capacity_in_use_and_the_backlog_short() {
+    for (capacity, rates) in [
+        (1000, vec![1500]),
+        (1000, vec![3000]),
+        (1000, vec![30; 100]),
+        (14, vec![2; 10]),
+    ] {
+        let mut load = Load::new(rates.len(), capacity);
+        load.run_seconds(1, &[5]);
+        load.run_seconds(4, &rates);
+        let outcome = load.run_seconds(6, &rates);
+        let result_count: u64 = outcome.result_counts.iter().sum();
+        assert!(result_count >= 6 * capacity * 95 / 100, "{outcome:?}");
+        assert!(outcome.max_backlog <= 12 + capacity / 4, "{outcome:?}");
+    }
+}
+
+#[test]
+fn flooding_device_is_the_only_one_refused() {
+    let (mut load, rates) = (Load::new(3, 1000), [5000, 20, 200]);
+    load.run_seconds(4, &rates);
+    assert_eq!(load.run_seconds(4, &rates).failure_counts[1..], [0, 0]);
+}
+
+#[test]
+fn low_priority_is_refused_first() {
+    let (mut load, rates) = (Load::new(2, 1000), [700, 700]);
+    load.customize_call = |index, call| {
+        call.options.priority = [Priority::Normal, Priority::Low][index];
+    };
+    load.run_seconds(3, &rates);
+    let outcome = load.run_seconds(4, &rates);
+    assert!(outcome.failure_counts[0] < 4 * 700 / 100, "{outcome:?}");
+    load.run_seconds(2, &[0, 1500]);
+    let outcome = load.run_seconds(4, &[0, 1500]);
+    assert!(outcome.result_counts[1] >= 3800, "{outcome:?}");
+}
+
+#[test]
+fn load_within_the_capacity_is_not_refused_on_a_slow_path_or_after_a_pause() {
+    let mut load = Load::new(1, 1000);
+    load.latency = Duration::from_millis(400);
+    assert_eq!(load.run_seconds(3, &[950]).failure_counts, [0]);
+    load.latency = Duration::from_millis(20);
+    load.run_seconds(1, &[300]);
+    load.network.advance_ms(400);
+    assert_eq!(load.run_seconds(3, &[300]).failure_counts, [0]);
+}
+
+#[test]
+fn path_that_becomes_slow_stops_counting_as_a_backlog() {
+    let mut load = Load::new(10, 1000);
+    load.run_seconds(1, &[10; 10]);
+    load.latency = Duration::from_millis(400);
+    load.run_seconds(6, &[10; 10]);
+    assert_eq!(load.run_seconds(3, &[10; 10]).failure_counts, [0; 10]);
+}
+
+#[test]
+fn window_closes_while_results_stop_and_opens_afterwards() {
+    let (mut load, rates) = (Load::new(10, 100), [2; 10]);
+    load.run_seconds(1, &rates);
+    load.network.set_paused(load.zone.computes[0], true);
+    load.network.set_paused(load.zone.routers[0], true);
+    load.run_seconds(3, &rates);
+    load.network.set_paused(load.zone.computes[0], false);
+    load.network.set_paused(load.zone.routers[0], false);
+    let outcome = load.run_seconds(1, &rates);
+    assert!(outcome.max_backlog <= 60 / 3, "{outcome:?}");
+    assert_eq!(load.run_seconds(2, &rates).failure_counts, [0; 10]);
+}
+
+#[test]
+fn refusals_close_the_window_except_for_much_longer_deadlines() {
+    let mut load = Load::new(2, 1000);
+    load.max_backlog = 80;
+    load.run_seconds(2, &[3000]);
+    let outcome = load.run_seconds(3, &[3000]);
+    assert!(outcome.result_counts[0] >= 2850, "{outcome:?}");
+    assert!(outcome.refusal_count <= 3000 / 4, "{outcome:?}");
+    for id in 0..500 {
+        let job = load
+            .network
+            .start_job(&load.zone, &Call::new(1_000_000 + id));
+        assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
+    }
+}
+
+#[test]
+fn impossible_deadlines_of_one_device_do_not_close_the_window() {
+    let mut load = Load::new(2, 1000);
+    load.customize_call = |index, call| call.lifetime_ms = [5, 2000][index];
+    assert_eq!(load.run_seconds(3, &[900, 900]).failure_counts[1], 0);
+    assert_eq!(load.network.get_statistics(load.zone.edges[0]).shed, 0);
+}
+
+#[test]
+fn shed_request_travels_without_its_inputs_and_still_gets_a_saved_result() {
+    let mut load = Load::new(1, 100);
+    load.run_seconds(2, &[500]);
+    let Load {
+        mut network, zone, ..
+    } = load;
+    let blob = create_content(200);
+    let jobs = Vec::from_iter((1_000_000..1_000_400).map(|id| {
+        let call = Call {
+            attachments: vec![(compute_sha256(&blob), blob.clone())],
+            ..Call::new(id)
+        };
+        network.start_job(&zone, &call)
+    }));
+    let last = &jobs[399];
+    assert!(last.flags.contains(InterestFlags::NO_NEW_WORK) && last.attachments.is_empty());
+    network.send_result(last);
+    network.assert_result(zone.devices[0], 1_000_399);
+
+    // A new caller is admitted until it exceeds its share.
+    for id in 2_000_000..2_000_400 {
+        let blobs = std::slice::from_ref(&blob);
+        network.submit_local(zone.edges[0], &encode_params(id), blobs);
+    }
+    let job = network.take_jobs(&zone.computes).pop().unwrap();
+    assert!(job.flags.contains(InterestFlags::NO_NEW_WORK) && job.attachments.is_empty());
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+    assert!(download.wait_for_result(&mut network, |_| {}) == Ok(blob));
+    let job = network.start_job(&zone, &Call::new_long(1));
+    assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
+}
