@@ -259,3 +259,10 @@ fn a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers() {
     cluster.restart_host(6);
     cluster.run_until_healthy(seconds(5));
 }
+
+#[test]
+#[should_panic(expected = "assertion")]
+fn the_seal_is_abandoned_without_that_rule() {
+    nearfield_control::REMOVED_RULE.set(Some(nearfield_control::Rule::KeepSealOfUnheardReceivers));
+    a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers();
+}

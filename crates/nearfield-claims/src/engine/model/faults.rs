@@ -40,7 +40,8 @@ impl System {
                 let map_versions = (self.iter_histories(state).skip(1))
                     .map(|(_, version)| Some(version))
                     .take_while(|version| *version >= newest_version);
-                for map_version in map_versions.chain([None]) {
+                let current_map = (!self.scenario.requires_stale_map).then_some(None);
+                for map_version in map_versions.chain(current_map) {
                     faults.extend([false, true].map(|restarts_all| FinalFault {
                         remaining_nodes,
                         restarts_all,

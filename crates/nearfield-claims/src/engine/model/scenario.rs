@@ -12,6 +12,8 @@ pub struct Scenario {
     pub node_count: usize,
     /// The partitions, which begin in this order at any time.
     pub partitions: &'static [Partition],
+    /// Leaves out the final faults in which the controllers keep their map, which saves most states.
+    pub requires_stale_map: bool,
 }
 
 /// The nodes that a partition may leave connected. Indexes are into the shard's first members.

@@ -12,6 +12,7 @@ fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenari
         running_count: node_count,
         node_count,
         partitions,
+        requires_stale_map: false,
     }
 }
 
@@ -94,7 +95,11 @@ fn four_nodes_with_one_partition() {
 #[test]
 #[ignore = "over 100,000 states"]
 fn five_nodes_of_which_two_replicas_have_the_newest_map() {
-    start_cluster(5, &[Without(&[0]), Only(&[1, 2])])
+    let scenario = Scenario {
+        requires_stale_map: true,
+        ..start_cluster(5, &[Without(&[0]), Only(&[1, 2])])
+    };
+    scenario
         .check()
         .check_without(&REMOVED_CONTROL_RULE, &[ControlRule::AwaitUnheardVoters]);
 }
@@ -102,10 +107,9 @@ fn five_nodes_of_which_two_replicas_have_the_newest_map() {
 #[test]
 #[ignore = "over 100,000 states"]
 fn five_nodes_that_lose_two_replicas() {
-    start_cluster(5, &[Without(&[1, 2]), Only(&[0])])
-        .check()
-        .check_without(
-            &REMOVED_CONTROL_RULE,
-            &[ControlRule::KeepSealOfUnheardReceivers],
-        );
+    let scenario = Scenario {
+        requires_stale_map: true,
+        ..start_cluster(5, &[Without(&[1, 2]), Only(&[0])])
+    };
+    scenario.check();
 }
