@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFile, execSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -15,6 +15,7 @@ import { chromium } from "playwright-core";
 const BINARY = process.env.NEARFIELD_BINARY ?? "nearfield";
 const MARKUP = "<img src=x id=injected>";
 const directory = mkdtempSync(join(tmpdir(), "nearfield-dashboard-"));
+const functionsDirectory = mkdtempSync(join(tmpdir(), "nearfield-dashboard-functions-"));
 const inventoryPath = join(directory, "cluster.json");
 const cluster = spawn(BINARY, ["up", "--secure", "--compute-nodes=3", "--data-dir", directory], {
   stdio: ["ignore", "ignore", "inherit"],
@@ -70,7 +71,7 @@ before(async () => {
 after(async () => {
   cluster.kill("SIGTERM");
   await Promise.all([browser?.close(), clusterExit]);
-  rmSync(directory, { recursive: true });
+  for (const path of [directory, functionsDirectory]) rmSync(path, { recursive: true });
 });
 
 test("shows every node in its zone, only to a viewer with a token", async () => {
@@ -144,6 +145,45 @@ test("shows the rate, the merged share and the latency that bench measures", asy
   await waitForText("#slow-requests tr", /compute-\d \(run\)/);
 });
 
+test("names a canary that fails every call, in the page and in status, beside another function's failure", async () => {
+  const deployVersion = (/** @type {string} */ version, /** @type {string} */ script) => {
+    const command = JSON.stringify(["sh", "-c", script]);
+    const path = join(functionsDirectory, "functions.toml");
+    writeFileSync(
+      path,
+      `[[function]]\nname = "/port/weigh"\nversion = "${version}"\nkind = "program"\ncommand = ${command}\n`,
+    );
+    return runCommand("function", "deploy", path);
+  };
+  await deployVersion("1", "echo 1");
+  await runCommand("function", "activate", "/port/weigh", "1");
+  await deployVersion("2", `echo ${"unbroken".repeat(150)}-end >&2; exit 1`);
+  await runCommand("function", "activate", "/port/weigh", "2", "--share", "50%");
+  for (let index = 0; index < 40; index++) await callFunction("/port/weigh", { index }).catch(() => {});
+
+  await waitForText("#health.error", "runs of version 2 of /port/weigh have failed");
+  assert.match(await runCommand("status"), /OUTAGE: .* runs of version 2 of \/port\/weigh have failed/);
+  await waitForText("#versions tr", /\/port\/weigh1 \(active, 50%\)/);
+  await waitForText("#versions tr", /\/port\/weigh2 \(canary, 50%\).*100%/);
+  await waitForText("#failures tr", "unbroken-end");
+  await waitForText("#failures tr", MARKUP);
+});
+
+test("shows a whole failure at every width, and keeps its selection across updates", async () => {
+  const message = page.locator("#failures td", { hasText: "unbroken-end" }).first();
+  await message.selectText();
+  for (const width of [390, 800, 1440]) {
+    await page.setViewportSize({ width, height: 800 });
+    assert.ok(await message.evaluate((cell) => cell.getBoundingClientRect().right <= innerWidth));
+    assert.ok(await message.evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+  }
+  await page.locator("#updated", { hasNotText: (await page.locator("#updated").textContent()) ?? "" }).waitFor();
+  assert.match(await page.evaluate(() => String(getSelection())), /unbroken-end/);
+  await page.evaluate(() => getSelection()?.removeAllRanges());
+  await runCommand("function", "activate", "/port/weigh", "1");
+  await waitForText("#health.good", "All 15 nodes ready");
+});
+
 test("fits a phone's screen and reports no script or policy error", async () => {
   await page.setViewportSize({ width: 390, height: 800 });
   assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= 390);
@@ -165,6 +205,14 @@ test("shows a node that joins, and then its loss", async () => {
   await waitForText("#health", "15 of 16 nodes ready");
   await runCommand("fault", "kill", "compute-3");
   await waitForText("#problems li", /compute-3 in .* is unreachable/);
+});
+
+test("keeps a function's row without its nodes, and calls traffic unknown without edge routers", async () => {
+  for (const name of ["compute-0", "compute-1", "compute-2", "edge-0", "edge-1"])
+    await runCommand("fault", "kill", name);
+  await waitForText("#health.error", "version 1 of /port/weigh has no ready worker");
+  await waitForText("#versions tr", /\/port\/weigh1 \(active\)unknown.*0 of 0/);
+  await waitForText("#failures", "Unknown for 3 of 3 edge routers");
 });
 
 test("names the loss of the controllers' quorum in red", async () => {

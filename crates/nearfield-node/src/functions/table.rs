@@ -9,7 +9,9 @@ use nearfield_compute::ComputeNode;
 use nearfield_config::FunctionKind;
 use nearfield_control::ClusterMap;
 use nearfield_function::{Ending, Runner};
-use nearfield_monitor::functions::{FunctionsStatus, VersionPhase, VersionStatus};
+use nearfield_monitor::functions::{
+    FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus,
+};
 use nearfield_package::{Assignment, Package};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Sha256Digest, Time};
@@ -23,6 +25,9 @@ pub(super) struct Entry {
     pub function_index: Option<usize>,
     pub is_offered: bool,
     max_runtime: Duration,
+    last_success: Option<Time>,
+    /// Newest first.
+    last_failures: Vec<Time>,
     /// Holding it keeps the version's files on the disk.
     pub package: Option<Arc<Package>>,
 }
@@ -69,14 +74,24 @@ impl FunctionTable {
                 .find(|entry| entry.function_index == Some(index))
         {
             entry.status.runtime.record_latency(now - started_at);
-            entry.status.failed_executions += u64::from(!matches!(ending, Ending::Result(_)));
+            if matches!(ending, Ending::Result(_)) {
+                entry.last_success = Some(now);
+            } else {
+                entry.status.failed_executions += 1;
+                entry.last_failures.truncate(FAILED_RUN_COUNT - 1);
+                entry.last_failures.insert(0, now);
+            }
         }
     }
 
     pub fn get_status(&self, runner: &Runner, node: &ComputeNode<DiskStorage>) -> FunctionsStatus {
         let (executor, map) = (node.get_executor(), node.get_agent().get_map());
+        let now = nearfield_server::read_clock();
+        let compute_age_ms = |time: &Time| (now - *time).as_millis() as u64;
         let versions = self.entries.values().map(|entry| {
             let mut status = entry.status.clone();
+            status.success_age_ms = entry.last_success.as_ref().map(compute_age_ms);
+            status.failure_ages_ms = entry.last_failures.iter().map(compute_age_ms).collect();
             status.gets_requests = status.phase != VersionPhase::Draining
                 && map.is_some_and(|map| map.gets_requests(&status.function, &status.version));
             if let Some(index) = entry.function_index {
@@ -165,6 +180,8 @@ impl FunctionTable {
             function_index: None,
             is_offered: false,
             max_runtime: config.max_runtime,
+            last_success: None,
+            last_failures: Vec::new(),
             package: None,
         };
         self.entries.insert(self.next_id, entry);
