@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 pub use nearfield_compute::{Counters as ComputeCounters, SlotUsage};
+use nearfield_wire::Capabilities;
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ pub struct NodeStatus {
     pub name: String,
     /// Why `/readyz` fails, or `None` when the node is ready.
     pub not_ready_reason: Option<String>,
+    /// What the node's release supports.
+    #[serde(default)]
+    pub capabilities: Capabilities,
     #[serde(flatten)]
     pub detail: RoleStatus,
 }

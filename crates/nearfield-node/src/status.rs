@@ -45,6 +45,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             )
         });
     NodeStatus {
+        capabilities: nearfield_wire::Capabilities::SUPPORTED,
         name: context.node.name.clone(),
         not_ready_reason,
         detail: RoleStatus::Compute(ComputeStatus {

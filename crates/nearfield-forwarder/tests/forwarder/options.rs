@@ -81,6 +81,7 @@ fn device_cannot_claim_rights_that_its_credential_lacks() {
     let high = create_call(InterestOptions {
         priority: Priority::High,
         caller: 7,
+        depth: 1,
         ..Default::default()
     });
     network.send_call(zone.devices[0], &high);

@@ -73,6 +73,31 @@ fn edge_that_missed_the_switch_never_returns_the_old_version() {
 }
 
 #[test]
+fn edge_that_missed_a_callees_switch_never_returns_the_old_binding() {
+    let create_bound_announcement = |callee_version: &str, epoch| {
+        let mut announcement = create_announcement("1", epoch);
+        announcement.functions[0].calls = [("1".into(), vec![PLAN.parse().unwrap()])].into();
+        announcement.functions[1].version = callee_version.into();
+        announcement
+    };
+    let (mut network, mut zone) = create_zone(1, 1);
+    network.send_announcement(zone.computes[0], create_bound_announcement("1", 2));
+    assert_eq!(run_uncached_request(&mut network, &zone), b"1,/port/plan@1");
+    network.remove_forwarder(zone.routers[0]);
+    zone.computes = zone.routers.clone();
+    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    let old_job = network.start_job(&zone, &Call::new(1));
+    network.send_announcement(zone.routers[0], create_bound_announcement("2", 3));
+    network.send_result(&old_job);
+    assert_eq!(network.take_replies(zone.devices[0]), []);
+    let job = expect_one(network.take_jobs(&zone.routers));
+    assert_eq!(job.identity.as_ref().version, b"1,/port/plan@2");
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+    network.assert_tables_empty();
+}
+
+#[test]
 fn device_cannot_announce() {
     let (mut network, zone) = create_zone(1, 1);
     network.send_announcement(zone.devices[0], create_announcement("2", 99));

@@ -3,7 +3,9 @@
 use std::{fs, thread};
 
 use anyhow::Result;
+use nearfield_local::FaultAction;
 use nearfield_local::harness::{wait_for_value, wait_until};
+use nearfield_wire::Role;
 
 use crate::support::*;
 
@@ -193,5 +195,24 @@ fn a_timeout_after_a_slow_childs_result_is_not_saved() -> Result<()> {
         "its calls took",
     );
     assert_eq!(wait_for_result(&project, "{}")?, "done");
+    Ok(())
+}
+
+#[test]
+fn calls_continue_through_the_last_edge_router_that_runs() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/child", "1", "", "printf done")?;
+    // Its own zone's edge router, edge-1, is this node's first choice.
+    deploy_parent(
+        &project,
+        &format!("{CALLS_CHILD}\nnodes = ['compute-1']"),
+        "exit 1",
+    )?;
+    for edge in project.cluster.list_nodes(Role::Edge)?.iter().skip(1) {
+        project.cluster.apply_fault(FaultAction::Kill, &edge.name)?;
+    }
+    for params in list_params() {
+        assert_eq!(project.get_result("call/parent", &params)?.1, "done");
+    }
     Ok(())
 }

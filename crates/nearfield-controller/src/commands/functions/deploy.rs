@@ -144,6 +144,7 @@ impl ControllerClient {
             !activate || name_count == configs.len(),
             "--activate needs a file with one version of each function"
         );
+        self.check_support_for_calls(&configs).await?;
         let (map, scanner) = (self.read_map().await?, FileScanner::default());
         let deployments = configs
             .into_iter()

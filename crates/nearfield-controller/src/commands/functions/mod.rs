@@ -8,6 +8,7 @@ mod list;
 mod propagation;
 mod retention;
 mod scanning;
+mod upgrade;
 mod upload;
 
 use std::path::PathBuf;
