@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use nearfield_canonical::canonicalize_json;
 use nearfield_wire::compute_sha256;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -105,7 +106,7 @@ pub fn run_worker() -> Result<()> {
     let mut worker = ImageWorker::from_environment()?;
     let mut socket = &UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     socket
-        .write_all(b"{\"type\":\"ready\",\"protocol\":1}\n")
+        .write_all(b"{\"type\":\"ready\",\"protocol\":1,\"pipeline\":true}\n")
         .context("a compute node starts this command, with its socket as stdin")?;
     let mut reader = BufReader::new(socket);
     let (mut line, mut content) = (String::new(), Vec::new());
@@ -127,6 +128,9 @@ pub fn run_worker() -> Result<()> {
         std::thread::sleep(RUNTIME.saturating_sub(start.elapsed()));
         socket.write_all(reply.as_bytes())?;
         line.clear();
+        // A blocked `read` would also wake when the node reads the reply.
+        let mut sources = [PollFd::new(socket.as_fd(), PollFlags::POLLIN)];
+        poll(&mut sources, PollTimeout::NONE)?;
     }
     Ok(())
 }
