@@ -1,7 +1,7 @@
-//! The async client: a handle to a [`Device`](crate::Device) that runs on a background thread.
+//! The async client: a handle to a [`Device`](crate::Device) that a tokio task drives.
 //!
-//! The thread keeps deadlines and failover on time while the caller's executor is busy, and lets the
-//! futures here run on any executor.
+//! By default the task runs on a background thread. That keeps deadlines and failover on time while
+//! the caller's executor is busy, and lets the futures here run on any executor.
 
 mod driver;
 mod threads;
@@ -10,15 +10,18 @@ use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nearfield_config::{ClusterConfig, split_address};
 use nearfield_wire::{ErrorCode, Failure, Method, Role};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-use self::driver::{Instruction, Waiter};
+use self::driver::{DriverHandle, Waiter};
+use self::threads::BackgroundThread;
 use crate::{
     CallResult, DeviceConfig, DeviceCredentials, Edge, EdgeLocation, MAX_EDGE_COUNT, Progress,
     Request, RequestStatus, select_spread_edges,
@@ -108,7 +111,7 @@ impl ClientConfig {
 /// One device's connection to the network. Clones share it, and any number of calls may be pending.
 #[derive(Clone, Debug)]
 pub struct Client {
-    instructions: mpsc::UnboundedSender<Instruction>,
+    driver: DriverHandle,
     /// A compute node started this process, so its calls run ahead of their parents.
     is_in_function: bool,
 }
@@ -117,11 +120,28 @@ impl Client {
     /// Starts connecting in the background. The connection closes when the last clone and the last
     /// [`Call`] are dropped.
     pub fn new(config: ClientConfig) -> io::Result<Self> {
+        let thread = threads::select_thread()?;
+        Self::start(config, &thread.runtime.clone(), Some(thread))
+    }
+
+    /// Like [`new`](Self::new), but runs the connection on `runtime`, which needs I/O and time
+    /// enabled. A reply then wakes one thread instead of two; see `journal/client-runtime.md`. Use it
+    /// if the calls are awaited on `runtime`, and no task blocks it: that would delay deadlines and
+    /// failover. Calls fail with `unavailable` once `runtime` has shut down.
+    pub fn new_on_runtime(config: ClientConfig, runtime: &Handle) -> io::Result<Self> {
+        Self::start(config, runtime, None)
+    }
+
+    fn start(
+        config: ClientConfig,
+        runtime: &Handle,
+        thread: Option<Arc<BackgroundThread>>,
+    ) -> io::Result<Self> {
         config
             .validate()
             .map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
         Ok(Self {
-            instructions: driver::spawn_driver(config)?,
+            driver: DriverHandle::spawn(config, runtime, thread),
             is_in_function: std::env::var_os("NEARFIELD_FUNCTION").is_some(),
         })
     }
@@ -175,11 +195,7 @@ impl Client {
             progress: progress_sender,
         };
         // If the driver has stopped, dropping `waiter` gives the call its failure.
-        let _ = self.instructions.send(Instruction::Submit {
-            id,
-            request: Box::new(request),
-            waiter,
-        });
+        self.driver.submit(id, request, waiter);
         Call {
             id,
             reply,
@@ -224,7 +240,7 @@ impl Call {
             reply.unwrap_or_else(|_| {
                 Err(Failure::new(
                     ErrorCode::Unavailable,
-                    "the client's thread has stopped",
+                    "the client's runtime has stopped",
                 ))
             })
         })
@@ -247,10 +263,7 @@ impl Future for Query {
 impl Drop for Call {
     fn drop(&mut self) {
         if !self.reply.is_terminated() {
-            let _ = self
-                .client
-                .instructions
-                .send(Instruction::Cancel { id: self.id });
+            self.client.driver.cancel(self.id);
         }
     }
 }

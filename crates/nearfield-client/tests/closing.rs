@@ -1,11 +1,12 @@
-//! A dropped client closes its connection, although other clients keep its thread alive.
+//! The end of a client, and of the runtime that drives it.
 
 use std::io::{self, Read};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use nearfield_client::{Client, ClientConfig};
+use nearfield_client::{Client, ClientConfig, ErrorCode, Request};
 
+/// Other clients keep its thread alive.
 #[test]
 fn a_dropped_client_closes_its_connection() -> io::Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -19,4 +20,27 @@ fn a_dropped_client_closes_its_connection() -> io::Result<()> {
     drop(client);
     socket.set_read_timeout(Some(Duration::from_secs(30)))?;
     socket.read_to_end(&mut Vec::new()).map(drop)
+}
+
+#[test]
+fn calls_fail_once_the_callers_runtime_has_shut_down() -> anyhow::Result<()> {
+    let create_runtime = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+    };
+    let (runtime, listener) = (create_runtime()?, TcpListener::bind("127.0.0.1:0")?);
+    let config = ClientConfig::from_addresses([listener.local_addr()?.to_string()]);
+    let client = Client::new_on_runtime(config, runtime.handle())?;
+    let request = Request::new("/port/f", "{}")?;
+    let pending = client.lookup(request.clone());
+    let timed_out = client.call(request.clone().with_deadline(Duration::from_millis(100)));
+    assert!(runtime.block_on(timed_out).is_err());
+    drop(runtime);
+    for query in [pending, client.lookup(request)] {
+        let failure = create_runtime()?.block_on(query).unwrap_err();
+        assert_eq!(failure.code, ErrorCode::Unavailable);
+        assert!(failure.message.contains("runtime"), "{failure}");
+    }
+    Ok(())
 }

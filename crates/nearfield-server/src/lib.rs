@@ -28,7 +28,7 @@ pub use handshake::{
 };
 pub use node::{NodeContext, init_logging, raise_file_limit, run_node};
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
-pub use reactor::{Dialer, Links, Reactor};
+pub use reactor::{DeviceReactor, Dialer, Links, Reactor};
 pub use runtime::{
     Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
 };

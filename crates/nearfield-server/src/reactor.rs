@@ -4,63 +4,41 @@
 //! together, ends the batch and writes each face once, so load turns into larger writes.
 
 mod connections;
+mod core;
+mod device;
 mod framer;
 mod links;
+mod redial;
 mod timer;
 
-use std::borrow::Cow;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
-use tokio::io::{AsyncRead, ReadBuf};
+use nearfield_wire::{Endpoint, Peer, Time};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
-pub use connections::Dialer;
-use framer::{Framer, FramerEvent};
-pub use links::Links;
-use timer::Timer;
-
+pub use self::connections::Dialer;
+use self::core::{Core, FaceInput};
+pub use self::device::DeviceReactor;
+pub use self::links::Links;
 use crate::authenticator::Authenticator;
-use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{LastArrival, Stream, Task, read_clock, spawn_scoped_task};
+use crate::{BoxedStream, LastArrival, Stream, Task, read_clock, spawn_scoped_task, spawn_task};
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
 
 struct Shared<E> {
     core: RefCell<Core<E>>,
+    /// `None` while the driver is scheduled.
+    driver: Cell<Option<Waker>>,
     dialer: Dialer,
     /// The address and task of each connection that the endpoint keeps open.
     dials: RefCell<HashMap<String, (String, Task<()>)>>,
     authenticator: Option<Rc<Authenticator>>,
-    /// They hold the reactor, which therefore runs without a handle until it is stopped.
-    tasks: RefCell<Vec<Task<()>>>,
-}
-
-struct Core<E> {
-    endpoint: E,
-    links: Links,
-    read_buffer: Box<[u8]>,
-    /// The bytes of incomplete frames, over all faces.
-    partial_frame_bytes: usize,
-    timer: Timer,
-    /// `None` while the driver is scheduled.
-    driver: Option<Waker>,
-}
-
-impl<E> Core<E> {
-    fn schedule_driver(&mut self) {
-        if let Some(driver) = self.driver.take() {
-            driver.wake();
-        }
-    }
 }
 
 impl<E> Clone for Reactor<E> {
@@ -72,50 +50,39 @@ impl<E> Clone for Reactor<E> {
 impl<E: Endpoint + 'static> Reactor<E> {
     /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
     pub fn new(endpoint: E, dialer: Dialer) -> Self {
-        let read_buffer = vec![0; BYTES_PER_TURN].into();
-        let core = Core {
-            endpoint,
-            links: Links::default(),
-            read_buffer,
-            partial_frame_bytes: 0,
-            timer: Timer::new(),
-            driver: None,
-        };
         let authenticator = match &dialer {
             Dialer::Node(context) => context.authenticator.clone(),
             Dialer::Device(_) => None,
         };
         let reactor = Self(Rc::new(Shared {
-            core: core.into(),
+            core: Core::new(endpoint).into(),
+            driver: Cell::new(None),
             dialer,
             dials: RefCell::default(),
             authenticator,
-            tasks: RefCell::default(),
         }));
         let driver = reactor.clone();
         // tokio's budget would end a batch after 128 writes, and `Links` bounds the bytes instead.
-        let driver = unconstrained(poll_fn(move |context| {
+        spawn_task(unconstrained(poll_fn(move |context| {
             driver.end_batch(context);
-            Poll::Pending
-        }));
-        reactor.0.tasks.replace(vec![
-            spawn_scoped_task(driver),
-            spawn_scoped_task(reactor.clone().deliver_timeouts()),
-            spawn_scoped_task(reactor.clone().announce_revocations()),
-        ]);
+            Poll::<()>::Pending
+        })));
+        spawn_task(reactor.clone().deliver_timeouts());
+        spawn_task(reactor.clone().announce_revocations());
         reactor
     }
 
-    /// Stops driving the endpoint. The connections that it dialed close with the last handle.
-    pub fn stop(self) {
-        self.0.tasks.take();
-        self.0.dials.take();
+    /// Borrows the core for an event, and schedules the end of its batch.
+    fn begin_event(&self) -> RefMut<'_, Core<E>> {
+        if let Some(driver) = self.0.driver.take() {
+            driver.wake();
+        }
+        self.0.core.borrow_mut()
     }
 
     /// Gives the endpoint an event from another task. It must not be called from a handler.
     pub fn with<R>(&self, action: impl FnOnce(&mut E, Time, &mut Links) -> R) -> R {
-        let core = &mut *self.0.core.borrow_mut();
-        core.schedule_driver();
+        let core = &mut *self.begin_event();
         action(&mut core.endpoint, read_clock(), &mut core.links)
     }
 
@@ -125,45 +92,31 @@ impl<E: Endpoint + 'static> Reactor<E> {
     }
 
     /// Serves `stream` as a face of `peer` until it closes. Dropping the future closes the face.
-    pub async fn attach(&self, stream: impl Stream + 'static, peer: &Peer) {
+    pub async fn attach(&self, stream: impl Stream + Send + 'static, peer: &Peer) {
         self.attach_relayed(stream, peer, None).await;
     }
 
     /// Like [`attach`](Self::attach), for a pipe that relays the input of the socket of `last_arrival`.
     pub async fn attach_relayed(
         &self,
-        stream: impl Stream + 'static,
+        stream: impl Stream + Send + 'static,
         peer: &Peer,
         last_arrival: Option<LastArrival>,
     ) {
         let mut reader = self.open_face(Box::new(stream), peer, None);
-        reader.last_arrival = last_arrival.or(reader.last_arrival.take());
+        reader.input.last_arrival = last_arrival.or(reader.input.last_arrival.take());
         reader.read_until_closed().await;
     }
 
-    /// A link between nodes has a `node_preamble`, which precedes the endpoint's frames.
     fn open_face(
         &self,
-        stream: Box<dyn Stream>,
+        stream: BoxedStream,
         peer: &Peer,
         node_preamble: Option<Vec<u8>>,
     ) -> FaceReader<E> {
-        let is_node = node_preamble.is_some();
-        let last_arrival = (stream.get_socket()).map(|socket| socket.last_arrival.clone());
-        let face = self.with(|endpoint, now, links| {
-            let face = links.insert(stream, is_node);
-            links.send(face, |buffer| {
-                buffer.extend(node_preamble.unwrap_or_default())
-            });
-            endpoint.handle_open(now, face, peer, links);
-            face
-        });
         FaceReader {
+            input: self.begin_event().open_face(stream, peer, node_preamble),
             reactor: self.clone(),
-            face,
-            is_node,
-            framer: Framer::default(),
-            last_arrival,
         }
     }
 
@@ -173,52 +126,23 @@ impl<E: Endpoint + 'static> Reactor<E> {
             // The runtime polls the sockets before it resumes this task. So after a pause of the
             // process, which ends a wait with no events, queued input precedes the timeout.
             yield_now().await;
-            self.with(|endpoint, now, links| {
-                if endpoint
-                    .poll_timeout()
-                    .is_some_and(|timeout| timeout <= now)
-                {
-                    endpoint.handle_timeout(now, links);
-                }
-            });
+            self.begin_event().deliver_timeout();
         }
     }
 
     fn end_batch(&self, context: &mut Context<'_>) {
-        let mut core = self.0.core.borrow_mut();
-        let Core {
-            endpoint,
-            links,
-            timer,
-            driver,
-            ..
-        } = &mut *core;
-        let now = read_clock();
-        endpoint.handle_batch_end(now, links);
-        if links.flush(now) {
-            // The rest of a large transfer follows one poll of the sockets.
-            timer.expire_by(now, now);
-        }
-        let deadlines = [endpoint.poll_timeout(), links.get_lazy_deadline()];
-        if let Some(deadline) = deadlines.into_iter().flatten().min() {
-            timer.expire_by(read_clock(), deadline);
-        }
-        *driver = Some(context.waker().clone());
-        let dial_requests = std::mem::take(&mut links.dial_requests);
-        drop(core);
+        let dial_requests = self.0.core.borrow_mut().end_batch();
+        self.0.driver.set(Some(context.waker().clone()));
         for (name, address) in dial_requests {
             self.update_dial(name, address);
         }
     }
 }
 
-/// The reading side of one face. Dropping it closes the face.
+/// Dropping it closes the face.
 struct FaceReader<E: Endpoint + 'static> {
     reactor: Reactor<E>,
-    face: FaceId,
-    is_node: bool,
-    framer: Framer,
-    last_arrival: Option<LastArrival>,
+    input: FaceInput,
 }
 
 impl<E: Endpoint + 'static> FaceReader<E> {
@@ -232,75 +156,15 @@ impl<E: Endpoint + 'static> FaceReader<E> {
         .await;
     }
 
-    /// Becomes ready with `false` when the face has closed, or `true` when it has read its share.
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<bool> {
-        let Self {
-            ref reactor,
-            face,
-            is_node,
-            ref mut framer,
-            ref last_arrival,
-        } = *self;
-        let core = &mut *reactor.0.core.borrow_mut();
-        core.schedule_driver();
-        let Core {
-            endpoint,
-            links,
-            read_buffer,
-            partial_frame_bytes,
-            ..
-        } = core;
-        links.register_task(face, context.waker());
-        let Some(stream) = links.get_open_stream(face) else {
-            return Poll::Ready(false);
-        };
-        // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
-        let mut input = ReadBuf::new(read_buffer);
-        let outcome = loop {
-            let byte_count = input.filled().len();
-            match Pin::new(&mut *stream).poll_read(context, &mut input) {
-                Poll::Pending => break Poll::Pending,
-                Poll::Ready(Ok(())) if input.remaining() == 0 => break Poll::Ready(true),
-                Poll::Ready(Ok(())) if input.filled().len() > byte_count => {}
-                Poll::Ready(_) => break Poll::Ready(false),
-            }
-        };
-        let now = read_clock();
-        let arrival = last_arrival.as_ref().map_or(now, LastArrival::get_time);
-        let handle_event = |event: FramerEvent<'_>, start: Time| {
-            links.input_delay = now - start;
-            match event {
-                _ if links.get_open_stream(face).is_none() => {}
-                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
-                    reactor.handle_hello(&frame, links)
-                }
-                FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                    endpoint.handle_frame(now, face, frame, links)
-                }
-                FramerEvent::Frame(Cow::Owned(frame)) => {
-                    endpoint.handle_owned_frame(now, face, frame, links)
-                }
-                FramerEvent::Refused { .. } if is_node => links.close(face),
-                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
-                    framer::encode_refusal(buffer, head, &failure)
-                }),
-            }
-        };
-        framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
-        links.input_delay = Duration::ZERO;
-        match links.get_open_stream(face) {
-            Some(_) => outcome,
-            None => Poll::Ready(false),
-        }
+        let handle_hello =
+            |frame: &[u8], links: &mut Links| self.reactor.handle_hello(frame, links);
+        (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello)
     }
 }
 
 impl<E: Endpoint + 'static> Drop for FaceReader<E> {
     fn drop(&mut self) {
-        self.reactor.0.core.borrow_mut().partial_frame_bytes -= self.framer.get_partial_bytes();
-        self.reactor.with(|endpoint, now, links| {
-            links.remove_after_flush(self.face);
-            endpoint.handle_close(now, self.face, links);
-        });
+        self.reactor.begin_event().close_face(&self.input);
     }
 }

@@ -1,33 +1,20 @@
 //! The task behind a [`Client`](super::Client).
 
 use std::collections::HashMap;
-use std::io;
-use std::rc::Rc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nearfield_server::{
-    Dialer, Reactor, connect_device, consume_budget, create_work_spawner, spawn_scoped_task,
-};
+use nearfield_server::{DeviceReactor, connect_device, create_work_spawner};
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::threads::spawn_on_thread;
+use super::threads::BackgroundThread;
 use crate::{ClientConfig, Device, DeviceConfig, Event, Progress, Request, RequestStatus};
 
 /// How long a call waits for a connection before the driver asks the edge routers for the cause.
 const DIAGNOSIS_DELAY: Duration = Duration::from_millis(200);
-
-pub(super) enum Instruction {
-    Submit {
-        id: u64,
-        request: Box<Request>,
-        waiter: Waiter,
-    },
-    Cancel {
-        id: u64,
-    },
-}
 
 pub(super) struct Waiter {
     pub reply: oneshot::Sender<Result<RequestStatus, Failure>>,
@@ -39,90 +26,102 @@ struct Driver {
     device: Device,
     waiters: HashMap<u64, Waiter>,
     has_ever_connected: bool,
+    /// Notified of each call that finds no connection.
+    call_waiting: Arc<Notify>,
 }
 
-/// Starts the task, which ends when every sender is dropped.
-pub(super) fn spawn_driver(config: ClientConfig) -> io::Result<mpsc::UnboundedSender<Instruction>> {
-    // Each queued instruction belongs to a `Call` that the caller made, which bounds the queue.
-    let (sender, instructions) = mpsc::unbounded_channel();
-    spawn_on_thread(|| async {
-        run_instructions(start_reactor(&config), instructions, config).await
-    })?;
-    Ok(sender)
+type Reactor = DeviceReactor<Driver>;
+
+/// The task ends when every handle is dropped.
+#[derive(Clone, Debug)]
+pub(super) struct DriverHandle {
+    /// Only tasks own the reactor, so the end of their runtime fails the pending calls.
+    reactor: Weak<Reactor>,
+    /// A forked child may drop an inherited call, and must not write to its parent's connection. So
+    /// only the task cancels. Each queued ID belongs to a call, which bounds the queue.
+    cancellations: mpsc::UnboundedSender<u64>,
 }
 
-fn start_reactor(config: &ClientConfig) -> Reactor<Driver> {
-    let ClientConfig {
-        edges,
-        credentials,
-        silence_timeout,
-    } = config.clone();
-    let device = Device::new(DeviceConfig {
-        silence_timeout,
-        work_spawner: Some(create_work_spawner()),
-        ..DeviceConfig::new(edges)
-    });
-    let driver = Driver {
-        device,
-        waiters: HashMap::new(),
-        has_ever_connected: false,
-    };
-    let reactor = Reactor::new(
-        driver,
-        Dialer::Device(Box::new(move |_| credentials.clone())),
-    );
-    reactor.with(|driver, now, out| driver.device.start(now, out));
-    reactor
-}
-
-async fn run_instructions(
-    reactor: Reactor<Driver>,
-    mut instructions: mpsc::UnboundedReceiver<Instruction>,
-    config: ClientConfig,
-) {
-    let call_waiting = Rc::new(Notify::new());
-    let _diagnosis_task = spawn_scoped_task(fail_unrecoverable_calls(
-        reactor.clone(),
-        call_waiting.clone(),
-        config,
-    ));
-    while let Some(instruction) = instructions.recv().await {
-        consume_budget().await;
-        reactor.with(|driver, now, out| match instruction {
-            Instruction::Submit {
-                id,
-                request,
-                waiter,
-            } => {
-                driver.waiters.insert(id, waiter);
-                driver.device.submit(now, id, *request, out);
-                if !driver.device.is_connected() {
-                    call_waiting.notify_one();
-                }
+impl DriverHandle {
+    /// `thread` runs `runtime`, unless the caller does.
+    pub fn spawn(
+        config: ClientConfig,
+        runtime: &Handle,
+        thread: Option<Arc<BackgroundThread>>,
+    ) -> Self {
+        let _context = runtime.enter();
+        let call_waiting = Arc::new(Notify::new());
+        let driver = Driver {
+            device: Device::new(DeviceConfig {
+                silence_timeout: config.silence_timeout,
+                work_spawner: Some(create_work_spawner()),
+                ..DeviceConfig::new(config.edges.clone())
+            }),
+            waiters: HashMap::new(),
+            has_ever_connected: false,
+            call_waiting: call_waiting.clone(),
+        };
+        let reactor = Reactor::new(driver, config.credentials.clone(), runtime);
+        let (cancellations, receiver) = mpsc::unbounded_channel();
+        let handle = Self {
+            reactor: Arc::downgrade(&reactor),
+            cancellations,
+        };
+        reactor.with(|driver, now, out| driver.device.start(now, out));
+        runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = reactor.clone().run() => {}
+                () = cancel_calls(&reactor, receiver) => {}
+                () = fail_unrecoverable_calls(&reactor, &call_waiting, &config) => {}
             }
-            Instruction::Cancel { id } => {
-                driver.waiters.remove(&id);
-                driver.device.cancel(id, out);
+            drop(thread);
+        });
+        handle
+    }
+
+    /// Sends `request` from this thread. If the task has stopped, it drops `waiter`.
+    pub fn submit(&self, id: u64, request: Request, waiter: Waiter) {
+        let Some(reactor) = self.reactor.upgrade() else {
+            return;
+        };
+        reactor.with(|driver, now, out| {
+            driver.waiters.insert(id, waiter);
+            driver.device.submit(now, id, request, out);
+            if !driver.device.is_connected() {
+                driver.call_waiting.notify_one();
             }
         });
     }
-    reactor.stop();
+
+    pub fn cancel(&self, id: u64) {
+        let _ = self.cancellations.send(id);
+    }
+}
+
+async fn cancel_calls(reactor: &Arc<Reactor>, mut ids: mpsc::UnboundedReceiver<u64>) {
+    while let Some(id) = ids.recv().await {
+        reactor.with(|driver, _, out| {
+            driver.waiters.remove(&id);
+            driver.device.cancel(id, out);
+        });
+    }
 }
 
 /// Calls wait through an outage for 3 s. A refused token or a wrong address will not recover, so
 /// this task fails the calls early, with the cause.
 async fn fail_unrecoverable_calls(
-    reactor: Reactor<Driver>,
-    call_waiting: Rc<Notify>,
-    config: ClientConfig,
+    reactor: &Arc<Reactor>,
+    call_waiting: &Notify,
+    config: &ClientConfig,
 ) {
     loop {
         call_waiting.notified().await;
         tokio::time::sleep(DIAGNOSIS_DELAY).await;
-        if reactor.inspect(|driver| driver.device.is_connected()) {
+        if reactor.with(|driver, _, _| driver.device.is_connected()) {
             continue;
         }
-        let Some(failure) = diagnose_connections(&config).await else {
+        let Some(failure) = diagnose_connections(config).await else {
             continue;
         };
         reactor.with(|driver, _, out| {
@@ -139,7 +138,7 @@ async fn fail_unrecoverable_calls(
 
 /// Dials every edge router. If all fail, returns a refusal of the credentials or else the first error.
 async fn diagnose_connections(config: &ClientConfig) -> Option<Failure> {
-    let attempts = config.edges.iter().map(async |edge| {
+    let attempts = config.edges.iter().map(|edge| async move {
         let error = connect_device(&edge.address, config.credentials.as_ref())
             .await
             .err()?;

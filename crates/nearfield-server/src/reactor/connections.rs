@@ -3,12 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
 
 use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
+use super::redial::RedialBackoff;
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
@@ -16,9 +16,6 @@ use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream}
 use crate::{
     BoxedStream, DeviceCredentials, NodeContext, connect_device, spawn_scoped_task, spawn_task,
 };
-
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
-const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns the credentials for the name given to [`Outbox::connect`].
 type CredentialsLookup = Box<dyn Fn(&str) -> Option<DeviceCredentials>>;
@@ -159,26 +156,10 @@ impl<E: Endpoint + 'static> Reactor<E> {
     }
 
     async fn keep_connected(self, name: String, address: String) {
-        let mut delay = MIN_REDIAL_DELAY;
-        let (mut logged_error, mut known_address) = (None, None);
+        let (mut backoff, mut known_address) = (RedialBackoff::new(), None);
         loop {
-            let start = Instant::now();
-            let error = self
-                .serve_dialed(&name, &address, &mut known_address)
-                .await
-                .err();
-            if error.is_none() && start.elapsed() > MAX_REDIAL_DELAY {
-                (delay, logged_error) = (MIN_REDIAL_DELAY, None);
-            }
-            if let Some(error) = error
-                && delay == MAX_REDIAL_DELAY
-                && logged_error.replace(error.kind()) != Some(error.kind())
-            {
-                tracing::warn!(peer = name, address, %error, "cannot connect; retrying");
-            }
-            // Jitter keeps the peers of a restarted node from dialing it in step.
-            sleep(delay.mul_f64(rand::random_range(0.5..=1.0))).await;
-            delay = (delay * 2).min(MAX_REDIAL_DELAY);
+            let outcome = self.serve_dialed(&name, &address, &mut known_address).await;
+            backoff.wait_after_dial(&name, &address, outcome).await;
         }
     }
 

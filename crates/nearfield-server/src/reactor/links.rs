@@ -11,7 +11,7 @@ use slotmap::SlotMap;
 use tokio::io::AsyncWrite;
 
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{Socket, Stream};
+use crate::{BoxedStream, Socket};
 
 /// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
 const LAZY_PERIOD: Duration = Duration::from_millis(25);
@@ -53,7 +53,7 @@ enum Bulk {
 }
 
 struct Link {
-    stream: Box<dyn Stream>,
+    stream: BoxedStream,
     /// The face's task, which also wakes when a blocked write can continue.
     task: Waker,
     /// The output of which `written_count` bytes are in the socket.
@@ -151,7 +151,7 @@ impl Links {
             .any(|link| link.is_blocked || link.bulk_bytes > 0)
     }
 
-    pub(super) fn insert(&mut self, stream: Box<dyn Stream>, is_node: bool) -> FaceId {
+    pub(super) fn insert(&mut self, stream: BoxedStream, is_node: bool) -> FaceId {
         let face = self.links.insert(Link {
             stream,
             task: Waker::noop().clone(),
@@ -180,7 +180,7 @@ impl Links {
         }
     }
 
-    pub(super) fn get_open_stream(&mut self, face: FaceId) -> Option<&mut Box<dyn Stream>> {
+    pub(super) fn get_open_stream(&mut self, face: FaceId) -> Option<&mut BoxedStream> {
         find_open_link(&mut self.links, face).map(|link| &mut link.stream)
     }
 

@@ -1,0 +1,158 @@
+//! An endpoint with its faces and its timer. A reactor's tasks take turns on it.
+
+use std::borrow::Cow;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
+use tokio::io::{AsyncRead, ReadBuf};
+
+use super::Links;
+use super::framer::{self, Framer, FramerEvent};
+use super::timer::Timer;
+use crate::yielding_stream::BYTES_PER_TURN;
+use crate::{BoxedStream, LastArrival, read_clock};
+
+pub(super) struct Core<E> {
+    pub endpoint: E,
+    pub links: Links,
+    pub timer: Timer,
+    read_buffer: Box<[u8]>,
+    /// The bytes of incomplete frames, over all faces.
+    partial_frame_bytes: usize,
+}
+
+/// The reading side of one face.
+pub(super) struct FaceInput {
+    face: FaceId,
+    is_node: bool,
+    framer: Framer,
+    pub last_arrival: Option<LastArrival>,
+}
+
+impl<E: Endpoint> Core<E> {
+    pub fn new(endpoint: E) -> Self {
+        Self {
+            endpoint,
+            links: Links::default(),
+            timer: Timer::new(),
+            read_buffer: vec![0; BYTES_PER_TURN].into(),
+            partial_frame_bytes: 0,
+        }
+    }
+
+    /// A link between nodes has a `node_preamble`, which precedes the endpoint's frames.
+    pub fn open_face(
+        &mut self,
+        stream: BoxedStream,
+        peer: &Peer,
+        node_preamble: Option<Vec<u8>>,
+    ) -> FaceInput {
+        let is_node = node_preamble.is_some();
+        let last_arrival = (stream.get_socket()).map(|socket| socket.last_arrival.clone());
+        let face = self.links.insert(stream, is_node);
+        (self.links).send(face, |buffer| {
+            buffer.extend(node_preamble.unwrap_or_default())
+        });
+        (self.endpoint).handle_open(read_clock(), face, peer, &mut self.links);
+        FaceInput {
+            face,
+            is_node,
+            framer: Framer::default(),
+            last_arrival,
+        }
+    }
+
+    pub fn close_face(&mut self, input: &FaceInput) {
+        self.partial_frame_bytes -= input.framer.get_partial_bytes();
+        self.links.remove_after_flush(input.face);
+        (self.endpoint).handle_close(read_clock(), input.face, &mut self.links);
+    }
+
+    /// Becomes ready with `false` when the face has closed, or `true` when it has read its share.
+    pub fn poll_input(
+        &mut self,
+        context: &mut Context<'_>,
+        input: &mut FaceInput,
+        handle_hello: impl Fn(&[u8], &mut Links),
+    ) -> Poll<bool> {
+        let FaceInput {
+            face,
+            is_node,
+            ref mut framer,
+            ref last_arrival,
+        } = *input;
+        let Self {
+            endpoint,
+            links,
+            read_buffer,
+            partial_frame_bytes,
+            ..
+        } = self;
+        links.register_task(face, context.waker());
+        let Some(stream) = links.get_open_stream(face) else {
+            return Poll::Ready(false);
+        };
+        // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
+        let mut input = ReadBuf::new(read_buffer);
+        let outcome = loop {
+            let byte_count = input.filled().len();
+            match Pin::new(&mut *stream).poll_read(context, &mut input) {
+                Poll::Pending => break Poll::Pending,
+                Poll::Ready(Ok(())) if input.remaining() == 0 => break Poll::Ready(true),
+                Poll::Ready(Ok(())) if input.filled().len() > byte_count => {}
+                Poll::Ready(_) => break Poll::Ready(false),
+            }
+        };
+        let now = read_clock();
+        let arrival = last_arrival.as_ref().map_or(now, LastArrival::get_time);
+        let handle_event = |event: FramerEvent<'_>, start: Time| {
+            links.input_delay = now - start;
+            match event {
+                _ if links.get_open_stream(face).is_none() => {}
+                FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
+                    handle_hello(&frame, links)
+                }
+                FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                    endpoint.handle_frame(now, face, frame, links)
+                }
+                FramerEvent::Frame(Cow::Owned(frame)) => {
+                    endpoint.handle_owned_frame(now, face, frame, links)
+                }
+                FramerEvent::Refused { .. } if is_node => links.close(face),
+                FramerEvent::Refused { head, failure } => links.send(face, |buffer| {
+                    framer::encode_refusal(buffer, head, &failure)
+                }),
+            }
+        };
+        framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
+        links.input_delay = Duration::ZERO;
+        match links.get_open_stream(face) {
+            Some(_) => outcome,
+            None => Poll::Ready(false),
+        }
+    }
+
+    pub fn deliver_timeout(&mut self) {
+        let now = read_clock();
+        if (self.endpoint.poll_timeout()).is_some_and(|timeout| timeout <= now) {
+            self.endpoint.handle_timeout(now, &mut self.links);
+        }
+    }
+
+    /// Writes the output and sets the timer. Returns the names to dial, with `None` to stop dialing.
+    pub fn end_batch(&mut self) -> Vec<(String, Option<String>)> {
+        let now = read_clock();
+        self.endpoint.handle_batch_end(now, &mut self.links);
+        if self.links.flush(now) {
+            // The rest of a large transfer follows one poll of the sockets.
+            self.timer.expire_by(now, now);
+        }
+        let deadlines = [self.endpoint.poll_timeout(), self.links.get_lazy_deadline()];
+        if let Some(deadline) = deadlines.into_iter().flatten().min() {
+            self.timer.expire_by(read_clock(), deadline);
+        }
+        std::mem::take(&mut self.links.dial_requests)
+    }
+}
