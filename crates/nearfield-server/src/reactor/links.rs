@@ -1,5 +1,6 @@
 //! The output queues of a reactor's faces.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::pin::Pin;
@@ -21,6 +22,29 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_SPARE_BUFFER_BYTES: usize = 512 << 10;
 const MAX_SPARE_BUFFERS: usize = 64;
 
+thread_local! {
+    /// Shared by a thread's faces, so that an idle face holds no buffer and a busy one gets a cached one.
+    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+fn take_buffer() -> Vec<u8> {
+    let spare_buffer = SPARE_BUFFERS.try_with(|buffers| buffers.borrow_mut().pop());
+    spare_buffer.ok().flatten().unwrap_or_default()
+}
+
+fn recycle_buffer(mut buffer: Vec<u8>) {
+    // A thread that is exiting has no spare buffers.
+    let _ = SPARE_BUFFERS.try_with(|buffers| {
+        let mut buffers = buffers.borrow_mut();
+        if (1..=MAX_SPARE_BUFFER_BYTES).contains(&buffer.capacity())
+            && buffers.len() < MAX_SPARE_BUFFERS
+        {
+            buffer.clear();
+            buffers.push(buffer);
+        }
+    });
+}
+
 /// The [`Outbox`] of a [`Reactor`](super::Reactor).
 #[derive(Default)]
 pub struct Links {
@@ -31,8 +55,6 @@ pub struct Links {
     dirty: Vec<FaceId>,
     /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
     lazy: Vec<(FaceId, Option<Time>)>,
-    /// Shared by all faces, so that an idle face holds no buffer and a busy one gets a cached one.
-    spare_buffers: Vec<Vec<u8>>,
     /// See [`Outbox::get_input_delay`].
     pub(super) input_delay: Duration,
     pub(super) dial_requests: Vec<(String, Option<String>)>,
@@ -80,9 +102,9 @@ impl Link {
         }
     }
 
-    fn get_queue(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> &mut Vec<u8> {
+    fn get_queue(&mut self) -> &mut Vec<u8> {
         if self.queued.capacity() == 0 {
-            self.queued = spare_buffers.pop().unwrap_or_default();
+            self.queued = take_buffer();
         }
         &mut self.queued
     }
@@ -93,7 +115,7 @@ impl Link {
     }
 
     /// Unless the face has closed, this leaves in `bulk` what exceeds one turn's share.
-    fn poll_write(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Poll<io::Result<()>> {
+    fn poll_write(&mut self) -> Poll<io::Result<()>> {
         let context = &mut Context::from_waker(&self.task);
         let initial_bulk_bytes = self.bulk_bytes;
         loop {
@@ -106,14 +128,8 @@ impl Link {
                     count => self.written_count += count,
                 }
             }
-            let mut written = std::mem::take(&mut self.writing);
+            recycle_buffer(std::mem::take(&mut self.writing));
             self.written_count = 0;
-            if (1..=MAX_SPARE_BUFFER_BYTES).contains(&written.capacity())
-                && spare_buffers.len() < MAX_SPARE_BUFFERS
-            {
-                written.clear();
-                spare_buffers.push(written);
-            }
             if !self.queued.is_empty() && !self.is_inside_frame {
                 self.writing = std::mem::take(&mut self.queued);
                 continue;
@@ -123,7 +139,7 @@ impl Link {
             match self.bulk.pop_front_if(|_| may_continue) {
                 Some(Bulk::Frames(frames)) => self.writing = frames,
                 Some(Bulk::Chunked(mut data)) => {
-                    self.writing = spare_buffers.pop().unwrap_or_default();
+                    self.writing = take_buffer();
                     data.write_chunk(&mut self.writing);
                     self.is_inside_frame = data.get_remaining_bytes() > 0;
                     if self.is_inside_frame {
@@ -214,7 +230,7 @@ impl Links {
             let Some(link) = self.links.get_mut(face) else {
                 return false;
             };
-            let outcome = link.poll_write(&mut self.spare_buffers);
+            let outcome = link.poll_write();
             if link.state == LinkState::Closed {
                 // TLS sends its close_notify here, if the socket accepts it at once.
                 let _ = Pin::new(&mut link.stream)
@@ -240,7 +256,7 @@ impl Outbox for Links {
         let Some(link) = find_open_link(&mut self.links, face) else {
             return;
         };
-        write(link.get_queue(&mut self.spare_buffers));
+        write(link.get_queue());
         link.mark_dirty(face, &mut self.dirty);
     }
 
@@ -251,14 +267,14 @@ impl Outbox for Links {
         if link.queued.is_empty() {
             self.lazy.push((face, None));
         }
-        write(link.get_queue(&mut self.spare_buffers));
+        write(link.get_queue());
     }
 
     fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
         let Some(link) = find_open_link(&mut self.links, face) else {
             return;
         };
-        let mut frames = self.spare_buffers.pop().unwrap_or_default();
+        let mut frames = take_buffer();
         write(&mut frames);
         link.bulk_bytes += frames.len();
         link.bulk.push_back(Bulk::Frames(frames));
