@@ -311,9 +311,12 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         let Some(role) = self.peers.get_role(face).filter(|_| !self.has_exited) else {
             return;
         };
-        let Ok(packet) = Packet::parse(frame) else {
+        let Ok(mut packet) = Packet::parse(frame) else {
             return out.close(face);
         };
+        if let Packet::Interest(interest) = &mut packet {
+            interest.subtract_delay(out.get_input_delay());
+        }
         match (role, packet, &mut self.executor) {
             (Role::Edge | Role::ZoneRouter, _, Some(executor)) => {
                 executor.handle_router_packet(now, face, &packet, out)

@@ -27,3 +27,4 @@ pub use local::{
 pub use params::PreparedFrame;
 pub use pipeline::Forwarder;
 pub use statistics::{Observer, ReplyRecord, Statistics};
+pub use timing::get_deadline_margin;

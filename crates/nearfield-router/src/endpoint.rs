@@ -47,7 +47,8 @@ impl RouterEndpoint {
         if is_large_packet(frame.as_ref())
             && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
         {
-            let task = forward_large_frame(router, now, face, device.clone(), frame.into());
+            let received_at = now - out.get_input_delay();
+            let task = forward_large_frame(router, received_at, face, device.clone(), frame.into());
             spawn_task(task);
         } else {
             self.forwarder.handle_frame(now, face, frame.as_ref(), out);

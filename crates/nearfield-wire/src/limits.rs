@@ -37,6 +37,16 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The deadline of a request whose caller names none.
 pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
+/// A request that has waited in a socket for longer than its lifetime is stale, but not before this
+/// time: a caller may use a very short deadline to start long work.
+const MIN_STALE_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns whether a request that is read `input_delay` after its arrival must start no work, unless
+/// it is detached.
+#[inline]
+pub fn is_stale(lifetime: Duration, input_delay: Duration) -> bool {
+    input_delay > lifetime.max(MIN_STALE_DELAY)
+}
 
 // A 1.5 s pause, with a report lost on either side of it, must not reach the timeout.
 const _: () = assert!(1500 + 4 * PROGRESS_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis());

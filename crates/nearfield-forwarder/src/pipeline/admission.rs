@@ -42,7 +42,9 @@ impl<O: Observer> Forwarder<O> {
                 self.admit_device_interest(now, face, interest, prepared, out)
             }
             (Role::ZoneRouter, Role::Edge | Role::ZoneRouter) => {
-                self.admit_router_interest(now, face, interest, out)
+                let mut interest = *interest;
+                interest.subtract_delay(out.get_input_delay());
+                self.admit_router_interest(now, face, &interest, out)
             }
             (role, peer_role) => Err((
                 ErrorCode::Forbidden,
@@ -86,7 +88,12 @@ impl<O: Observer> Forwarder<O> {
                 "a lookup or a cancellation needs the NATIVE flag and an 8-byte PIT token";
             return Err((ErrorCode::InvalidParams, message.into()));
         }
-        let create_arrival = |received_at, name_digest| {
+        let received_at = prepared.map_or(now - out.get_input_delay(), |frame| frame.received_at);
+        if interest.is_stale(now - received_at) {
+            let message = "the request was not read by its deadline";
+            return Err((ErrorCode::DeadlineExceeded, message.into()));
+        }
+        let create_arrival = |name_digest| {
             let waiter = Waiter::new(
                 received_at,
                 face.clone(),
@@ -104,7 +111,7 @@ impl<O: Observer> Forwarder<O> {
             && let Some(params) = prepared.params.clone().transpose()?
         {
             let name_digest = *interest.digest.expect("the digest has been verified");
-            let arrival = create_arrival(prepared.received_at, NameDigest::Other(name_digest));
+            let arrival = create_arrival(NameDigest::Other(name_digest));
             self.admit_hashed_params(now, arrival, &target, params, out);
             return Ok(());
         }
@@ -137,7 +144,7 @@ impl<O: Observer> Forwarder<O> {
         let arrival = Arrival {
             attachments: interest.options.attachments,
             short_hash: short_hash.filter(|_| is_canonical_name),
-            ..create_arrival(now, name_digest)
+            ..create_arrival(name_digest)
         };
         self.admit_params(now, arrival, &target, params, out);
         Ok(())

@@ -8,14 +8,17 @@ use hyper::HeaderMap;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
-use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, LocalResult};
+use nearfield_forwarder::{
+    CallOptions, LocalEvent, LocalRequest, LocalResult, get_deadline_margin,
+};
 use nearfield_server::http::{Request, Response, create_failure_response, discard_body};
-use nearfield_wire::limits::DEFAULT_DEADLINE;
+use nearfield_server::{LastArrival, read_clock};
+use nearfield_wire::limits::{DEFAULT_DEADLINE, is_stale};
 use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::downloads::Download;
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
@@ -27,6 +30,8 @@ use crate::router::Router;
 
 /// A draining router accepts calls for this long, in which a load balancer sees `/readyz` fail.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// A body that came with its headers is read within this time, however short the deadline.
+const MIN_BODY_TIMEOUT: Duration = Duration::from_millis(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -194,22 +199,31 @@ async fn start_call(
         return Err(Failure::new(ErrorCode::InvalidParams, message));
     }
     let query: CallQuery = parse_query(&head.uri)?;
-    let deadline = Instant::now() + query.parse_timeout()?;
+    let lifetime = query.parse_timeout()?;
     let options = query.parse_options(method, &head.headers)?;
-    let mut reservation = router.upload_budget.create_reservation(&peer.name);
-    let input = read_input(&head.headers, body, &mut reservation);
-    let Input { params, blobs } = timeout_at(deadline, input).await.map_err(|_| {
+    let now = read_clock();
+    let arrival = (head.extensions.get()).map_or(now, LastArrival::get_time);
+    let create_timeout_failure = || {
         Failure::new(
             ErrorCode::DeadlineExceeded,
             "the request body was not read by the deadline",
         )
-    })??;
+    };
+    if is_stale(lifetime, now - arrival) && !options.is_detached {
+        return Err(create_timeout_failure());
+    }
+    let deadline = arrival + lifetime;
+    let body_timeout = (deadline - get_deadline_margin(lifetime) - now).max(MIN_BODY_TIMEOUT);
+    let mut reservation = router.upload_budget.create_reservation(&peer.name);
+    let input = read_input(&head.headers, body, &mut reservation);
+    let Input { params, blobs } =
+        (timeout(body_timeout, input).await).map_err(|_| create_timeout_failure())??;
     let request = LocalRequest {
         token: 0,
         function: &exchange.function,
         params: params.as_params(),
         blobs,
-        timeout: deadline - Instant::now(),
+        timeout: deadline - read_clock(),
         wants_progress: is_streamed,
         options,
     };

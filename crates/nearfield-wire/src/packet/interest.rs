@@ -3,6 +3,8 @@
 //! A device names `<function>/<parameters digest>`. Between nodes the name is
 //! `<function>/<version>/<parameters digest>`.
 
+use std::time::Duration;
+
 use super::{Envelope, InterestFlags, InterestOptions, PacketError, reject_critical_type};
 use crate::tlv::{self, types};
 use crate::{IdentityRef, Sha256Digest, compute_sha256};
@@ -114,6 +116,23 @@ impl<'a> Interest<'a> {
             version,
             params: self.params,
         })
+    }
+
+    /// Returns whether the Interest must start no work, after it has waited `input_delay` in a socket.
+    #[inline]
+    pub fn is_stale(&self, input_delay: Duration) -> bool {
+        crate::limits::is_stale(Duration::from_millis(self.lifetime_ms), input_delay)
+            && !self.flags.contains(InterestFlags::DETACH)
+    }
+
+    /// Shortens the lifetime of a node's Interest by the `input_delay` that it waited in a socket. A
+    /// stale one still gets a saved or pending result, as later waiters may have merged behind it.
+    #[inline]
+    pub fn subtract_delay(&mut self, input_delay: Duration) {
+        if self.is_stale(input_delay) {
+            self.flags |= InterestFlags::NO_NEW_WORK;
+        }
+        self.lifetime_ms = (self.lifetime_ms).saturating_sub(input_delay.as_millis() as u64);
     }
 
     /// Encodes the Interest with another envelope and lifetime, which its digest does not cover.

@@ -5,6 +5,7 @@ mod forged_results;
 mod long_work;
 mod merging;
 mod raw_device;
+mod stale_requests;
 mod storage;
 
 use std::time::Duration;

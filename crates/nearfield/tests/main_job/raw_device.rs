@@ -45,6 +45,10 @@ impl RawDevice {
 }
 
 pub fn encode_interest(function: &str, params: &[u8]) -> Vec<u8> {
+    encode_interest_with_lifetime(function, params, TIMEOUT / 2)
+}
+
+pub fn encode_interest_with_lifetime(function: &str, params: &[u8], lifetime: Duration) -> Vec<u8> {
     let function: FunctionName = function.parse().unwrap();
     let interest = OutgoingInterest {
         token: b"test",
@@ -56,7 +60,7 @@ pub fn encode_interest(function: &str, params: &[u8]) -> Vec<u8> {
             params,
         },
         digest: &compute_parameters_digest(params),
-        lifetime_ms: Some(TIMEOUT.as_millis() as u64 / 2),
+        lifetime_ms: Some(lifetime.as_millis() as u64),
     };
     let mut frame = Vec::new();
     interest.encode(&mut frame);
