@@ -85,6 +85,11 @@ impl Catalog {
         self.served.iter().copied()
     }
 
+    /// Returns whether the node serves the version, and its command can start.
+    pub fn is_runnable(&self, index: usize) -> bool {
+        self.served.contains(&index) && self.get_start_error(index).is_none()
+    }
+
     pub fn get_start_error(&self, index: usize) -> Option<&str> {
         self.installed[index].start_error.as_deref()
     }

@@ -63,6 +63,11 @@ pub(crate) enum Phase {
     },
     /// Waits until a worker is about to be free. A lookup may be in progress.
     Queued(Box<Work>),
+    /// Cannot be admitted, and waits a moment for another node's offer.
+    Overflowing {
+        function_index: usize,
+        work: Option<Box<Work>>,
+    },
     /// Has left its queue because its callers have left, and keeps its ticket for a retry.
     Parked(Box<Work>),
     /// Has been forwarded to an idle node, as an Interest with `token`.
@@ -138,7 +143,7 @@ pub(crate) struct Running {
 impl Phase {
     pub fn into_work(self) -> Option<Box<Work>> {
         match self {
-            Self::LookingUp(work) | Self::Attached(work) => work,
+            Self::LookingUp(work) | Self::Attached(work) | Self::Overflowing { work, .. } => work,
             Self::Queued(work)
             | Self::Parked(work)
             | Self::HandedOff { work, .. }
@@ -157,7 +162,9 @@ impl Phase {
 
     pub fn get_work(&self) -> Option<&Work> {
         match self {
-            Self::LookingUp(work) | Self::Attached(work) => work.as_deref(),
+            Self::LookingUp(work) | Self::Attached(work) | Self::Overflowing { work, .. } => {
+                work.as_deref()
+            }
             Self::Queued(work)
             | Self::Parked(work)
             | Self::HandedOff { work, .. }
@@ -172,7 +179,9 @@ impl Phase {
 
     pub fn get_function_index(&self) -> Option<usize> {
         match self {
-            Self::Uploading { function_index, .. } => Some(*function_index),
+            Self::Uploading { function_index, .. } | Self::Overflowing { function_index, .. } => {
+                Some(*function_index)
+            }
             _ => Some(self.get_work()?.function_index),
         }
     }
@@ -185,9 +194,11 @@ impl Phase {
         Some(match self {
             Self::Changing | Self::Resetting => return None,
             Self::Uploading { .. } => Stage::Upload,
-            Self::Queued(_) | Self::Parked(_) | Self::Granted { .. } | Self::Deferred(_) => {
-                Stage::Queue
-            }
+            Self::Queued(_)
+            | Self::Overflowing { .. }
+            | Self::Parked(_)
+            | Self::Granted { .. }
+            | Self::Deferred(_) => Stage::Queue,
             Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
             Self::Running(_) | Self::Attached(_) | Self::HandedOff { .. } => Stage::Run,
             Self::Saving | Self::Crashed { .. } | Self::Hashing { .. } => Stage::Store,
@@ -210,6 +221,8 @@ pub(crate) struct Job {
     pub result_age_seconds: Option<u32>,
     /// The start of the lookup that the job may have in progress.
     pub lookup_started_at: Option<Time>,
+    /// Until when the job may be in overflow, once it has been.
+    pub overflow_deadline: Option<Time>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
     /// this node would restart the waiters' progress timeout.
     pub advanced_at: Option<Time>,
@@ -228,6 +241,7 @@ impl Job {
             remote_executor: None,
             result_age_seconds: None,
             lookup_started_at: None,
+            overflow_deadline: None,
             advanced_at: None,
             fraction: None,
         }

@@ -17,7 +17,6 @@
 //! crates, and on the types of `nearfield-config`.
 
 mod action;
-mod balancer;
 mod catalog;
 mod executor;
 mod inputs;
@@ -35,6 +34,7 @@ mod scheduler;
 mod statistics;
 mod task;
 mod waiters;
+mod work_stealer;
 
 pub use action::{Action, Ending, Execution, ExitReason};
 pub use catalog::propose_versions;

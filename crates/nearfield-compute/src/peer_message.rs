@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use nearfield_config::FunctionConfig;
-use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox};
+use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
 use crate::queries::{Answer, Question};
@@ -36,14 +36,14 @@ impl<'a> VersionName<'a> {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage<'a> {
-    /// Whether the sender has queued jobs. It is also the last reply to a [`Self::WorkRequest`].
+    /// The sender has jobs to move, and expects one [`Self::Offer`] when the receiver has capacity.
     Backlog {
         #[serde(borrow)]
         name: VersionName<'a>,
         has_jobs: bool,
     },
-    /// The sender has idle workers, and asks for up to `job_count` Interests.
-    WorkRequest {
+    /// The sender agrees to run up to `job_count` jobs. Its overhead follows the message.
+    Offer {
         #[serde(borrow)]
         name: VersionName<'a>,
         job_count: u32,
@@ -65,7 +65,20 @@ pub(crate) enum PeerMessage<'a> {
     },
 }
 
-impl PeerMessage<'_> {
+impl<'a> PeerMessage<'a> {
+    /// Returns the message and the overhead that follows it, which is zero if there is none.
+    pub fn decode(payload: &'a [u8]) -> Option<(Self, Duration)> {
+        let message = decode_message(payload);
+        let message =
+            message.or_else(|_| decode_message(payload).map(|message| (message, Duration::ZERO)));
+        message.ok()
+    }
+
+    /// Appends what a claim and a store take on this node.
+    pub fn send_with_overhead(&self, face: FaceId, overhead: Duration, out: &mut impl Outbox) {
+        out.send_message(face, Channel::Executor, &(self, overhead));
+    }
+
     pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
         out.send_message(face, Channel::Executor, self);
     }

@@ -30,10 +30,6 @@ impl Reply {
         Self::Failure(Failure::new(code, message))
     }
 
-    pub fn is_busy(&self) -> bool {
-        matches!(self, Self::Failure(failure) if failure.code == ErrorCode::Busy)
-    }
-
     pub fn new_cancelled() -> Self {
         Self::new_failure(ErrorCode::Cancelled, "the request was cancelled")
     }

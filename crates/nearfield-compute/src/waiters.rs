@@ -8,7 +8,7 @@ use nearfield_wire::{
 };
 use smallvec::SmallVec;
 
-use crate::scheduler::{DEFAULT_RANK, Demand, Flow, QueuePolicy, Rank};
+use crate::scheduler::{DEFAULT_RANK, Demand, Flow, Rank};
 
 /// The flags that an [`InterestUpdate`] replaces.
 const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH
@@ -119,6 +119,12 @@ impl Waiters {
         self.entries.iter().any(|waiter| waiter.is_handoff)
     }
 
+    /// Returns when another node last handed the job to this one.
+    pub fn get_handoff_time(&self) -> Option<Time> {
+        let handoff = self.entries.iter().rfind(|waiter| waiter.is_handoff);
+        handoff.map(|waiter| waiter.received_at)
+    }
+
     /// Replaces an earlier waiter with the same face and token.
     pub fn add_waiter(&mut self, waiter: Waiter) {
         (self.entries).retain(|other| (other.face, other.token) != (waiter.face, waiter.token));
@@ -179,17 +185,12 @@ impl Waiters {
     pub fn compute_demand(&self) -> Demand {
         let flows = (self.detached_flow.into_iter()).chain(self.iter_calls().map(Waiter::get_flow));
         let flow = flows.reduce(|best, flow| if flow.rank > best.rank { flow } else { best });
-        let may_queue = |waiter: &Waiter| waiter.flags.contains(InterestFlags::MAY_QUEUE);
         Demand {
             flow: flow.unwrap_or(Flow {
                 rank: DEFAULT_RANK,
                 caller: 0,
             }),
             deadline: self.get_deadline(),
-            policy: match self.iter_calls().any(may_queue) {
-                true => QueuePolicy::IfSpace,
-                false => QueuePolicy::Never,
-            },
         }
     }
 

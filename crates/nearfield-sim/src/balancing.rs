@@ -62,7 +62,7 @@ pub struct BalancingLoad {
     pub zone_weights: Vec<u32>,
     #[arg(long, value_enum, default_value_t = Runtimes::Fixed)]
     pub runtimes: Runtimes,
-    #[arg(long, default_value_t = 60_000)]
+    #[arg(long, default_value_t = 30_000)]
     pub request_count: u32,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -122,8 +122,6 @@ pub fn measure_balancing(load: &BalancingLoad) -> BalancingReport {
     simulation.run_for(duration - duration / 5);
     let counts_after = simulation.count_handoffs_and_frames();
     simulation.wait_for_recovery();
-    simulation.check_edge_replies();
-    simulation.check_promises();
 
     let requests = simulation.recorder.history.requests.iter().zip(runtimes);
     let mut delays = Vec::from_iter(requests.skip(warm_up_count).filter_map(
@@ -133,6 +131,9 @@ pub fn measure_balancing(load: &BalancingLoad) -> BalancingReport {
         },
     ));
     delays.sort_unstable();
+    // This reorders the history.
+    simulation.check_promises();
+    simulation.check_edge_replies();
     let request_count = load.request_count as usize - warm_up_count;
     let [handoffs_per_request, frames_per_request] = [0, 1]
         .map(|index| (counts_after[index] - counts_before[index]) as f64 / request_count as f64);

@@ -9,7 +9,7 @@ use super::Executor;
 use super::phases::create_timeout_reply;
 use crate::job::{Job, Phase, Work};
 use crate::reply::{Refusal, Reply};
-use crate::scheduler::{Admission, QueuePolicy};
+use crate::scheduler::Admission;
 use crate::waiters::Waiter;
 
 /// What has happened to a job before its admission.
@@ -71,15 +71,15 @@ impl<S: Storage> Executor<S> {
                 let message = "another pending identity has the same storage key";
                 Reply::new_failure(ErrorCode::Unavailable, message)
             }
-            // Two nodes would otherwise wait for each other.
-            Some(Job {
-                phase: Phase::HandedOff { .. },
-                ..
-            }) if waiter.is_handoff => Refusal::TooManyJobs.into(),
-            Some(_) => {
+            Some(job) => {
+                // Two nodes would otherwise wait for each other.
+                let has_returned =
+                    waiter.is_handoff && matches!(job.phase, Phase::HandedOff { .. });
                 let source = waiter.is_call().then_some((waiter.face, waiter.token));
                 self.jobs.add_waiter(key, waiter);
-                if let Some((face, token)) = source {
+                if has_returned {
+                    self.readmit_job(now, key, out);
+                } else if let Some((face, token)) = source {
                     self.replier.counters.merged += 1;
                     self.handle_demand_change(now, key, out);
                     self.add_input_source(now, key, face, token, out);
@@ -128,9 +128,7 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job(key);
         let needs_lookup = preparation == Preparation::None;
         let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
-        let mut demand = job.waiters.compute_demand();
-        // The router follows a busy reply with an Interest to another node, which does the lookup.
-        let has_later_attempt = demand.policy == QueuePolicy::Never;
+        let demand = job.waiters.compute_demand();
         if !was_admitted && !job.waiters.has_call() {
             let needs_lookup = needs_lookup && !job.waiters.is_empty();
             return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
@@ -142,7 +140,6 @@ impl<S: Storage> Executor<S> {
             Ok(index) => index,
             Err(obstacle) => {
                 let reply = self.describe_obstacle(job.identity.as_ref(), obstacle);
-                let needs_lookup = needs_lookup && !(has_later_attempt && reply.is_busy());
                 return self.refuse_job(now, key, work, reply, needs_lookup, out);
             }
         };
@@ -152,15 +149,13 @@ impl<S: Storage> Executor<S> {
         }
         if let Some(work) = work.take_if(|work| work.ticket.is_some()) {
             return self.enqueue_job(now, key, work);
-        } else if was_admitted || preparation == Preparation::Uploaded {
-            demand.policy = QueuePolicy::IfOnTime;
         } else if preparation == Preparation::LookedUp && work.is_none() {
             work = self.assemble_work(key, Attachments::default());
         }
 
         let config = self.catalog.get_installed(index);
-        let admission =
-            (self.scheduler).decide_admission(now, index, config, &demand, work.is_none());
+        let is_accepted = was_admitted || preparation == Preparation::Uploaded;
+        let admission = (self.scheduler).decide_admission(now, index, config, &demand, is_accepted);
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
         let refusal = match admission {
@@ -174,15 +169,19 @@ impl<S: Storage> Executor<S> {
             Admission::TooLate { retry_after } => Some(Refusal::TooLate { retry_after }),
         };
         match (refusal, work) {
+            (Some(Refusal::NoSlot { .. } | Refusal::TooLate { .. }), work)
+                if !needs_lookup && self.may_overflow(now, key, index) =>
+            {
+                self.start_overflow(now, key, index, work)
+            }
             (Some(refusal), work) => {
-                let needs_lookup = needs_lookup && !has_later_attempt;
-                self.refuse_job(now, key, work, refusal.into(), needs_lookup, out);
+                self.refuse_job(now, key, work, refusal.into(), needs_lookup, out)
             }
             (None, Some(mut work)) => {
                 work.exempted_at = (admission != Admission::Queued).then_some(now);
                 self.enqueue_job(now, key, work);
                 // A claim finds a saved outcome too, so only a job that must wait looks it up.
-                if needs_lookup && admission == Admission::Queued {
+                if needs_lookup && self.scheduler.select_job_to_claim(now) != Some(key) {
                     self.start_lookup(now, key);
                 }
             }

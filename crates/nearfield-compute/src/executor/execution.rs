@@ -137,19 +137,19 @@ impl<S: Storage> Executor<S> {
         let index = running.work.function_index;
         let has_completed = ending.is_outcome();
         let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
-        let was_measured = self.scheduler.get_runtime(index).is_some();
+        let was_measured = self.scheduler.get_reliable_runtime(index).is_some();
         if let Some(key) =
             (self.scheduler).end_execution(now, index, running.run_id, completed_flow)
         {
             self.handle_successor_started(now, key);
         }
-        if let Some(runtime) = self.scheduler.get_runtime(index)
+        if let Some(runtime) = self.scheduler.get_reliable_runtime(index)
             && !was_measured
             && runtime >= MIN_SHARED_RUNTIME
         {
             let name = VersionName::new(self.catalog.get_installed(index));
             let message = PeerMessage::Runtime { name, runtime };
-            (self.balancer.iter_peers()).for_each(|face| message.send(face, out));
+            (self.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
         }
     }
 

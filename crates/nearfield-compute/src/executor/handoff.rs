@@ -1,7 +1,9 @@
 //! The packets between compute nodes that move queued jobs to idle workers.
 //!
-//! A node hands a job off as a router would forward it: with an Interest that must not queue. It
+//! A node hands a job off as a router would forward it: with an Interest. It
 //! keeps the job's waiters and ticket, and relays the progress and the reply.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_claims::Storage;
@@ -9,7 +11,7 @@ use nearfield_transfer::{send_to, serve_range};
 use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_token};
 use nearfield_wire::{
     Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
-    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest, decode_message,
+    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest,
 };
 
 use super::Executor;
@@ -17,6 +19,7 @@ use crate::job::{Job, Phase};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::Requester;
 use crate::reply::Reply;
+use crate::work_stealer::Offer;
 
 impl<S: Storage> Executor<S> {
     /// Handles a packet from another compute node's executor.
@@ -28,19 +31,25 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match packet {
-            Packet::Interest(interest) => self.handle_interest(now, face, interest, true, out),
+            Packet::Interest(interest) => {
+                let identity = interest.get_identity();
+                if let Some(index) = identity.and_then(|name| self.catalog.find_installed(name)) {
+                    self.work_stealer.get_receiver(index).end_reservation(face);
+                }
+                self.handle_interest(now, face, interest, true, out)
+            }
             Packet::Data(data) => self.handle_handoff_result(now, face, data, out),
             Packet::Nack(nack) => self.handle_handoff_failure(now, face, nack, out),
             Packet::Message(Channel::Executor, payload) => {
-                if let Ok(message) = decode_message(payload) {
-                    self.handle_peer_message(now, face, message, out);
+                if let Some((message, overhead)) = PeerMessage::decode(payload) {
+                    self.handle_peer_message(now, face, message, overhead, out);
                 }
             }
             Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
                 Ok(LinkMessage::Progress(reports)) => {
                     for report in reports {
                         if let Some(key) = self.find_handoff(face, Some(report.token)) {
-                            let age = std::time::Duration::from_millis(report.age_ms.into());
+                            let age = Duration::from_millis(report.age_ms.into());
                             (self.jobs.get_job_mut(key)).record_advance(now - age, report.fraction);
                         }
                     }
@@ -63,19 +72,24 @@ impl<S: Storage> Executor<S> {
         now: Time,
         face: FaceId,
         message: PeerMessage<'_>,
+        overhead: Duration,
         out: &mut impl Outbox,
     ) {
         match message {
             PeerMessage::Backlog { name, has_jobs } => {
-                if let Some(index) = self.register_version(name) {
-                    (self.balancer).record_remote_backlog(now, index, face, has_jobs);
+                if let Some(index) = self.register_version(name).filter(|_| has_jobs) {
+                    self.work_stealer.get_receiver(index).add_donor(face);
                 }
             }
-            PeerMessage::WorkRequest { name, job_count } => {
-                let has_jobs = (self.register_version(name))
-                    .filter(|_| !self.balancer.has_refused_recently(now, face))
-                    .is_some_and(|index| self.hand_off_jobs(now, index, face, job_count, out));
-                PeerMessage::Backlog { name, has_jobs }.send(face, out);
+            PeerMessage::Offer { name, job_count } => {
+                if let Some(index) = self.register_version(name) {
+                    self.work_stealer.get_donor(index).record_offer(Offer {
+                        face,
+                        job_count: job_count as usize,
+                        received_at: now,
+                        overhead,
+                    });
+                }
             }
             PeerMessage::Runtime { name, runtime } => {
                 if let Some(index) = self.register_version(name) {
@@ -101,65 +115,23 @@ impl<S: Storage> Executor<S> {
         Some(index)
     }
 
-    /// Announces this node's backlogs, and asks for other nodes' jobs if workers are idle.
-    pub(super) fn balance_load(&mut self, now: Time, out: &mut impl Outbox) {
-        for (index, started_at) in self.scheduler.iter_backlogs() {
-            if self.balancer.get_announcement_time(index, started_at) <= now {
-                let name = VersionName::new(self.catalog.get_installed(index));
-                let message = PeerMessage::Backlog {
-                    name,
-                    has_jobs: true,
-                };
-                let recipients = self.balancer.select_recipients(now, index, started_at);
-                recipients.for_each(|face| message.send(face, out));
-            }
-        }
-        if !self.balancer.has_donors() || self.find_refusal(now).is_some() {
-            return;
-        }
-        let count_idle_capacity = |index| match self.catalog.get_start_error(index) {
-            None => self.scheduler.count_idle_capacity(now, index),
-            Some(_) => 0,
-        };
-        while let Some((index, face, count)) = self.balancer.select_donor(now, count_idle_capacity)
-        {
-            let name = VersionName::new(self.catalog.get_installed(index));
-            let job_count = count as u32;
-            PeerMessage::WorkRequest { name, job_count }.send(face, out);
-        }
-    }
-
-    /// Hands off the first `job_count` queued jobs of a function, and returns whether more remain.
-    fn hand_off_jobs(
+    pub(super) fn hand_off_job(
         &mut self,
         now: Time,
-        function_index: usize,
+        key: Key,
         face: FaceId,
-        mut job_count: u32,
         out: &mut impl Outbox,
-    ) -> bool {
-        while let Some(key) = self.scheduler.get_queue_head(function_index) {
-            if job_count == 0 {
-                return true;
-            } else if self.review_queued_job(now, key, out) {
-                self.hand_off_job(now, key, face, out);
-                job_count -= 1;
-            }
-        }
-        false
-    }
-
-    fn hand_off_job(&mut self, now: Time, key: Key, face: FaceId, out: &mut impl Outbox) {
+    ) {
         self.engine.cancel_operation(now, key);
         let work = self.take_work(now, key, out);
-        let token = self.balancer.begin_handoff(key);
+        let token = self.work_stealer.begin_handoff(key);
         let job = self.jobs.get_job_mut(key);
         job.record_advance(now, None);
         let (identity, demand) = (job.identity.as_ref(), job.waiters.compute_demand());
         let mut inputs = work.inputs.blobs.clone();
         let reference = identity.get_params_reference();
         inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
-        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags.set(InterestFlags::DETACH, job.waiters.is_detached());
         flags.set(InterestFlags::CHILD, demand.flow.rank.is_child);
         let is_shared = !job.waiters.is_requested_only_by(demand.flow.caller);
@@ -184,7 +156,7 @@ impl<S: Storage> Executor<S> {
     }
 
     fn find_handoff(&self, face: FaceId, token: Option<u64>) -> Option<Key> {
-        let key = self.balancer.find_handoff(token?)?;
+        let key = self.work_stealer.find_handoff(token?)?;
         self.jobs
             .get_job(key)
             .phase
@@ -262,7 +234,12 @@ impl<S: Storage> Executor<S> {
         if is_final {
             self.finish_job(now, key, Reply::Failure(failure), out);
         } else {
-            self.balancer.record_refusal(now, face);
+            let index = self.jobs.get_job(key).phase.get_function_index();
+            let retry_after = (failure.retry_after_ms).map(|ms| Duration::from_millis(ms.into()));
+            let donor = self
+                .work_stealer
+                .get_donor(index.expect("the job has its inputs"));
+            donor.record_failure(now, face, retry_after);
             self.readmit_job(now, key, out);
         }
     }

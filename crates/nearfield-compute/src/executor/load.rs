@@ -11,7 +11,7 @@ impl<S: Storage> Executor<S> {
     /// Returns the [`FunctionLoad::delay_ms`] of the installed function `index`.
     pub(super) fn compute_delay_ms(&self, now: Time, index: usize) -> u32 {
         let can_serve = self.load.reaches_replicas
-            && self.catalog.get_start_error(index).is_none()
+            && self.catalog.is_runnable(index)
             && self.find_refusal(now).is_none();
         let wait = self.scheduler.predict_lasting_wait(now, index);
         wait.filter(|_| can_serve).map_or(CANNOT_SERVE, |wait| {

@@ -12,6 +12,7 @@ mod phases;
 mod queries;
 mod queueing;
 mod routers;
+mod stealing;
 mod sweep;
 mod uploads;
 
@@ -24,7 +25,6 @@ use nearfield_transfer::send_to;
 use nearfield_wire::link::Announcement;
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
-use crate::balancer::Balancer;
 use crate::catalog::Catalog;
 use crate::inputs::InputStore;
 use crate::job::Phase;
@@ -35,6 +35,7 @@ use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
+use crate::work_stealer::WorkStealer;
 use crate::{Action, ComputeConfig, HashMap, RunningExecution, Statistics};
 
 /// Answers routers' Interests, and runs the functions whose claims it wins.
@@ -48,7 +49,7 @@ pub struct Executor<S> {
     jobs: JobTable,
     inputs: InputStore,
     replier: Replier,
-    balancer: Balancer,
+    work_stealer: WorkStealer,
     queries: Queries,
     overload: OverloadDetector,
     pub(crate) load: LoadMonitor,
@@ -60,6 +61,8 @@ pub struct Executor<S> {
     claim_deadline: Time,
     last_batch_at: Time,
     next_sweep: Option<Time>,
+    /// When a job may move, or an offer or a notification is due.
+    next_balancing: Time,
     routers: Vec<FaceId>,
     /// The zone routers that understand load reports.
     load_subscribers: Vec<FaceId>,
@@ -83,7 +86,7 @@ impl<S: Storage> Executor<S> {
             jobs: JobTable::default(),
             inputs: InputStore::new(settings, config.work_spawner.clone()),
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
-            balancer: Balancer::new(descriptor.name.clone(), descriptor.zone.clone()),
+            work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             queries: Queries::default(),
             overload: OverloadDetector::default(),
             load: LoadMonitor::default(),
@@ -94,6 +97,7 @@ impl<S: Storage> Executor<S> {
             claim_deadline: Time::ZERO,
             last_batch_at: Time::ZERO,
             next_sweep: None,
+            next_balancing: Time::MAX,
             routers: Vec::new(),
             load_subscribers: Vec::new(),
             announcement: Announcement {
@@ -182,13 +186,10 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(crate) fn poll_timeout(&self) -> Time {
-        let backlogs = self.scheduler.iter_backlogs();
-        let announcement_times =
-            backlogs.map(|(index, start)| self.balancer.get_announcement_time(index, start));
         [
             self.next_sweep,
             self.scheduler.poll_timeout(self.last_batch_at),
-            announcement_times.min(),
+            Some(self.next_balancing),
             self.queries.poll_timeout(),
             self.rerun_gate.poll_timeout(),
             self.inputs.fetcher.poll_timeout(),
@@ -229,11 +230,12 @@ impl<S: Storage> Executor<S> {
                 self.start_successor(now, succession, out);
             } else if let Some(key) = self.scheduler.find_expired_grant(now) {
                 self.readmit_job(now, key, out);
-            } else {
+            } else if !self.end_expired_overflow(now, out) {
                 break;
             }
         }
         self.balance_load(now, out);
+        self.process_events(now, out);
         self.report_load(now, out);
         self.engine.handle_batch_end(now, out);
     }

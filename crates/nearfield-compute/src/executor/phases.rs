@@ -19,14 +19,16 @@ impl<S: Storage> Executor<S> {
     pub(super) fn leave_phase(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> Phase {
         let phase = self.jobs.get_job_mut(key).take_phase(now);
         match &phase {
-            Phase::Uploading { function_index, .. } => {
-                self.scheduler.end_upload(*function_index);
-                self.inputs.fetcher.cancel(&key, &mut send_to(out));
+            Phase::Uploading { .. } => self.inputs.fetcher.cancel(&key, &mut send_to(out)),
+            Phase::Overflowing { function_index, .. } => {
+                let overflow = &mut self.work_stealer.get_donor(*function_index).overflow;
+                let position = overflow.iter().position(|other| *other == key);
+                overflow.remove(position.expect("the job is in overflow"));
             }
             Phase::Queued(work) => {
                 (self.scheduler).remove_queued_job(work.function_index, work.get_ticket());
             }
-            Phase::HandedOff { token, .. } => self.balancer.end_handoff(*token),
+            Phase::HandedOff { token, .. } => self.work_stealer.end_handoff(*token),
             Phase::Claiming(work) => self
                 .scheduler
                 .end_claim(work.function_index, work.get_ticket()),

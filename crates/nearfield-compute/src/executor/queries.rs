@@ -68,9 +68,9 @@ impl<S: Storage> Executor<S> {
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
         let (key, question) = (identity.compute_key(), Question::new(&waiter));
-        let id = (self.queries).start_query(now, identity, waiter, self.balancer.iter_peers());
+        let id = (self.queries).start_query(now, identity, waiter, self.work_stealer.iter_peers());
         let message = PeerMessage::Query { id, key, question };
-        (self.balancer.iter_peers()).for_each(|face| message.send(face, out));
+        (self.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
         let requester = Requester {
             face: None,
             query_id: id,

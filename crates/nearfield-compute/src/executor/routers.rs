@@ -132,7 +132,7 @@ impl<S: Storage> Executor<S> {
                     self.send_load_report(&[face], out);
                 }
             }
-            Role::Compute => self.balancer.add_peer(face, peer),
+            Role::Compute => self.work_stealer.add_peer(face, peer),
             _ => {}
         }
         self.load.request_check();
@@ -147,7 +147,7 @@ impl<S: Storage> Executor<S> {
         self.jobs.remove_face(face);
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
-        self.balancer.remove_peer(face);
+        self.work_stealer.remove_peer(face);
         self.queries.remove_face(face);
         self.engine.handle_close(face);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {

@@ -59,7 +59,6 @@ impl<S: Storage> Executor<S> {
 
     pub(super) fn start_upload(&mut self, now: Time, key: Key, function_index: usize) {
         let step = UploadStep::Electing { failure: None };
-        self.scheduler.begin_upload(function_index);
         self.set_phase(
             key,
             Phase::Uploading {

@@ -9,7 +9,7 @@ use super::function::FunctionState;
 use super::queue::{Flow, Precedence};
 use super::sharing::{STALL_TIMEOUT, Share};
 
-/// A job that may queue counts as starting now if it waits no longer.
+/// A job counts as starting now if it waits no longer.
 const MAX_IMMINENT_WAIT: Duration = Duration::from_millis(10);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -20,18 +20,6 @@ pub(crate) struct Demand {
     pub flow: Flow,
     /// The latest deadline, or [`Time::MAX`] for detached work.
     pub deadline: Time,
-    pub policy: QueuePolicy,
-}
-
-/// What a job does if it cannot start now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum QueuePolicy {
-    /// Answer busy, because the router has other nodes to try.
-    Never,
-    /// Queue if there is space and the job can meet its deadline.
-    IfSpace,
-    /// The node has accepted the job already, so only its deadline matters.
-    IfOnTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,34 +39,33 @@ pub(crate) enum Admission {
 }
 
 impl Share<'_> {
-    /// `extra_count` jobs that are not yet queued count as being ahead.
-    pub fn decide_admission(&self, demand: &Demand, extra_count: usize) -> Admission {
+    /// A job that the node has already accepted needs no space in the queue.
+    pub fn decide_admission(&self, demand: &Demand, is_accepted: bool) -> Admission {
         let function = self.function;
         let position = function.queue.find_position(demand.flow);
         let precedence = position.precedence;
-        let present_count = position.ahead_count + extra_count;
-        if let Some(admission) =
-            self.admit_without_queueing(precedence, present_count, demand.policy)
-        {
-            return admission;
+        // A wait of up to the lead hides behind the claim.
+        let lead = function.get_claim_lead(self.scheduler.get_claim_lead());
+        match self.predict_wait(precedence, position.ahead_count, u32::MAX) {
+            Some(Duration::ZERO) => return Admission::Immediate,
+            Some(wait) if wait <= MAX_IMMINENT_WAIT.max(lead) => return Admission::Imminent,
+            _ => {}
         }
         // A job behind an overdue run is admitted, since an idle node would take it over.
-        let queued_count = position.predicted_ahead_count + extra_count;
+        let queued_count = position.predicted_ahead_count;
         let wait = self.predict_wait(precedence, queued_count, 1);
-        let is_full = match demand.policy {
-            QueuePolicy::Never => true,
-            QueuePolicy::IfSpace => queued_count >= self.get_queue_capacity(),
-            QueuePolicy::IfOnTime => false,
-        };
+        let is_full = !is_accepted && queued_count >= self.get_queue_capacity();
         // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
         let service_time = self.predict_new_service_time();
         let finish_time = wait.map(|wait| self.now + wait + wait / 8 + service_time);
         let retry_after = self.convert_to_retry_delay(wait);
         match finish_time {
             _ if is_full => Admission::QueueFull { retry_after },
-            Some(time) if time > demand.deadline => Admission::TooLate {
-                retry_after: (time - demand.deadline).clamp(MIN_RETRY_DELAY, retry_after),
-            },
+            Some(time) if time > demand.deadline && function.has_reliable_runtime() => {
+                Admission::TooLate {
+                    retry_after: (time - demand.deadline).clamp(MIN_RETRY_DELAY, retry_after),
+                }
+            }
             _ => Admission::Queued,
         }
     }
@@ -117,26 +104,6 @@ impl Share<'_> {
 
     fn get_queue_capacity(&self) -> usize {
         self.function.max_slots * self.function.batch_size * self.get_pool().queue_per_slot
-    }
-
-    pub fn admit_without_queueing(
-        &self,
-        precedence: Precedence,
-        queued_count: usize,
-        policy: QueuePolicy,
-    ) -> Option<Admission> {
-        let lead = self
-            .function
-            .get_claim_lead(self.scheduler.get_claim_lead());
-        // A wait of up to the lead hides behind the claim, so another node would be no sooner.
-        let max_wait = match policy {
-            QueuePolicy::Never => lead,
-            _ => MAX_IMMINENT_WAIT.max(lead),
-        };
-        match self.predict_wait(precedence, queued_count, u32::MAX)? {
-            Duration::ZERO => Some(Admission::Immediate),
-            wait => (wait <= max_wait).then_some(Admission::Imminent),
-        }
     }
 
     pub fn convert_to_retry_delay(&self, wait: Option<Duration>) -> Duration {

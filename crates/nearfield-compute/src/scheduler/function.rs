@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Time};
 use smallvec::SmallVec;
 
 use super::queue::{FairQueue, Precedence};
-use super::runtime::RuntimeEstimator;
+use super::runtime::{Runtime, RuntimeEstimator};
 use super::successors::Successor;
 use super::{MAX_GRANT_WAIT, RunId};
 
@@ -75,8 +75,6 @@ pub(super) struct FunctionState {
     /// `None` if the driver has reported no worker count.
     pub ready_workers: Option<usize>,
     pub queue: FairQueue,
-    /// Jobs that pull their inputs. They hold nothing, but will soon need a worker.
-    pub upload_count: usize,
     /// One entry for each claim in progress.
     pub claims: Vec<Precedence>,
     /// Oldest first.
@@ -88,18 +86,20 @@ pub(super) struct FunctionState {
 
 impl FunctionState {
     pub fn new(config: &FunctionConfig, pool_size: usize) -> Self {
+        let max_slots = pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize);
+        // Each worker's first call may load a model, which matters little beside a long run.
+        let warm_up_count = max_slots * usize::from(config.class == FunctionClass::Short);
         Self {
             class: config.class,
             kind: config.kind,
-            max_slots: pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize),
+            max_slots,
             batch_size: config.max_batch_size as usize,
             ready_workers: None,
             queue: FairQueue::default(),
-            upload_count: 0,
             claims: Vec::new(),
             grants: VecDeque::new(),
             runs: Vec::new(),
-            estimator: RuntimeEstimator::default(),
+            estimator: RuntimeEstimator::new(warm_up_count),
             last_requested_at: None,
         }
     }
@@ -112,6 +112,11 @@ impl FunctionState {
     /// Returns whether the driver runs the function in persistent workers.
     pub fn has_workers(&self) -> bool {
         self.kind == FunctionKind::Worker && self.ready_workers.is_some()
+    }
+
+    /// Returns whether the runtime justifies refusing a job that would finish late.
+    pub fn has_reliable_runtime(&self) -> bool {
+        self.estimator.is_reliable()
     }
 
     /// Predicts the duration of a run for which `job_count` jobs wait.
@@ -197,7 +202,10 @@ impl FunctionState {
         claim_lead: Duration,
     ) -> usize {
         let committed_count = self.count_committed_slots(precedence);
-        let Some(runtime) = self.estimator.get_runtime() else {
+        // A job that claimed for an unpredictable end could not move to an idle node meanwhile.
+        let is_regular =
+            |runtime: &Runtime| self.batch_size > 1 || runtime.deviation <= OVERDUE_MARGIN;
+        let Some(runtime) = self.estimator.get_runtime().filter(is_regular) else {
             return committed_count;
         };
         let lead = self.get_early_claim_lead(claim_lead);
@@ -214,6 +222,13 @@ impl FunctionState {
             ending_count = ending_count.max((f64::from(punctual_count) * runs_per_slot) as usize);
         }
         committed_count.saturating_sub(ending_count)
+    }
+
+    /// Counts the runs whose predicted end is within `horizon` of `now`.
+    pub fn count_ending_runs(&self, now: Time, horizon: Duration) -> usize {
+        let ends = self.runs.iter().filter_map(|run| self.predict_end(run));
+        ends.filter(|end| now < *end + horizon && *end < now + horizon)
+            .count()
     }
 
     /// Returns the next time after `now` at which a run is about to end.

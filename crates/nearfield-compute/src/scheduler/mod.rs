@@ -18,7 +18,7 @@ use std::time::Duration;
 use nearfield_config::{ComputeSettings, FunctionClass, FunctionConfig};
 use nearfield_wire::{Key, Priority, Time};
 
-pub(crate) use self::admission::{Admission, Demand, QueuePolicy};
+pub(crate) use self::admission::{Admission, Demand};
 use self::function::FunctionState;
 use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};
@@ -31,6 +31,9 @@ const MAX_GRANT_WAIT: Duration = Duration::from_millis(50);
 
 /// A backlog of this age has outlasted the hand-offs.
 const MIN_LASTING_BACKLOG: Duration = Duration::from_millis(100);
+
+/// A node that has not claimed yet, or whose replicas are near, assumes this round trip.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 
 /// Covers the granularity of the driver's timers.
 const TIMER_SLACK: Duration = Duration::from_millis(1);
@@ -119,21 +122,17 @@ impl Scheduler {
         };
     }
 
-    /// Uploads count as being ahead of a job that needs one too and has other nodes to try.
     pub fn decide_admission(
         &mut self,
         now: Time,
         index: usize,
         config: &FunctionConfig,
         demand: &Demand,
-        needs_upload: bool,
+        is_accepted: bool,
     ) -> Admission {
         self.register_function(index, config);
-        let function = self.get_function_mut(index);
-        function.last_requested_at = Some(now);
-        let counts_uploads = needs_upload && demand.policy == QueuePolicy::Never;
-        let extra_count = function.upload_count * usize::from(counts_uploads);
-        (self.get_share(now, &self.functions[&index])).decide_admission(demand, extra_count)
+        self.get_function_mut(index).last_requested_at = Some(now);
+        (self.get_share(now, &self.functions[&index])).decide_admission(demand, is_accepted)
     }
 
     /// Counts the new jobs that could start without waiting for a run to end.
@@ -144,6 +143,20 @@ impl Scheduler {
                 other.count_committed_slots(LOWEST_PRECEDENCE)
             });
         (slot_count * function.batch_size).saturating_sub(function.queue.count_jobs())
+    }
+
+    /// Counts the jobs that would find a worker once they had been handed off and had claimed.
+    pub fn count_spare_capacity(&self, now: Time, index: usize) -> usize {
+        let function = &self.functions[&index];
+        let horizon = 2 * self.claim_latency;
+        let ending_count = function.count_ending_runs(now, function.get_claim_lead(horizon));
+        let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+            true => function.runs.len() - ending_count,
+            false => other.count_committed_slots(LOWEST_PRECEDENCE),
+        };
+        let share = self.get_share(now, function);
+        let slot_count = share.count_available_slots(DEFAULT_RANK, count_used);
+        (slot_count * function.batch_size).saturating_sub(function.count_waiting_jobs())
     }
 
     /// Predicts a new job's wait, or returns `None` if the function has no ready worker. A short
@@ -176,28 +189,24 @@ impl Scheduler {
 
     /// Returns whether a job that claims now would finish after `deadline`.
     pub fn would_finish_late(&self, now: Time, index: usize, deadline: Time) -> bool {
-        now + self.predict_next_service_time(index) > deadline
+        let is_reliable = self.functions[&index].has_reliable_runtime();
+        now + self.predict_next_service_time(index) * u32::from(is_reliable) > deadline
     }
 
     pub fn get_runtime(&self, index: usize) -> Option<Duration> {
         Some(self.functions[&index].estimator.get_runtime()?.median)
     }
 
+    /// Like [`Self::get_runtime`], unless only the first calls of workers were slow.
+    pub fn get_reliable_runtime(&self, index: usize) -> Option<Duration> {
+        (self.get_runtime(index)).filter(|_| self.functions[&index].has_reliable_runtime())
+    }
+
     /// Adopts another node's measurement, unless the function has one.
     pub fn suggest_runtime(&mut self, index: usize, runtime: Duration) {
-        if self.get_runtime(index).is_none() {
-            self.get_function_mut(index)
-                .estimator
-                .add_sample(runtime, 1);
+        if self.get_reliable_runtime(index).is_none() {
+            (self.get_function_mut(index).estimator).adopt_runtime(runtime);
         }
-    }
-
-    pub fn begin_upload(&mut self, index: usize) {
-        self.get_function_mut(index).upload_count += 1;
-    }
-
-    pub fn end_upload(&mut self, index: usize) {
-        self.get_function_mut(index).upload_count -= 1;
     }
 
     /// Queues a job at the position of its earlier `ticket`, unless its rank has risen.
@@ -231,14 +240,31 @@ impl Scheduler {
         self.get_function_mut(index).queue.remove_job(ticket);
     }
 
-    pub fn get_queue_head(&self, index: usize) -> Option<Key> {
-        Some(self.functions[&index].queue.get_head()?.1)
+    /// Lists the function's queued jobs in service order.
+    pub fn iter_queue(&self, index: usize) -> impl Iterator<Item = Key> {
+        self.functions[&index].queue.iter_keys()
     }
 
-    /// Lists each function that has queued jobs, with the time since which it has had some.
-    pub fn iter_backlogs(&self) -> impl Iterator<Item = (usize, Time)> {
+    /// Lists the functions that have queued jobs.
+    pub fn iter_backlogs(&self) -> impl Iterator<Item = usize> {
         let functions = self.iter_functions_if_waiting();
-        functions.filter_map(|(index, state)| Some((*index, state.queue.get_backlog_start()?)))
+        functions.filter_map(|(index, state)| state.queue.get_head().map(|_| *index))
+    }
+
+    /// Predicts the wait of the function's last queued job.
+    pub fn predict_backlog_wait(&self, now: Time, index: usize) -> Duration {
+        let function = &self.functions[&index];
+        let share = self.get_share(now, function);
+        let wait = function.queue.get_head().and_then(|(ticket, _)| {
+            let ahead_count = function.queue.count_jobs() - 1;
+            share.predict_wait(ticket.get_precedence(), ahead_count, u32::MAX)
+        });
+        wait.unwrap_or(share.get_pool().default_retry_delay)
+    }
+
+    /// Returns the time within which another node usually answers.
+    pub fn estimate_round_trip(&self) -> Duration {
+        self.claim_latency.max(MIN_ROUND_TRIP)
     }
 
     pub fn remove_idle_flows(&mut self) {

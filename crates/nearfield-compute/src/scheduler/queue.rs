@@ -122,6 +122,10 @@ impl FairQueue {
         self.entries.front()
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.entries.iter().map(|(_, key)| *key)
+    }
+
     pub fn get_backlog_start(&self) -> Option<Time> {
         self.backlog_started_at
     }

@@ -34,20 +34,16 @@ fn identical_interests_on_every_node_share_one_execution_and_one_slot() {
 
 #[test]
 fn node_without_a_slot_serves_saved_results_and_joins_other_executions() {
-    let mut cluster = Cluster::new();
-    let [saved, local, remote, new] = [1, 2, 3, 4].map(create_plain_identity);
+    let mut cluster = Cluster::without_handoffs();
+    let [saved, local, queued, remote, new] = [1, 2, 3, 4, 5].map(create_plain_identity);
     cluster.send_interest(1, &saved);
     cluster.finish_execution(1, Ok(b"saved"));
     cluster.send_interest(0, &local);
+    cluster.send_interest(0, &queued);
     cluster.send_interest(1, &remote);
 
-    let last_attempt = InterestFlags::MAY_QUEUE;
-    let tokens = [
-        (saved, last_attempt),
-        (remote, last_attempt),
-        (new, InterestFlags::empty()),
-    ]
-    .map(|(identity, flags)| cluster.send_flagged_interest(0, &identity, flags));
+    let tokens = [saved, remote, new].map(|identity| cluster.send_interest(0, &identity));
+    cluster.advance_time(OVERFLOW_MS);
     cluster.finish_execution(1, Ok(b"remote"));
     assert_eq!(
         tokens.map(|token| cluster.get_reply(token)),
@@ -137,7 +133,7 @@ fn only_a_lasting_backlog_of_many_lookups_refuses_new_work_and_never_a_local_res
 
 #[test]
 fn queued_job_takes_a_result_that_another_node_saves() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::without_handoffs();
     cluster.send_interest(0, &create_plain_identity(1));
     let token =
         cluster.send_flagged_interest(0, &create_plain_identity(2), InterestFlags::MAY_QUEUE);
@@ -255,13 +251,10 @@ fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
 }
 
 #[test]
-fn node_whose_workers_are_starting_queues_only_a_final_attempt() {
+fn node_whose_workers_are_starting_queues_the_request() {
     let mut cluster = Cluster::without_handoffs();
     cluster.hosts[0].node.set_ready_workers(0, 0, false);
     let token = cluster.send_interest(0, &create_plain_identity(1));
-    assert_eq!(cluster.get_reply(token), BUSY);
-    let token =
-        cluster.send_flagged_interest(0, &create_plain_identity(1), InterestFlags::MAY_QUEUE);
     cluster.advance_time(5000);
     assert_eq!(cluster.count_executions(), 0);
 

@@ -15,6 +15,9 @@ pub use crate::host::{Host, Reply};
 
 pub const BUSY: Option<Reply> = Some(Reply::Failure(ErrorCode::Busy));
 
+/// How long a request that a node cannot admit waits for an offer from another.
+pub const OVERFLOW_MS: u64 = 20;
+
 pub const PLAIN: &str = "/plain";
 pub const WITH_BLOBS: &str = "/with-blobs";
 /// Installed on node 0 only.
@@ -73,6 +76,7 @@ pub struct Cluster {
     pub delivers_executor_messages: bool,
     pub election_message_count: usize,
     pub claim_message_count: usize,
+    pub executor_message_count: usize,
     last_token: u64,
 }
 
@@ -174,13 +178,14 @@ impl Cluster {
             delivers_executor_messages: true,
             election_message_count: 0,
             claim_message_count: 0,
+            executor_message_count: 0,
             last_token: 0,
         };
         cluster.advance_time(10);
         cluster
     }
 
-    /// Sends an Interest that must not queue, and returns its token.
+    /// Sends an Interest without flags, and returns its token.
     pub fn send_interest(&mut self, node_index: usize, identity: &Identity) -> u64 {
         self.send_flagged_interest(node_index, identity, InterestFlags::empty())
     }
@@ -363,6 +368,8 @@ impl Cluster {
             }
             (_, Packet::Message(Channel::Executor, _)) if !self.delivers_executor_messages => {}
             (_, packet) => {
+                let is_executor_message = matches!(packet, Packet::Message(Channel::Executor, _));
+                self.executor_message_count += usize::from(is_executor_message);
                 if let Packet::Message(Channel::Replica, payload) = packet {
                     let description = describe_message(payload);
                     self.election_message_count += usize::from(description.contains("Upload("));

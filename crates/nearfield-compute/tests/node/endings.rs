@@ -209,6 +209,7 @@ fn deadline_admission_follows_the_measured_cost_of_a_larger_batch() {
             &create_batched_identity(9),
             Call::new().with_lifetime(400),
         );
+        cluster.advance_time(OVERFLOW_MS);
         assert_eq!(cluster.get_reply(token), expected);
     }
 }

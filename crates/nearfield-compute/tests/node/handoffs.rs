@@ -97,8 +97,98 @@ fn silence_of_the_other_node_never_starts_a_second_run() {
 #[test]
 fn one_node_s_measurement_of_a_slow_function_lets_every_node_refuse_late_work() {
     let mut cluster = Cluster::new();
-    cluster.measure_runtime(PLAIN, 2000);
+    // The worker's first call does not count.
+    for number in [10, 11] {
+        cluster.send_call(0, &create_plain_identity(number), Call::new());
+        cluster.advance_time(2000);
+        cluster.finish_execution(0, Ok(b""));
+    }
+    cluster.delivers_executor_messages = false;
     let call = Call::new().with_lifetime(3000);
     let tokens = [1, 2].map(|number| cluster.send_call(1, &create_plain_identity(number), call));
+    cluster.advance_time(OVERFLOW_MS);
     assert_eq!(tokens.map(|token| cluster.get_reply(token)), [None, BUSY]);
+}
+
+#[test]
+fn request_that_would_wait_long_moves_at_once_and_one_that_would_not_stays() {
+    for (elapsed_ms, expected_count) in [(0, 1), (95, 0)] {
+        let mut cluster = Cluster::new();
+        cluster.measure_runtime(PLAIN, 100);
+        cluster.send_call(0, &create_plain_identity(1), Call::new());
+        cluster.advance_time(elapsed_ms);
+        cluster.send_call(0, &create_plain_identity(2), Call::new());
+        let counters = cluster.hosts[0].get_statistics().counters;
+        assert_eq!(counters.handoffs, expected_count);
+    }
+}
+
+#[test]
+fn request_is_refused_only_once_no_node_has_an_idle_worker() {
+    let mut cluster = Cluster::new();
+    cluster.measure_runtime(PLAIN, 100);
+    // Each could finish in time only by starting at once.
+    let call = Call::new().with_lifetime(150);
+    let tokens =
+        [1, 2, 3, 4].map(|number| cluster.send_call(0, &create_plain_identity(number), call));
+    cluster.advance_time(OVERFLOW_MS);
+    assert_eq!(cluster.count_executions(), 1 + NODE_COUNT);
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [None, None, None, BUSY]
+    );
+
+    let token = cluster.send_call(0, &create_plain_identity(5), call);
+    assert_eq!(
+        cluster.get_reply(token),
+        BUSY,
+        "the cluster is known to be full"
+    );
+}
+
+#[test]
+fn request_that_needs_an_upload_is_not_refused_beside_an_idle_node() {
+    let mut cluster = Cluster::new();
+    cluster.measure_runtime(WITH_BLOBS, 100);
+    cluster.send_call(
+        0,
+        &create_json_identity(WITH_BLOBS, r#"{"first": 1}"#),
+        Call::new(),
+    );
+    let digest = nearfield_wire::compute_sha256(b"image");
+    cluster.hosts[0].blobs.insert(digest, Some(b"image".into()));
+    let hex_digest = String::from_iter(digest.map(|byte| format!("{byte:02x}")));
+    let identity = create_json_identity(WITH_BLOBS, &format!(r#"{{"images": "{hex_digest}"}}"#));
+    let token = cluster.send_call(0, &identity, Call::new().with_lifetime(150));
+    cluster.advance_time(OVERFLOW_MS);
+    assert_eq!(
+        (cluster.get_reply(token), cluster.count_executions()),
+        (None, 3)
+    );
+}
+
+#[test]
+fn saturated_nodes_exchange_almost_no_messages() {
+    let mut cluster = Cluster::new();
+    for number in 0..6 {
+        let node_index = number as usize % NODE_COUNT;
+        cluster.send_call(node_index, &create_plain_identity(number), Call::new());
+    }
+    cluster.advance_time(20);
+    cluster.executor_message_count = 0;
+    cluster.advance_time(1500);
+    assert_eq!(cluster.executor_message_count, 0);
+}
+
+#[test]
+fn node_that_becomes_able_to_run_a_function_takes_an_old_backlog() {
+    let mut cluster = Cluster::new();
+    cluster.delivers_executor_messages = false;
+    for number in [1, 2] {
+        cluster.send_call(0, &create_plain_identity(number), Call::new());
+    }
+    cluster.advance_time(100);
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(2000);
+    assert_eq!(cluster.count_executions(), 2);
 }

@@ -50,7 +50,7 @@ fn node_with_half_its_lease_left_claims_nothing_and_returns_its_queue() {
 
 #[test]
 fn draining_node_tells_its_routers_and_finishes_its_execution() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::without_handoffs();
     let tokens = [1, 2].map(|number| {
         cluster.send_flagged_interest(0, &create_plain_identity(number), InterestFlags::MAY_QUEUE)
     });

@@ -48,6 +48,8 @@ fn send_cancel(cluster: &mut Cluster, number: u32, caller: u64, flags: InterestF
 fn lookup_reports_every_state_and_starts_nothing() {
     let (mut cluster, _) = create_busy_cluster();
     cluster.report_progress(0, 0.25);
+    // Its idle worker would take the queued request.
+    cluster.hosts[2].node.set_ready_workers(0, 0, false);
     cluster.finish_execution(2, Ok(b"two"));
     let replies =
         [0, 2, 3, 4].map(|number| look_up(&mut cluster, &create_plain_identity(number)).unwrap());

@@ -37,6 +37,7 @@ fn request_that_cannot_finish_in_time_is_refused_at_once_and_admitted_after_its_
     let call = Call::new().with_lifetime(350);
     let tokens =
         [1, 2, 3, 4].map(|number| cluster.send_call(0, &create_plain_identity(number), call));
+    cluster.advance_time(OVERFLOW_MS);
     assert_eq!(
         tokens.map(|token| cluster.get_reply(token)),
         [None, None, None, BUSY]
@@ -106,6 +107,7 @@ fn caller_that_has_filled_the_queue_does_not_keep_another_out() {
     let tokens = Vec::from_iter(
         (1..20).map(|number| cluster.send_call(0, &create_plain_identity(number), Call::new())),
     );
+    cluster.advance_time(OVERFLOW_MS);
     assert_eq!(cluster.get_reply(tokens[18]), BUSY);
     cluster.send_call(
         0,
@@ -258,5 +260,31 @@ fn abandoned_long_work_keeps_its_position_for_three_seconds() {
         cluster.advance_time(retry_delay_ms);
         cluster.send_call(0, &create_plain_identity(2), Call::new());
         assert_eq!(list_run_order(&mut cluster, 1..4), expected_order);
+    }
+}
+
+#[test]
+fn one_slow_run_does_not_make_later_requests_seem_late() {
+    // The slow run is the worker's first call, or has a large input.
+    for runtimes_ms in [&[5000][..], &[10, 10, 10, 5000]] {
+        let mut cluster = Cluster::with_slots(1);
+        cluster.delivers_executor_messages = false;
+        for (number, runtime_ms) in (100..).zip(runtimes_ms) {
+            cluster.send_call(0, &create_plain_identity(number), Call::new());
+            cluster.advance_time(*runtime_ms);
+            cluster.finish_execution(0, Ok(b""));
+        }
+        let call = Call::new().with_lifetime(1000);
+        let numbers = 1..=8;
+        let tokens =
+            numbers.map(|number| cluster.send_call(0, &create_plain_identity(number), call));
+        let tokens = Vec::from_iter(tokens);
+        cluster.advance_time(OVERFLOW_MS);
+        for _ in &tokens {
+            cluster.finish_execution(0, Ok(b""));
+        }
+        for token in tokens {
+            assert_eq!(cluster.get_reply(token), Some(Reply::Result(Vec::new())));
+        }
     }
 }
