@@ -10,6 +10,9 @@ use crate::host::{Frames, HostId, Input};
 /// An event loop reads this much from one face before it visits the next.
 const BYTES_PER_TURN: usize = 128 << 10;
 
+/// A process that shares its processor is preempted after this long.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+
 /// What an event loop does, in the units that take CPU time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
@@ -47,6 +50,7 @@ pub struct Processor {
     pub busy_until: Time,
     /// The total time for which it has been busy.
     pub busy_time: Duration,
+    host_count: usize,
 }
 
 impl Processor {
@@ -72,7 +76,9 @@ pub struct Processors {
 impl Processors {
     /// Moves `hosts` to one new processor of `speed` cores.
     pub fn add_processor(&mut self, hosts: impl IntoIterator<Item = (HostId, Role)>, speed: f64) {
+        let mut host_count = 0;
         for (host, role) in hosts {
+            host_count += 1;
             let length = self.assignments.len().max(host + 1);
             self.assignments.resize(length, None);
             self.assignments[host] = Some((self.processors.len(), role));
@@ -82,6 +88,7 @@ impl Processors {
             shortage: (Time::ZERO, 1.0),
             busy_until: Time::ZERO,
             busy_time: Duration::ZERO,
+            host_count,
         });
     }
 
@@ -93,6 +100,14 @@ impl Processors {
     pub fn get_free_time(&self, now: Time, host: HostId) -> Time {
         let index = self.find_index(host);
         index.map_or(now, |index| self.processors[index].busy_until.max(now))
+    }
+
+    /// Whether `host`, whose batch began at `now`, must let the other processes run.
+    pub fn is_preempted(&self, now: Time, host: HostId) -> bool {
+        let processor = self.find_index(host).map(|index| &self.processors[index]);
+        processor.is_some_and(|processor| {
+            processor.host_count > 1 && processor.busy_until >= now + TIME_SLICE
+        })
     }
 
     pub fn charge_work(&mut self, now: Time, host: HostId, work: Work) {

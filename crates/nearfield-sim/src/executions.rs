@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_checker::{ExecutionRecord, ProcessExit, ProcessId};
 use nearfield_compute::{Ending, Execution};
-use nearfield_wire::{Key, Role, Time};
+use nearfield_wire::{Key, Time};
 use rand::Rng;
 
 use crate::faults::Trigger;
@@ -61,6 +61,7 @@ impl Simulation {
             execution.attempt
         );
         self.check_execution_start(&function);
+        self.recorder.executors.insert((key, host));
 
         let is_recovered = self.faults.exit_count_at_recovery.is_some();
         if !is_recovered
@@ -161,8 +162,8 @@ impl Simulation {
     }
 
     pub fn is_running(&self, key: Key) -> bool {
-        let hosts = &self.hosts[self.list_hosts(Role::Compute)];
-        let processes = hosts.iter().filter_map(|host| host.get_compute_process());
+        let executors = self.recorder.executors.range((key, 0)..=(key, HostId::MAX));
+        let processes = executors.filter_map(|(_, host)| self.hosts[*host].get_compute_process());
         processes
             .flat_map(|process| process.functions.values())
             .any(|function| function.key == key)

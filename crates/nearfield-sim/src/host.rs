@@ -1,5 +1,7 @@
 //! A simulated machine and the one process that runs on it.
 
+use std::collections::VecDeque;
+
 use nearfield_claims::SyncId;
 use nearfield_client::{Device, Request};
 use nearfield_control::{Command, HostLockId, Operation};
@@ -94,6 +96,8 @@ pub struct Host {
     pub start_count: u32,
     pub clock: Clock,
     pub inputs: Vec<Input>,
+    /// The rest of a batch that was preempted. `None` is the timer.
+    pub batch: VecDeque<Option<Input>>,
     pub next_batch_time: Time,
     /// Consecutive batches after which the process's timer was already due.
     pub immediate_timeout_count: u32,
@@ -117,6 +121,7 @@ impl Host {
             start_count: 0,
             clock: Clock::EXACT,
             inputs: Vec::new(),
+            batch: VecDeque::new(),
             next_batch_time: Time::MAX,
             immediate_timeout_count: 0,
             pause_count: 0,

@@ -111,6 +111,7 @@ impl Simulation {
             .stop_listening(&mut self.timeline, id, is_powered);
         let host = &mut self.hosts[id];
         host.inputs.clear();
+        host.batch.clear();
         host.disk.crash_process();
         if host.process.take().is_none() {
             return;

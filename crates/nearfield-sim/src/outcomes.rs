@@ -21,11 +21,14 @@ impl Simulation {
             return;
         }
         let subject = &self.workload.subjects[subject_index];
-        let (key, hosts) = (subject.key, &self.hosts[self.list_hosts(Role::Compute)]);
-        let copy_count = hosts
-            .iter()
-            .filter(|host| host.disk.has_ever_synced(&key))
-            .count();
+        let key = subject.key;
+        let replicas = self.list_replicas(key.get_shard());
+        let others = self
+            .list_hosts(Role::Compute)
+            .filter(|host| !replicas.contains(host));
+        let copies = (replicas.iter().copied().chain(others))
+            .filter(|host| self.hosts[*host].disk.has_ever_synced(&key));
+        let copy_count = copies.take(2).count();
         assert!(
             copy_count >= 2,
             "P3: a device saw the outcome of {key:?} with {copy_count} synced copies"

@@ -1,10 +1,11 @@
 //! Records what devices see, and checks the properties that need a view of the whole cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_checker::{History, IdentityId, Outcome, ProcessExit, RequestRecord};
 use nearfield_client::{CallResult, Event, ReplyOrigin, Request, RequestStatus};
-use nearfield_wire::{ErrorCode, Failure, Method, Time};
+use nearfield_wire::{ErrorCode, Failure, Key, Method, Time};
 
 use crate::Coverage;
 use crate::activation::FIRST_VERSIONED_CALL_ID;
@@ -23,6 +24,8 @@ const MAX_CRASH_RECORDING_US: u64 = 100_000;
 #[derive(Default)]
 pub struct Recorder {
     pub history: History,
+    /// Each host that has ever started a run of an identity.
+    pub executors: BTreeSet<(Key, HostId)>,
     pub worker_exits: Vec<ProcessExit>,
     pub coverage: Coverage,
     /// A hash of every delivered frame and its time.

@@ -69,12 +69,11 @@ impl Simulation {
     }
 
     pub fn list_hosts(&self, role: Role) -> Range<HostId> {
-        let start = self
-            .peers
-            .iter()
-            .position(|peer| peer.role == role)
-            .unwrap_or(0);
-        start..start + self.peers[start..].partition_point(|peer| peer.role == role)
+        let count_hosts = |rank| {
+            self.peers
+                .partition_point(|peer| get_role_rank(peer.role) < rank)
+        };
+        count_hosts(get_role_rank(role))..count_hosts(get_role_rank(role) + 1)
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -150,8 +149,14 @@ impl Simulation {
                 ..Work::default()
             },
         );
-        for input in self.take_batch(id) {
+        if self.hosts[id].batch.is_empty() {
+            self.hosts[id].batch = self.take_batch(id).into();
+        }
+        while let Some(input) = self.hosts[id].batch.pop_front() {
             self.handle_input(id, &mut process, input);
+            if self.network.cpu.is_preempted(self.timeline.now, id) {
+                break;
+            }
         }
         let now = self.read_clock(id);
         let out = &mut HostOutbox {
@@ -161,14 +166,14 @@ impl Simulation {
         };
         with_endpoint!(&mut process, |endpoint| endpoint.handle_batch_end(now, out));
         self.network.end_batch(self.timeline.now, id);
-        if !self.hosts[id].inputs.is_empty() {
+        if !self.hosts[id].inputs.is_empty() || !self.hosts[id].batch.is_empty() {
             self.schedule_batch(id, self.timeline.now);
         }
 
         let timeout =
             with_endpoint!(&mut process, |endpoint| endpoint.poll_timeout()).unwrap_or(Time::MAX);
         let host = &mut self.hosts[id];
-        host.immediate_timeout_count = if timeout <= now {
+        host.immediate_timeout_count = if timeout <= now && host.batch.is_empty() {
             host.immediate_timeout_count + 1
         } else {
             0
@@ -318,6 +323,17 @@ impl Simulation {
             }
             _ => unreachable!("{name} received an input of another role"),
         }
+    }
+}
+
+/// The order of roles in [`list_peers`].
+fn get_role_rank(role: Role) -> u8 {
+    match role {
+        Role::Compute => 0,
+        Role::Controller => 1,
+        Role::ZoneRouter => 2,
+        Role::Edge => 3,
+        Role::Device | Role::Admin => 4,
     }
 }
 
