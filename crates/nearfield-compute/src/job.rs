@@ -219,8 +219,8 @@ pub(crate) struct Job {
     pub remote_executor: Option<Box<str>>,
     /// As [`nearfield_wire::Trace::age_seconds`], once the job has its result.
     pub result_age_seconds: Option<u32>,
-    /// The start of the lookup that the job may have in progress.
-    pub lookup_started_at: Option<Time>,
+    /// A lookup has started, and has not yet found nothing.
+    pub is_looking_up: bool,
     /// Until when the job may be in overflow, once it has been.
     pub overflow_deadline: Option<Time>,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
@@ -240,7 +240,7 @@ impl Job {
             source: Source::Stored,
             remote_executor: None,
             result_age_seconds: None,
-            lookup_started_at: None,
+            is_looking_up: false,
             overflow_deadline: None,
             advanced_at: None,
             fraction: None,

@@ -24,7 +24,6 @@ mod job;
 mod job_table;
 mod load;
 mod node;
-mod overload;
 mod peer_message;
 mod peers;
 mod queries;

@@ -62,8 +62,6 @@ pub(crate) enum Refusal {
     TooManyJobs,
     #[error("too many lookups and cancellations are pending")]
     TooManyQueries,
-    #[error("the compute node or its replicas are out of CPU time")]
-    Overloaded,
     #[error("the edge router is overloaded, and accepts no new work")]
     Shed,
     #[error("other requests hold all of compute.input_memory_bytes")]

@@ -160,11 +160,9 @@ impl<S: Storage> Executor<S> {
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
         let refusal = match admission {
             Admission::Immediate => None,
-            Admission::Imminent | Admission::Queued if preparation == Preparation::Uploaded => None,
-            Admission::Imminent | Admission::Queued if is_table_full => Some(Refusal::TooManyJobs),
-            Admission::Imminent | Admission::Queued => {
-                self.is_overloaded(now, key).then_some(Refusal::Overloaded)
-            }
+            Admission::Imminent | Admission::Queued => (is_table_full
+                && preparation != Preparation::Uploaded)
+                .then_some(Refusal::TooManyJobs),
             Admission::QueueFull { retry_after } => Some(Refusal::NoSlot { retry_after }),
             Admission::TooLate { retry_after } => Some(Refusal::TooLate { retry_after }),
         };
@@ -201,18 +199,10 @@ impl<S: Storage> Executor<S> {
     ) {
         if !needs_lookup {
             self.finish_job(now, key, reply, out);
-        } else if self.is_overloaded(now, key) && !self.engine.has_local_outcome(key) {
-            self.finish_job(now, key, Refusal::Overloaded.into(), out);
         } else {
             self.set_phase(key, Phase::LookingUp(work));
             self.start_lookup(now, key);
         }
-    }
-
-    /// A job that has made progress is not refused for overload, because that would save little.
-    fn is_overloaded(&self, now: Time, key: Key) -> bool {
-        self.overload.is_overloaded(now, self.jobs.count_jobs())
-            && self.jobs.get_job(key).advanced_at.is_none()
     }
 
     pub(super) fn find_runnable_function(

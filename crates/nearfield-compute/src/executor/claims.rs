@@ -33,7 +33,7 @@ impl<S: Storage> Executor<S> {
             return;
         }
         self.engine.cancel_operation(now, key);
-        self.jobs.get_job_mut(key).lookup_started_at = None;
+        self.jobs.get_job_mut(key).is_looking_up = false;
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
         self.scheduler
@@ -45,13 +45,8 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
-        // A saved result may come from this node's own copy, which says nothing about the others.
-        if let Event::NotFound { key } = event
-            && let job = self.jobs.get_job_mut(key)
-            && let Some(started_at) = job.lookup_started_at.take()
-            && !matches!(job.phase, Phase::Attached(_))
-        {
-            self.overload.record_lookup(now, started_at);
+        if let Event::NotFound { key } = event {
+            self.jobs.get_job_mut(key).is_looking_up = false;
         }
         match event {
             Event::Step(step) => self.steps.push(step),

@@ -30,7 +30,6 @@ use crate::inputs::InputStore;
 use crate::job::Phase;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
-use crate::overload::OverloadDetector;
 use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
@@ -51,7 +50,6 @@ pub struct Executor<S> {
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
-    overload: OverloadDetector,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     /// The job of each running execution.
@@ -88,7 +86,6 @@ impl<S: Storage> Executor<S> {
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             queries: Queries::default(),
-            overload: OverloadDetector::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             executions: HashMap::default(),

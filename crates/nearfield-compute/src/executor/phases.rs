@@ -63,9 +63,7 @@ impl<S: Storage> Executor<S> {
     /// Does nothing if the job has an operation in the claims engine.
     pub(super) fn start_lookup(&mut self, now: Time, key: Key) {
         let job = self.jobs.get_job_mut(key);
-        if self.engine.start_lookup(now, key, job.identity.clone()) {
-            job.lookup_started_at = Some(now);
-        }
+        job.is_looking_up |= self.engine.start_lookup(now, key, job.identity.clone());
     }
 
     /// Ends a job with a saved result. A large one is hashed first.

@@ -55,7 +55,7 @@ impl<S: Storage> Executor<S> {
                 Phase::Queued(_) => {
                     // Every run ahead of a queued job ends within its function's maximum runtime.
                     // But until its first lookup ends, it may duplicate a stalled execution.
-                    if job.advanced_at.is_some() || job.lookup_started_at.is_none() {
+                    if job.advanced_at.is_some() || !job.is_looking_up {
                         job.record_advance(now, None);
                     }
                     // Nodes that wait for this one's upload keep waiting, and upload nothing.

@@ -93,45 +93,6 @@ fn queued_jobs_leave_table_space_for_saved_results() {
 }
 
 #[test]
-fn only_a_lasting_backlog_of_many_lookups_refuses_new_work_and_never_a_local_result() {
-    for (batch_count, batch_size, is_overloaded) in
-        [(2, 600, true), (1, 1200, false), (3, 100, false)]
-    {
-        let mut cluster = Cluster::with_limits(2000, 4000);
-        cluster.delivers_executor_messages = false;
-        let send_request = |cluster: &mut Cluster, number| {
-            cluster.send_flagged_interest(
-                0,
-                &create_plain_identity(number),
-                InterestFlags::MAY_QUEUE,
-            )
-        };
-        send_request(&mut cluster, 0);
-        cluster.finish_execution(0, Ok(b"saved"));
-        for batch in 0..batch_count {
-            cluster.hosts[1..]
-                .iter_mut()
-                .for_each(|host| host.is_paused = true);
-            for index in 1..=batch_size {
-                send_request(&mut cluster, batch * batch_size + index);
-            }
-            cluster.advance_time(110);
-            cluster.hosts[1..]
-                .iter_mut()
-                .for_each(|host| host.is_paused = false);
-            cluster.advance_time(0);
-        }
-        let saved = Some(Reply::Result(b"saved".into()));
-        let tokens = [0, 5000].map(|number| send_request(&mut cluster, number));
-        let replies = tokens.map(|token| cluster.get_reply(token));
-        assert_eq!(replies, [saved, BUSY.filter(|_| is_overloaded)]);
-        cluster.advance_time(510);
-        let token = send_request(&mut cluster, 5001);
-        assert_eq!(cluster.get_reply(token), None);
-    }
-}
-
-#[test]
 fn queued_job_takes_a_result_that_another_node_saves() {
     let mut cluster = Cluster::without_handoffs();
     cluster.send_interest(0, &create_plain_identity(1));
