@@ -165,6 +165,11 @@ pub trait Outbox {
         Duration::ZERO
     }
 
+    /// Returns the part of that delay since the frame's end arrived. It excludes a slow upload.
+    fn get_read_delay(&self) -> Duration {
+        self.get_input_delay()
+    }
+
     /// Like [`close`](Self::close), but discards the unacknowledged output.
     fn abort(&mut self, face: FaceId) {
         self.close(face);

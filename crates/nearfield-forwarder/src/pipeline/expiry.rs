@@ -5,6 +5,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Sha256Digest, Time};
 
 use super::Forwarder;
+use super::shedding::get_overdue_time;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::entry::WAITER_USAGE;
@@ -24,7 +25,8 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let time = self
             .get_progress_deadline(id)
-            .min(entry.get_earliest_deadline());
+            .min(entry.get_earliest_deadline())
+            .min(get_overdue_time(entry));
         self.pit.set_timer(now, id, time);
     }
 
@@ -34,6 +36,7 @@ impl<O: Observer> Forwarder<O> {
             let Some(id) = self.pit.pop_expired(now) else {
                 break;
             };
+            self.check_overdue_entry(now, id);
             let entry = self.pit.get(id);
             if self.get_progress_deadline(id) <= now {
                 stalled_ids.push(id);

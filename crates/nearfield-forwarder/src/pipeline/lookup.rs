@@ -15,7 +15,7 @@ use super::attachments::Inputs;
 use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE};
+use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE, WindowState};
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
@@ -145,7 +145,7 @@ impl<O: Observer> Forwarder<O> {
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
             None => self.create_entry(
-                (now, last_progress),
+                last_progress,
                 waiter,
                 request,
                 short_hash,
@@ -155,6 +155,9 @@ impl<O: Observer> Forwarder<O> {
         };
         if let Some(owner) = owner {
             self.store_uploads(id, &owner, uploads);
+        }
+        if pending.is_none() && scope != Scope::Shed {
+            self.enter_window(now - out.get_read_delay(), id);
         }
         self.schedule_expiry(now, id);
         match pending {
@@ -187,24 +190,19 @@ impl<O: Observer> Forwarder<O> {
     #[inline]
     fn create_entry(
         &mut self,
-        (now, last_progress): (Time, Time),
+        last_progress: Time,
         waiter: Waiter,
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
         (attachments, upload_bytes): (Inputs, usize),
     ) -> EntryId {
-        let window = (self.find_window(&waiter, request.target)).filter(|_| scope != Scope::Shed);
-        let is_in_window = window.is_some();
-        if let Some(window) = window {
-            window.add_entry(now, waiter.face.caller);
-        }
         let mut entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
             short_hash,
             scope,
-            is_in_window,
+            window_state: WindowState::Exempt,
             creator: waiter.face.clone(),
             last_progress,
             has_progress: false,

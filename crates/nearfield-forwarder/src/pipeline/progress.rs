@@ -40,9 +40,6 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get_mut(id);
         entry.has_progress |= advanced_at >= entry.last_progress;
         entry.last_progress = entry.last_progress.max(advanced_at);
-        if let Some(window) = self.fib.get_window(&entry.target) {
-            window.record_progress(now);
-        }
         let age_ms = (now - advanced_at).as_millis() as u32;
         for waiter in entry
             .iter_waiters()

@@ -3,30 +3,42 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Attachments, ErrorCode, InterestFlags, Method, Source, Stage, Time};
+use nearfield_wire::{Attachments, InterestFlags, Method, Source, Stage, Time};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::Reply;
-use crate::table::entry::Entry;
+use crate::table::entry::{Entry, WindowState};
 use crate::table::pit::EntryId;
 use crate::table::target::Target;
 use crate::table::waiter::Waiter;
-use crate::table::window::{Sample, TARGET_DELAY, Window};
+use crate::table::window::{OVERDUE_AGE, Sample, TARGET_DELAY, Window};
 
 /// A device need not send what it has offered, so the admissions that it can save up are bounded.
 const MAX_ADMITTED_OFFERS: u32 = 256;
 
+/// Whether a window counts a new entry of `waiter`.
+#[inline]
+fn is_counted(waiter: &Waiter, target: &Target) -> bool {
+    waiter.face.is_device()
+        && waiter.method == Method::Call
+        && target.class == FunctionClass::Short
+        // Refusing a function's inner call would waste its parent's run.
+        && !waiter.flags.contains(InterestFlags::CHILD)
+}
+
+#[inline]
+pub(super) fn get_overdue_time(entry: &Entry) -> Time {
+    match entry.window_state == WindowState::Counted && !entry.has_progress {
+        true => entry.last_progress + OVERDUE_AGE,
+        false => Time::MAX,
+    }
+}
+
 impl<O: Observer> Forwarder<O> {
-    /// Returns the window that counts a new entry for `waiter`.
     #[inline]
-    pub(super) fn find_window(&mut self, waiter: &Waiter, target: &Target) -> Option<&mut Window> {
-        let is_counted = waiter.face.is_device()
-            && waiter.method == Method::Call
-            && target.class == FunctionClass::Short
-            // Refusing a function's inner call would waste its parent's run.
-            && !waiter.flags.contains(InterestFlags::CHILD);
-        self.fib.get_window(target).filter(|_| is_counted)
+    fn find_window(&mut self, waiter: &Waiter, target: &Target) -> Option<&mut Window> {
+        (self.fib.get_window(target)).filter(|_| is_counted(waiter, target))
     }
 
     /// Returns false if the request must not start work. One that was admitted with offered inputs
@@ -39,9 +51,6 @@ impl<O: Observer> Forwarder<O> {
         target: &Target,
         attachments: Attachments<'_>,
     ) -> bool {
-        let is_path_impaired = (self.find_window(waiter, target))
-            .is_some_and(|window| window.is_stalled(now))
-            && (!self.can_zone_serve(now) || self.fib.has_suspected_hop());
         let Some(window) = self.find_window(waiter, target) else {
             return true;
         };
@@ -55,8 +64,7 @@ impl<O: Observer> Forwarder<O> {
             true => Duration::MAX,
             false => waiter.deadline - waiter.arrived_at,
         };
-        let request = (waiter.caller, waiter.priority, timeout);
-        window.admit_request(now, request, is_path_impaired)
+        window.admit_request(now, waiter.caller, waiter.priority, timeout)
     }
 
     /// Keeps the admission of a request whose device must first send its offered inputs.
@@ -72,7 +80,7 @@ impl<O: Observer> Forwarder<O> {
     /// `delay_ms` does not count.
     pub(super) fn record_busy_reply(&mut self, now: Time, id: EntryId, delay_ms: Option<u32>) {
         let entry = self.pit.get(id);
-        if entry.is_in_window
+        if entry.window_state == WindowState::Counted
             && delay_ms.is_none_or(|delay_ms| u128::from(delay_ms) >= TARGET_DELAY.as_millis())
             && let Some(waiter) = &entry.first_waiter
             && let Some(window) = self.fib.get_window(&entry.target)
@@ -81,44 +89,52 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
+    /// Counts a new entry whose request had arrived whole by `uploaded_at`.
+    #[inline]
+    pub(super) fn enter_window(&mut self, uploaded_at: Time, id: EntryId) {
+        let entry = self.pit.get_mut(id);
+        if let Some(waiter) = &entry.first_waiter
+            && is_counted(waiter, &entry.target)
+            && let Some(window) = self.fib.get_window(&entry.target)
+        {
+            window.add_entry(entry.creator.caller);
+            entry.window_state = WindowState::Counted;
+            if let Some(extension) = &mut entry.extension {
+                extension.upload_time = uploaded_at - waiter.arrived_at;
+            }
+        }
+    }
+
+    pub(super) fn check_overdue_entry(&mut self, now: Time, id: EntryId) {
+        let entry = self.pit.get_mut(id);
+        if get_overdue_time(entry) <= now
+            && let Some(window) = self.fib.get_window(&entry.target)
+        {
+            entry.window_state = WindowState::Overdue;
+            window.record_sample(now, Sample::Overdue, Duration::MAX);
+        }
+    }
+
     #[inline]
     pub(super) fn leave_window(&mut self, now: Time, entry: &Entry, reply: Reply<'_>) {
-        let Some(window) = (self.fib.get_window(&entry.target)).filter(|_| entry.is_in_window)
-        else {
+        let window = self.fib.get_window(&entry.target);
+        let Some(window) = window.filter(|_| entry.window_state != WindowState::Exempt) else {
             return;
         };
         window.remove_entry(entry.creator.caller);
-        if matches!(reply, Reply::Result(..)) {
-            window.record_progress(now);
-        }
-        let created_at = (entry.first_waiter.as_ref().map(|waiter| waiter.arrived_at))
-            .or((!entry.has_progress).then_some(entry.last_progress));
-        if let Some(created_at) = created_at
-            && let Some(sample) = create_sample(entry, now - created_at, reply)
-        {
-            window.record_sample(now, sample, entry.get_demand().deadline - created_at);
-        }
-    }
-}
-
-#[inline]
-fn create_sample(entry: &Entry, age: Duration, reply: Reply<'_>) -> Option<Sample> {
-    match reply {
         // Only the request that started the execution knows how long its executor held it.
-        Reply::Result(_, trace) if trace.source == Source::Run => {
-            let [upload_time, queue_time, run_time] = [Stage::Upload, Stage::Queue, Stage::Run]
+        if let (Reply::Result(_, trace), Some(waiter)) = (reply, &entry.first_waiter)
+            && trace.source == Source::Run
+        {
+            let upload_time = entry.extension.as_ref().map(|state| state.upload_time);
+            let [pull_time, queue_time, run_time] = [Stage::Upload, Stage::Queue, Stage::Run]
                 .map(|stage| trace.stage_times.get_duration(stage));
-            Some(Sample::Result {
-                overhead: age.saturating_sub(upload_time + queue_time + run_time),
+            let own_time = upload_time.unwrap_or_default() + pull_time + queue_time + run_time;
+            let sample = Sample::Result {
+                overhead: now - (waiter.arrived_at + own_time),
                 queue_time,
-            })
+            };
+            window.record_sample(now, sample, waiter.deadline - waiter.arrived_at);
         }
-        Reply::Failure(failure) => match failure.code {
-            ErrorCode::DeadlineExceeded | ErrorCode::ProgressTimeout if !entry.has_progress => {
-                Some(Sample::Timeout(age))
-            }
-            _ => None,
-        },
-        _ => None,
     }
 }

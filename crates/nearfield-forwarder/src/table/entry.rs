@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_wire::{
@@ -35,14 +36,22 @@ pub enum Scope {
     Shed,
 }
 
+/// Whether the window of the entry's function counts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WindowState {
+    Exempt,
+    Counted,
+    /// It is counted, and its lack of progress has been a sample.
+    Overdue,
+}
+
 #[derive(Debug)]
 pub struct Entry {
     pub target: Rc<Target>,
     pub params: Box<[u8]>,
     pub short_hash: u32,
     pub scope: Scope,
-    /// Whether its function's window counts the entry.
-    pub is_in_window: bool,
+    pub window_state: WindowState,
     /// Charged for the entry until it ends, even if its own waiter leaves earlier.
     pub creator: Rc<Face>,
     pub first_waiter: Option<Waiter>,
@@ -70,6 +79,8 @@ pub struct Extension {
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     /// What the creator is charged for `attachments`: those that are not in `uploads`.
     pub attached_bytes: usize,
+    /// How long the first waiter's frame took to arrive, which is no sign of a backlog.
+    pub upload_time: Duration,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     /// The trace of the large result that is being fetched.

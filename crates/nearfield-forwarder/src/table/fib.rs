@@ -232,10 +232,6 @@ impl Fib {
         Some(&mut self.routes[target.route_index?].window)
     }
 
-    pub fn has_suspected_hop(&self) -> bool {
-        self.iter_hops().any(|(_, hop)| hop.silence.is_suspected())
-    }
-
     pub fn get_zone_load(&self) -> &ZoneLoad {
         &self.zone_load
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Priority, Time};
 
 /// The backlog that a limited window maintains.
@@ -18,8 +19,14 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(100);
 const MIN_LATE_DURATION: Duration = Duration::from_millis(250);
 /// A late sample adds 1 to the score, and any other result subtracts 1.
 const MAX_SCORE: u32 = 8;
+/// An entry without a reply or progress after this long is overdue. A compute node reports on every
+/// request that it has held for two progress intervals.
+pub const OVERDUE_AGE: Duration = Duration::from_millis(600);
+/// What an overdue entry adds to the score. It is a sample even if no result ever arrives.
+const OVERDUE_SCORE: u32 = 2;
 /// What a refusal adds to the score, so that it rises while over a fifth are refused.
 const REFUSAL_SCORE: u32 = 4;
+const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() < OVERDUE_AGE.as_millis());
 const MIN_LIMIT: f32 = 8.0;
 /// A caller's own entries count this many more times against it. The callers with the most entries
 /// are therefore refused first, and leave room for the others.
@@ -34,7 +41,7 @@ const MAX_RAISED_BASELINE: Duration = Duration::from_millis(500);
 /// Late samples, refusals by the window, and reservations are forgotten after this long.
 const MEMORY_DURATION: Duration = Duration::from_secs(1);
 
-/// How an entry has ended.
+/// What an entry shows about the backlog.
 #[derive(Clone, Copy, Debug)]
 pub enum Sample {
     /// The function has run. The `overhead` is the time outside its upload, queue and run.
@@ -44,8 +51,7 @@ pub enum Sample {
     },
     /// A compute node had no capacity.
     Refusal,
-    /// The entry ended without any sign of progress, this long after its creation.
-    Timeout(Duration),
+    Overdue,
 }
 
 #[derive(Debug, Default)]
@@ -65,27 +71,19 @@ pub struct Window {
     /// The limit applies to requests with a timeout up to this. Refusals say nothing about much
     /// longer ones, which a compute node may still queue.
     affected_timeout: Duration,
-    /// The last reply or progress, or the entry that ended an idle period.
-    silent_since: Time,
 }
 
 impl Window {
-    /// Returns whether a request of `caller` may start new work. `is_path_impaired` tells stopped
-    /// results from a slow function.
+    /// Returns whether a request of `caller` may start new work.
     #[inline]
     pub fn admit_request(
         &mut self,
         now: Time,
-        (caller, priority, timeout): (u64, Priority, Duration),
-        is_path_impaired: bool,
+        caller: u64,
+        priority: Priority,
+        timeout: Duration,
     ) -> bool {
-        if now > self.overloaded_at + MEMORY_DURATION {
-            (self.limit, self.score, self.affected_timeout) = (None, 0, Duration::ZERO);
-        }
-        if is_path_impaired && self.is_stalled(now) {
-            (self.limit, self.affected_timeout) = (Some(MIN_LIMIT), Duration::MAX);
-            self.overloaded_at = now;
-        }
+        self.forget_overload(now);
         while (self.reservations.pop_front_if(|expiry| *expiry <= now)).is_some() {}
         let Some(limit) = self.limit.filter(|_| timeout <= self.affected_timeout) else {
             return true;
@@ -103,10 +101,11 @@ impl Window {
         is_admitted
     }
 
-    /// Whether no pending entry has made progress for two progress intervals.
     #[inline]
-    pub fn is_stalled(&self, now: Time) -> bool {
-        self.pending_count > 0 && now > self.silent_since + 2 * MIN_LATE_DURATION
+    fn forget_overload(&mut self, now: Time) {
+        if now > self.overloaded_at + MEMORY_DURATION {
+            (self.limit, self.score, self.affected_timeout) = (None, 0, Duration::ZERO);
+        }
     }
 
     /// Counts an admitted request until [`release_reservation`](Self::release_reservation).
@@ -121,10 +120,7 @@ impl Window {
     }
 
     #[inline]
-    pub fn add_entry(&mut self, now: Time, caller: u64) {
-        if self.pending_count == 0 {
-            self.silent_since = now;
-        }
+    pub fn add_entry(&mut self, caller: u64) {
         self.pending_count += 1;
         *self.pending_by_caller.entry(caller).or_default() += 1;
     }
@@ -136,22 +132,17 @@ impl Window {
         count.and_replace_entry_with(|_, count| Some(count - 1).filter(|count| *count > 0));
     }
 
-    #[inline]
-    pub fn record_progress(&mut self, now: Time) {
-        self.silent_since = now;
-    }
-
-    /// Adapts to the end of an entry whose request had `timeout`.
+    /// Adapts to an entry whose request had `timeout`.
     #[inline]
     pub fn record_sample(&mut self, now: Time, sample: Sample, timeout: Duration) {
+        self.forget_overload(now);
         let tolerance = match self.limit {
             Some(_) => TARGET_DELAY,
             None => (timeout / 8).clamp(TARGET_DELAY, MIN_LATE_DURATION),
         };
         match sample {
             Sample::Refusal => self.reduce(now, REFUSAL_SCORE, timeout.saturating_mul(2)),
-            Sample::Timeout(age) if age > MIN_LATE_DURATION => self.reduce(now, 1, Duration::MAX),
-            Sample::Timeout(_) => {}
+            Sample::Overdue => self.reduce(now, OVERDUE_SCORE, Duration::MAX),
             Sample::Result {
                 overhead,
                 queue_time,

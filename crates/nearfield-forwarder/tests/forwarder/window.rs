@@ -175,7 +175,7 @@ fn window_closes_while_results_stop_and_opens_afterwards() {
     load.network.set_paused(load.zone.computes[0], false);
     load.network.set_paused(load.zone.routers[0], false);
     let outcome = load.run_seconds(1, &rates);
-    assert!(outcome.max_backlog <= 60 / 3, "{outcome:?}");
+    assert!(outcome.max_backlog <= 60 / 2, "{outcome:?}");
     assert_eq!(load.run_seconds(2, &rates).failure_counts, [0; 10]);
 }
 

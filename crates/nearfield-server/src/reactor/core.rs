@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -108,7 +107,7 @@ impl<E: Endpoint> Core<E> {
         let now = read_clock();
         let arrival = last_arrival.as_ref().map_or(now, LastArrival::get_time);
         let handle_event = |event: FramerEvent<'_>, start: Time| {
-            links.input_delay = now - start;
+            (links.input_delay, links.read_delay) = (now - start, now - arrival);
             match event {
                 _ if links.get_open_stream(face).is_none() => {}
                 FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
@@ -127,7 +126,7 @@ impl<E: Endpoint> Core<E> {
             }
         };
         framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
-        links.input_delay = Duration::ZERO;
+        (links.input_delay, links.read_delay) = Default::default();
         match links.get_open_stream(face) {
             Some(_) => outcome,
             None => Poll::Ready(false),

@@ -57,6 +57,7 @@ pub struct Links {
     lazy: Vec<(FaceId, Option<Time>)>,
     /// See [`Outbox::get_input_delay`].
     pub(super) input_delay: Duration,
+    pub(super) read_delay: Duration,
     pub(super) dial_requests: Vec<(String, Option<String>)>,
 }
 
@@ -302,6 +303,11 @@ impl Outbox for Links {
     #[inline]
     fn get_input_delay(&self) -> Duration {
         self.input_delay
+    }
+
+    #[inline]
+    fn get_read_delay(&self) -> Duration {
+        self.read_delay
     }
 
     fn abort(&mut self, face: FaceId) {
