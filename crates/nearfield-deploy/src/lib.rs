@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig};
 
 use crate::cluster_file::ClusterFile;

@@ -109,6 +109,10 @@ impl FunctionContext {
         });
     }
 
+    pub fn get_counters(&self) -> FunctionCounters {
+        self.counters.get()
+    }
+
     pub fn update_counters(&self, update: impl FnOnce(&mut FunctionCounters)) {
         let mut counters = self.counters.get();
         update(&mut counters);

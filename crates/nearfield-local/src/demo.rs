@@ -4,6 +4,7 @@ use std::sync::Barrier;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use nearfield_client::{Client, ClientConfig, Request};
 use nearfield_server::create_runtime;

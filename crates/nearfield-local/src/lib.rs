@@ -20,6 +20,7 @@ mod up;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use nearfield_config::DEFAULT_DATA_DIRECTORY;
 
 pub use control::{AddedRole, FaultAction, add_node, apply_fault};

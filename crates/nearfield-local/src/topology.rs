@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, split_address};

@@ -10,6 +10,8 @@ pub const FUNCTIONS_PATH: &str = "/v1/functions";
 /// `POST` of a manifest returns the hexadecimal digests of the chunks that the node lacks. `POST` of
 /// one of them to `PACKAGES_PATH/DIGEST` stores it.
 pub const PACKAGES_PATH: &str = "/v1/admin/packages";
+/// `POST` of `[FUNCTION, VERSION]` starts the workers of a stopped version.
+pub const START_WORKERS_PATH: &str = "/v1/admin/start-workers";
 /// A version counts as failing after this many consecutive failed runs.
 pub const FAILED_RUN_COUNT: usize = 3;
 
@@ -39,6 +41,8 @@ pub struct VersionStatus {
     /// A function without persistent workers counts as one worker.
     pub ready_workers: u32,
     pub expected_workers: u32,
+    /// Nothing uses the version, so its workers start only on demand.
+    pub is_stopped: bool,
     /// Workers whose last start failed.
     pub dead_workers: u32,
     pub worker_restarts: u64,

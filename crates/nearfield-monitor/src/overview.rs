@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use nearfield_config::NodeConfig;
 use nearfield_server::AdminError;
+use nearfield_wire::NO_ROUTE_REASON;
 use nearfield_wire::Role;
 use serde::Serialize;
 
@@ -265,6 +266,11 @@ impl Overview {
         self.function_versions
             .extend(controller.function_versions.clone());
         for node in &mut self.nodes {
+            // Only the map shows that there is no function to which a router could have a route.
+            if self.function_versions.is_empty() && node.reason.as_deref() == Some(NO_ROUTE_REASON)
+            {
+                (node.state, node.reason) = (NodeState::Ready, None);
+            }
             let Some(map_state) = controller.inactive_nodes.get(&node.name) else {
                 continue;
             };

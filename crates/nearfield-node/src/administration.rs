@@ -9,7 +9,7 @@ use hyper::{Method, StatusCode};
 use nearfield_claims::{OutcomeKind, ResetResult};
 use nearfield_compute::ComputeNode;
 use nearfield_control::Incarnation;
-use nearfield_monitor::functions::{FUNCTIONS_PATH, PACKAGES_PATH};
+use nearfield_monitor::functions::{FUNCTIONS_PATH, PACKAGES_PATH, START_WORKERS_PATH};
 use nearfield_monitor::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
     ReplicaRecord,
@@ -28,7 +28,7 @@ use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
 use crate::driver::Driver;
-use crate::functions::{FunctionHost, handle_upload};
+use crate::functions::{FunctionHost, handle_start_request, handle_upload};
 use crate::status::get_status;
 
 /// A reset waits for the identity's lookups on this node to end, for about a second in all.
@@ -54,6 +54,7 @@ pub(crate) async fn handle_request(
             StatusCode::OK,
             &reactor.inspect(Driver::get_functions_status),
         )),
+        (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
         (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
             handle_upload(&functions, request).await
         }

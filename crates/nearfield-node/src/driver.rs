@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::calls;
 use crate::disk_growth::DiskGrowth;
-use crate::functions::{FunctionTable, PackageRelay};
+use crate::functions::{FunctionTable, PackageRelay, demand_workers};
 use crate::kill_timer::KillTimer;
 use crate::store::{SyncStatus, quarantine_store};
 use crate::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
@@ -54,6 +54,7 @@ impl Driver {
             Action::StartExecution(execution) => {
                 calls::begin_run(self, std::slice::from_ref(&execution));
                 let (index, predecessor) = (execution.function_index, execution.predecessor);
+                demand_workers(self, now, index);
                 let execution = record_start(&mut self.functions, now, execution);
                 match predecessor {
                     Some((id, timeout)) => self.runner.start_after(index, execution, id, timeout),
@@ -63,6 +64,7 @@ impl Driver {
             Action::StartBatch(executions) => {
                 calls::begin_run(self, &executions);
                 let index = executions[0].function_index;
+                demand_workers(self, now, index);
                 let record_start = |execution| record_start(&mut self.functions, now, execution);
                 (self.runner).start(index, executions.into_iter().map(record_start))
             }

@@ -20,7 +20,7 @@ mod time;
 pub mod tlv;
 
 pub use endpoint::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
-pub use failure::{ErrorCode, Failure};
+pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};
 pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,
     compute_sha256, get_shard,

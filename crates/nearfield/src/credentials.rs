@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anstream::{eprintln, print, println};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use nearfield_config::{ClusterArguments, ClusterConfig};

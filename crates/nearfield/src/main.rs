@@ -4,6 +4,7 @@ mod credentials;
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::Parser;
 use nearfield_security::SecurityError;
 

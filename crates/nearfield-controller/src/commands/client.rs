@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use nearfield_config::{ClusterConfig, NodeConfig};
 use nearfield_control::{ClusterMap, Operation};

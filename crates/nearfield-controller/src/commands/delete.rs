@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::{Duration, UNIX_EPOCH};
 
+use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_config::NodeConfig;

@@ -8,6 +8,7 @@ mod reset;
 
 use std::process::ExitCode;
 
+use anstream::println;
 use nearfield_config::{ClusterArguments, NodeArguments};
 use nearfield_server::{create_runtime, run_node};
 use nearfield_wire::Role;

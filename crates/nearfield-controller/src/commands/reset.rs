@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};

@@ -43,7 +43,7 @@ impl<O: Observer> Forwarder<O> {
         if self.drain_started_at.is_some() {
             Some("draining")
         } else if !self.has_routes() {
-            Some("no route to any function")
+            Some(nearfield_wire::NO_ROUTE_REASON)
         } else if is_starting && count_neighbours() < self.config.neighbour_count {
             Some("waiting for neighbours to connect")
         } else {

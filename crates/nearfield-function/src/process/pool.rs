@@ -277,8 +277,14 @@ impl WorkerPool {
             }
             sleep(REPORT_INTERVAL).await;
             // An event's callback may submit a batch, so the queue cannot stay borrowed.
+            // A run that caused the pool's start waits for it, which `startup_timeout` bounds.
+            let is_loading = self.count_workers(&WorkerState::Starting)
+                == self.states.borrow().len()
+                && self.function.get_counters().worker_restarts == 0;
             for (runs, wait_duration) in self.queue.take().into_iter().rev() {
-                if wait_duration >= QUEUE_TIMEOUT || runs.iter().all(Run::is_cancelled) {
+                if (wait_duration >= QUEUE_TIMEOUT && !is_loading)
+                    || runs.iter().all(Run::is_cancelled)
+                {
                     end_unstarted_runs(runs, "no worker is ready");
                 } else {
                     runs.iter().for_each(|run| run.report_progress(None));

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use nearfield_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use nearfield_wire::{Role, compute_sha256};

@@ -11,6 +11,7 @@ use nearfield_wire::limits::DEFAULT_DEADLINE;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::standby::update_workers;
 use super::{FunctionHost, run_blocking};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,7 +36,7 @@ impl FunctionHost {
                 sleep(retry_interval).await;
                 retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
             }
-            std::future::pending().await
+            self.manage_workers(id).await
         };
         tokio::select! {
             _ = stopped => self.drain_version(id).await,
@@ -68,17 +69,22 @@ impl FunctionHost {
             let index = driver
                 .node
                 .install_version(config.clone(), assignment.digest);
-            driver.runner.add_function(index, config)?;
+            driver.runner.add_function(index, config.clone())?;
             let workers = driver.runner.get_status(index);
             (driver.node).set_ready_workers(index, workers.count_usable(), workers.accepts_batches);
             let entry = driver.functions.edit_entry(id);
             (entry.function_index, entry.status.phase) = (Some(index), VersionPhase::Running);
+            entry.config = config;
             anyhow::Ok(index)
         })?;
+        // A version that nothing uses stops before its first worker has started.
+        self.reactor
+            .with(|driver, now, _| update_workers(driver, now, id));
         // While earlier workers serve the version, the new ones take over only once they are ready.
         while self.reactor.inspect(|driver| {
             let workers = driver.runner.get_status(index);
             driver.functions.find_newest_offer(id).is_some()
+                && !driver.functions.entries[&id].status.is_stopped
                 && (workers.ready == 0 || workers.starting > 0)
         }) {
             sleep(POLL_INTERVAL).await;

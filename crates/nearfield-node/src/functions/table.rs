@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_compute::ComputeNode;
-use nearfield_config::FunctionKind;
+use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_control::ClusterMap;
 use nearfield_function::{Ending, Runner};
 use nearfield_monitor::functions::{
@@ -18,13 +18,17 @@ use nearfield_wire::{Sha256Digest, Time};
 use tokio::sync::Notify;
 
 use super::append_files_hint;
+use super::warm_versions::WarmVersions;
 
 pub(super) struct Entry {
     pub status: VersionStatus,
     /// Set once the runner has the function.
     pub function_index: Option<usize>,
     pub is_offered: bool,
-    max_runtime: Duration,
+    /// Names the copy of the version's files, once the runner has the function.
+    pub config: FunctionConfig,
+    /// The workers are kept until then, because of a request.
+    pub demanded_until: Option<Time>,
     last_success: Option<Time>,
     /// Newest first.
     last_failures: Vec<Time>,
@@ -38,6 +42,7 @@ pub(crate) struct FunctionTable {
     pub(super) changed: Rc<Notify>,
     pub(super) entries: BTreeMap<u64, Entry>,
     pub(super) stored_packages: BTreeSet<Sha256Digest>,
+    pub(super) warm_versions: WarmVersions,
     next_id: u64,
     seen_map_version: u64,
     /// The version of the map from which `entries` and `differences` follow, or 0 before the first.
@@ -51,13 +56,14 @@ pub(crate) struct FunctionTable {
 impl FunctionTable {
     pub fn observe_map(&mut self, map: &ClusterMap) {
         if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
+            self.warm_versions.observe_map(map);
             self.changed.notify_one();
         }
     }
 
     /// Returns the longest `max_runtime` among the node's versions, installed or deployed.
     pub fn find_max_runtime(&self) -> Duration {
-        let runtimes = self.entries.values().map(|entry| entry.max_runtime);
+        let runtimes = self.entries.values().map(|entry| entry.config.max_runtime);
         runtimes.max().unwrap_or_default()
     }
 
@@ -179,7 +185,8 @@ impl FunctionTable {
             status,
             function_index: None,
             is_offered: false,
-            max_runtime: config.max_runtime,
+            config: config.clone(),
+            demanded_until: None,
             last_success: None,
             last_failures: Vec::new(),
             package: None,
@@ -213,6 +220,10 @@ impl FunctionTable {
 }
 
 impl Entry {
+    pub fn has_workers(&self) -> bool {
+        self.config.kind == FunctionKind::Worker
+    }
+
     fn is_version_of(&self, status: &VersionStatus) -> bool {
         let own = &self.status;
         (&own.function, &own.version, &own.digest)

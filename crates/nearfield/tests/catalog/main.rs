@@ -2,4 +2,5 @@
 
 mod deployment;
 mod pinning;
+mod standby;
 mod support;

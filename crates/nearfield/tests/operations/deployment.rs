@@ -284,3 +284,20 @@ fn a_controller_that_moves_to_another_host_gets_a_new_certificate() -> Result<()
     assert_ne!(before[1], after[1]);
     Ok(())
 }
+
+#[test]
+fn init_succeeds_when_its_output_is_a_closed_pipe() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::write(
+        directory.path().join("hosts.txt"),
+        "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n",
+    )?;
+    let (reader, writer) = std::io::pipe()?;
+    drop(reader);
+    let mut command = Command::new(BINARY);
+    command
+        .args(["init", "hosts.txt"])
+        .current_dir(directory.path());
+    assert!(command.stdout(writer).status()?.success());
+    Ok(())
+}

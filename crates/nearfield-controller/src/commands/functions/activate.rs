@@ -1,10 +1,12 @@
 //! `function activate` and `function retire`.
 
 use anyhow::{Context, ensure};
-use nearfield_config::FunctionConfig;
-use nearfield_control::{Canary, ClusterMap, FunctionChange, Operation, VersionState};
+use nearfield_config::{FunctionConfig, NodeConfig};
+use nearfield_control::{Canary, ClusterMap, FunctionChange, VersionState};
+use nearfield_monitor::functions::{FunctionsStatus, START_WORKERS_PATH};
 use nearfield_wire::FunctionName;
 
+use super::traffic::Traffic;
 use super::{ControllerClient, FULL_SHARE_PPM};
 
 /// The part of its workers that a version needs ready to take all requests. It is below 1, so that
@@ -27,47 +29,89 @@ impl ControllerClient {
             .map_err(anyhow::Error::msg)?;
         if !force && share_ppm > 0 {
             let config = FunctionConfig::from_declaration(&pinned.declaration)?;
+            self.wait_for_stopped_workers(&map, &function, version)
+                .await?;
             self.check_ready_workers(&map, &config, version, share_ppm)
                 .await?;
         }
         let canary = map.get_functions()[&function].canary.as_ref();
-        match share_ppm {
+        let traffic = match share_ppm {
             FULL_SHARE_PPM => self.commit_activation(&function, version).await?,
             0 if canary.is_some_and(|canary| canary.version == version) => {
-                self.change_function(&function, FunctionChange::SetCanary(None))
-                    .await?;
+                self.commit_canary(&function, None).await?
             }
-            0 => ensure!(
-                !map.gets_requests(&function, version),
-                "version {version:?} of {name} is active; activate another"
-            ),
+            0 => {
+                ensure!(
+                    !map.gets_requests(&function, version),
+                    "version {version:?} of {name} is active; activate another"
+                );
+                Traffic::from_map(&map, &function)
+            }
             _ => {
                 let canary = Canary {
                     version: version.into(),
                     share_ppm,
                 };
-                self.change_function(&function, FunctionChange::SetCanary(Some(canary)))
-                    .await?;
+                self.commit_canary(&function, Some(canary)).await?
             }
-        }
-        self.wait_for_propagation(name).await
+        };
+        self.wait_for_propagation(name).await?;
+        traffic.check_unchanged(&self.read_map().await?, &function)
     }
 
-    pub(super) async fn commit_activation(
+    /// Starts the workers of `version` on the nodes that have stopped them. Returns those nodes.
+    pub(super) async fn start_stopped_workers<'a>(
         &self,
+        statuses: &[(&'a NodeConfig, FunctionsStatus)],
+        function: &str,
+        version: &str,
+    ) -> Vec<&'a NodeConfig> {
+        let nodes = statuses.iter().filter(|(_, status)| {
+            (status.find_version(function, version)).is_some_and(|status| status.is_stopped)
+        });
+        let requests = nodes.map(async |(node, _)| {
+            let reply: Result<(), _> = self
+                .admin
+                .post_json(node, START_WORKERS_PATH, &(function, version))
+                .await;
+            reply.ok().map(|()| *node)
+        });
+        Vec::from_iter(
+            futures_util::future::join_all(requests)
+                .await
+                .into_iter()
+                .flatten(),
+        )
+    }
+
+    /// Returns once the stopped workers of `version` are ready, or have failed to start.
+    async fn wait_for_stopped_workers(
+        &self,
+        map: &ClusterMap,
         function: &str,
         version: &str,
     ) -> anyhow::Result<()> {
-        let operation = Operation::Activate {
-            function: function.into(),
-            version: version.into(),
-        };
-        self.commit_operation(&operation, |map| {
-            map.find_active_version(function)
-                .is_some_and(|active| active.version == version)
-                && map.get_functions()[function].canary.is_none()
-        })
-        .await
+        let statuses = self.poll_functions(map).await?;
+        let mut nodes = self
+            .start_stopped_workers(&statuses, function, version)
+            .await;
+        while !nodes.is_empty() {
+            self.report_and_wait(format!("starting the workers on {} nodes", nodes.len()))
+                .await;
+            let statuses = self.poll_functions(map).await?;
+            let loading = statuses.iter().filter(|(node, status)| {
+                nodes.contains(node)
+                    && status
+                        .find_version(function, version)
+                        .is_some_and(|status| {
+                            status.ready_workers < status.expected_workers
+                                && status.error.is_none()
+                                && !status.is_stopped
+                        })
+            });
+            nodes = loading.map(|(node, _)| *node).collect();
+        }
+        Ok(())
     }
 
     /// Retires `version` of `name`, and waits until its workers have stopped.

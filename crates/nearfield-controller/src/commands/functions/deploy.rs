@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use nearfield_config::{FunctionConfig, NodeConfig, load_functions_file};
 use nearfield_control::{ClusterMap, FunctionChange, FunctionVersion, QUORUM};
@@ -212,6 +213,12 @@ impl ControllerClient {
                 // This fails if another command has replaced the version.
                 (FunctionChange::Publish { version, digest }.apply_to(&map, &deployment.name))
                     .map_err(anyhow::Error::msg)?;
+                self.start_stopped_workers(
+                    &statuses,
+                    &deployment.name,
+                    &deployment.version.version,
+                )
+                .await;
                 lines.extend(deployment.describe_progress(
                     &statuses,
                     map_version,

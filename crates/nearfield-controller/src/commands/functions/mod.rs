@@ -8,6 +8,7 @@ mod list;
 mod propagation;
 mod retention;
 mod scanning;
+mod traffic;
 mod upgrade;
 mod upload;
 

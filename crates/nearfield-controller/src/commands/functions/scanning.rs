@@ -1,5 +1,6 @@
 //! Reads the files of a declaration that a command is about to pin.
 
+use anstream::eprintln;
 use anyhow::{Context, anyhow};
 use nearfield_config::FunctionConfig;
 use nearfield_control::ClusterMap;

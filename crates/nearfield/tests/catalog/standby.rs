@@ -1,0 +1,104 @@
+//! Versions that get no requests, and commands that compete for the traffic.
+
+use anyhow::Result;
+use nearfield_local::FaultAction::Restart;
+use nearfield_local::harness::{LocalCluster, send_post, wait_until};
+
+use crate::support::*;
+
+fn wait_for_worker_counts(cluster: &LocalCluster, expected: [u64; 5]) -> Result<()> {
+    wait_until(
+        &format!("the versions have {expected:?} workers"),
+        TIMEOUT,
+        || {
+            let versions = list_versions(cluster)?;
+            Ok(versions
+                .iter()
+                .map(|row| row["ready_workers"].as_u64())
+                .eq(expected.map(Some)))
+        },
+    )
+}
+
+#[test]
+fn an_unused_version_stops_its_workers_until_it_is_called_deployed_or_activated() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let delay_path = project.get_path("delay");
+    project.write_file(
+        "worker.sh",
+        format!("[ -e {delay_path:?} ] && sleep 6\n{script}"),
+    )?;
+    for version in ["1", "2", "3", "4", "5"] {
+        project.deploy_model(&cluster, version, version)?;
+        if version != "5" {
+            cluster.run_command(&["function", "activate", FUNCTION, version])?;
+            assert_answers(&cluster, 0..3, version, version);
+        }
+    }
+    wait_for_worker_counts(&cluster, [0, 0, 3, 3, 3])?;
+    cluster.apply_fault(Restart, NODES[0])?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    wait_for_worker_counts(&cluster, [0, 0, 3, 3, 3])?;
+
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 3..6, "2", "2");
+    wait_for_worker_counts(&cluster, [0, 3, 0, 3, 3])?;
+    project.deploy_model(&cluster, "3", "3")?;
+    wait_for_worker_counts(&cluster, [0, 3, 3, 3, 3])?;
+
+    // The call outlasts the start of a slow worker.
+    project.write_file("delay", "")?;
+    let path = format!("/v1/call{FUNCTION}?version=1");
+    let reply = send_post(&cluster.get_node("edge-0")?.http_address, &path, b"{}")?;
+    assert_eq!(reply.get_text(), "1");
+    Ok(())
+}
+
+#[test]
+fn of_concurrent_activations_the_last_wins_and_the_others_end() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    let versions = ["0", "1", "2", "3", "4"];
+    for version in versions {
+        project.write_declaration(&format!(
+            "version = '{version}'\nkind = 'program'\ncommand = ['true']"
+        ))?;
+        project.deploy(&cluster)?;
+    }
+    let get_map_version = || cluster.get_metric("controller-0", "nearfield_map_version");
+    let initial_map_version = get_map_version()?;
+    let results = std::thread::scope(|scope| {
+        let cluster = &cluster;
+        let commands = ["1", "2", "3", "4"].map(|version| {
+            scope.spawn(move || {
+                (
+                    version,
+                    cluster.run_command(&["function", "activate", FUNCTION, version]),
+                )
+            })
+        });
+        commands.map(|command| command.join().unwrap())
+    });
+    assert!(get_map_version()? - initial_map_version <= 4.0);
+    let active = call_model(&cluster, 0)?.0;
+    for (version, result) in results {
+        match result {
+            Err(error) => assert!(
+                version != active && error.to_string().contains("superseded"),
+                "{error}"
+            ),
+            // It may have ended before the next one began.
+            Ok(output) => assert!(output.contains("is active"), "{output}"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cluster_without_functions_is_ready() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for name in ["/port/ocr-container-id", "/port/stack-plan"] {
+        cluster.run_command(&["function", "retire", name, "1", "--force"])?;
+    }
+    cluster.run_command(&["status", "--wait", "60s"]).map(drop)
+}
