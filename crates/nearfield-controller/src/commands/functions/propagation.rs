@@ -98,7 +98,7 @@ impl ControllerClient {
         loop {
             // Another operator may change the function meanwhile.
             let expected = describe_map(&self.read_map().await?, &function.to_string());
-            let reports = self.poll_versions(function).await;
+            let reports = self.poll_versions(function, expected.is_empty()).await;
             let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
                 ActivationStatus::Complete => return Ok(()),
                 ActivationStatus::AwaitingLeases => None,
@@ -124,7 +124,13 @@ impl ControllerClient {
         }
     }
 
-    async fn poll_versions(&self, function: &FunctionName) -> Vec<VersionReport<'_>> {
+    /// A node without any route has yet to learn them, unless the function `is_removed`, which may
+    /// have been the last.
+    async fn poll_versions(
+        &self,
+        function: &FunctionName,
+        is_removed: bool,
+    ) -> Vec<VersionReport<'_>> {
         let routers =
             (self.config.list_nodes(Role::Edge)).chain(self.config.list_nodes(Role::ZoneRouter));
         let (routers, compute_nodes) = tokio::join!(
@@ -139,18 +145,20 @@ impl ControllerClient {
             routers
                 .into_iter()
                 .map(|(node, status)| match status.map(|status| status.detail) {
-                    Ok(RoleStatus::Router(status)) => (node, status.functions),
-                    _ => (node, Vec::new()),
+                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions)),
+                    _ => (node, None),
                 });
         let compute_nodes = (compute_nodes.into_iter())
-            .map(|(node, status)| (node, status.unwrap_or_default().routes));
+            .map(|(node, status)| (node, status.ok().map(|status| status.routes)));
         let reports = routers.chain(compute_nodes).map(|(node, routes)| {
-            let route = routes.iter().find(|route| route.function == *function);
+            let routes = routes.filter(|routes| is_removed || !routes.is_empty());
             VersionReport {
                 name: &node.name,
                 role: node.role,
                 zone: &node.zone,
-                version: (!routes.is_empty()).then(|| describe_route(route)),
+                version: routes.map(|routes| {
+                    describe_route(routes.iter().find(|route| route.function == *function))
+                }),
             }
         });
         reports.collect()
