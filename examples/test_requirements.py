@@ -91,9 +91,13 @@ def test_the_installer_runs_the_functions_interpreter_inside_the_sandbox(tmp_pat
     with start_cluster() as cluster:
         store_path = str(cluster.data_directory / "nodes/compute-0/store/format")
         log_path = tmp_path / "starts.txt"
-        is_readable = f"os.access({store_path!r}, os.R_OK)"
+        # Landlock restricts `open`, but not `access`.
+        is_readable = f"os.system('grep -qs . {store_path}') == 0"
         record = f"import os; print({is_readable}, file=open({str(log_path)!r}, 'a'))"
         (next(tmp_path.glob("venv/lib/*/site-packages")) / "record.pth").write_text(record)
+        subprocess.run([tmp_path / "venv/bin/python", "-c", ""], check=True)
+        assert set(log_path.read_text().split()) == {"True"}
+        log_path.write_text("")
         path = write_function(tmp_path, "wheels", "tare==1.0", command)
         run_function_command(cluster, "deploy", path).check_returncode()
         assert set(log_path.read_text().split()) == {"False"}
