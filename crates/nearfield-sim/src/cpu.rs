@@ -110,6 +110,15 @@ impl Processors {
         })
     }
 
+    /// A processor of several hosts stalls for each one's share of `duration`.
+    pub fn stall_host(&mut self, now: Time, host: HostId, duration: Duration) {
+        if let Some(index) = self.find_index(host) {
+            let processor = &mut self.processors[index];
+            processor.busy_until =
+                processor.busy_until.max(now) + duration / processor.host_count as u32;
+        }
+    }
+
     pub fn charge_work(&mut self, now: Time, host: HostId, work: Work) {
         if let Some(&Some((index, role))) = self.assignments.get(host) {
             self.processors[index].add_work(now, work.compute_duration(role));

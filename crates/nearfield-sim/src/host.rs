@@ -6,7 +6,7 @@ use nearfield_claims::SyncId;
 use nearfield_client::{Device, Request};
 use nearfield_control::{Command, HostLockId, Operation};
 use nearfield_forwarder::Forwarder;
-use nearfield_wire::{FaceId, Identity, Peer, Role, Time};
+use nearfield_wire::{Capabilities, FaceId, Identity, Peer, Role, Time};
 
 use crate::clock::Clock;
 use crate::compute::ComputeProcess;
@@ -168,8 +168,9 @@ pub fn list_peers(topology: &Topology) -> Vec<Peer> {
     ]
     .into_iter()
     .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
-    .map(|(role, index)| {
-        Peer::new_node(
+    .map(|(role, index)| Peer {
+        capabilities: Capabilities::SUPPORTED,
+        ..Peer::new_node(
             format!("{role}-{index}"),
             role,
             format!("zone-{}", index % topology.zone_count),

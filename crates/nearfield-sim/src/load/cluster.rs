@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nearfield_wire::{Capabilities, Role};
-use rand::SeedableRng;
+use nearfield_wire::Role;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::traffic::Traffic;
 use super::{LoadOptions, LoadRun};
@@ -15,8 +15,10 @@ use crate::simulation::Simulation;
 
 pub const ZONE_COUNT: usize = 3;
 const DEVICES_PER_EDGE: usize = 75;
-/// The port has nine zone routers for 150 compute nodes. A smaller cluster gets slower ones.
-const ZONE_ROUTER_CORES_PER_COMPUTE_NODE: f64 = 9.0 / 150.0;
+/// The port has nine zone routers for 150 compute nodes, which backed up at well under one core each.
+/// A smaller cluster gets slower ones.
+const ZONE_ROUTER_CORES_PER_COMPUTE_NODE: f64 = 4.5 / 150.0;
+const STALL_DURATION: Duration = Duration::from_millis(30);
 const NODE_BYTES_PER_SECOND: f64 = 10e9 / 8.0;
 const DEVICE_BYTES_PER_SECOND: f64 = 1e9 / 8.0;
 
@@ -26,13 +28,6 @@ impl LoadRun {
         let scenario = create_scenario(options.compute_nodes.into());
         let rng = SmallRng::seed_from_u64(options.seed);
         let mut simulation = Simulation::new(scenario, rng, options.trace);
-        for peer in simulation
-            .peers
-            .iter_mut()
-            .filter(|peer| peer.role != Role::Device)
-        {
-            peer.capabilities = Capabilities::SUPPORTED;
-        }
         let zone_router_speed = ZONE_ROUTER_CORES_PER_COMPUTE_NODE
             * f64::from(options.compute_nodes)
             / simulation.list_hosts(Role::ZoneRouter).len() as f64;
@@ -47,12 +42,23 @@ impl LoadRun {
             }
             (simulation.network.host_links).push(HostLink::new(bytes_per_second));
         }
+        let devices = simulation.list_hosts(Role::Device);
+        devices
+            .clone()
+            .for_each(|device| simulation.hosts[device].outage_count = 1);
         simulation.start_cluster();
         simulation.wait_until("the cluster starts", Simulation::check_membership);
         simulation.run_for(Duration::from_secs(2));
+        devices.for_each(|device| simulation.end_outage(device));
+        simulation.run_for(Duration::from_secs(1));
         // A router without CPU time answers late, so a device's own timeout is only counted.
         for edge in simulation.list_hosts(Role::Edge) {
             simulation.record_edge_fault(edge, Duration::from_hours(24));
+        }
+        if options.stall_percent > 0 {
+            let mean_interval = STALL_DURATION * 100 / u32::from(options.stall_percent);
+            (0..simulation.list_hosts(Role::Device).start)
+                .for_each(|host| schedule_stall(&mut simulation, host, mean_interval));
         }
         Self {
             traffic: Traffic::new(&simulation, options.seed, zone_shares),
@@ -93,6 +99,20 @@ impl LoadRun {
         });
         paths.collect()
     }
+}
+
+fn schedule_stall(simulation: &mut Simulation, host: HostId, mean_interval: Duration) {
+    let delay = simulation
+        .timeline
+        .rng
+        .random_range(Duration::ZERO..2 * mean_interval);
+    simulation
+        .timeline
+        .schedule_callback(delay, move |simulation| {
+            let cpu = &mut simulation.network.cpu;
+            cpu.stall_host(simulation.timeline.now, host, STALL_DURATION);
+            schedule_stall(simulation, host, mean_interval);
+        });
 }
 
 /// Latencies and syncs are those of separate virtual machines.

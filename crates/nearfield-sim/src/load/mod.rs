@@ -22,6 +22,9 @@ pub struct LoadOptions {
     pub compute_nodes: u16,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Stall each node for 30 ms at random, for this percentage of the time, as a hypervisor does
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..50))]
+    pub stall_percent: u8,
     /// Report every second by itself
     #[arg(long)]
     pub every_second: bool,

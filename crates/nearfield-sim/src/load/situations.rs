@@ -41,6 +41,8 @@ impl Situation {
     pub(super) fn run_phases(self, options: LoadOptions) -> Vec<PhaseReport> {
         let zone_shares = match self {
             Self::HighUtilization => [45.0, 33.0, 22.0],
+            // One standard deviation of what `bench` gives 126 edge routers.
+            Self::ZoneLoss => [31.0, 37.0, 32.0],
             _ => EVEN_ZONES,
         };
         let mut run = LoadRun::start(options, zone_shares);
