@@ -154,8 +154,14 @@ impl<S: Storage> Executor<S> {
         }
 
         let config = self.catalog.get_installed(index);
-        let is_accepted = was_admitted || preparation == Preparation::Uploaded;
-        let admission = (self.scheduler).decide_admission(now, index, config, &demand, is_accepted);
+        // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
+        // the node has already accepted needs no space.
+        let remote_count = match was_admitted || preparation == Preparation::Uploaded {
+            true => usize::MAX,
+            false => self.work_stealer.get_donor(index).handoff_count,
+        };
+        let admission =
+            (self.scheduler).decide_admission(now, index, config, &demand, remote_count);
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
         let refusal = match admission {

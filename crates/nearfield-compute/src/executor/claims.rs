@@ -122,6 +122,7 @@ impl<S: Storage> Executor<S> {
         let claim_latency = now - self.jobs.get_job(key).phase_started_at;
         self.scheduler.record_claim_latency(claim_latency);
         self.load.record_claim(now, claim_latency);
+        self.jobs.get_job_mut(key).record_advance(now, None);
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {

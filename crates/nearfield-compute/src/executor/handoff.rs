@@ -124,7 +124,7 @@ impl<S: Storage> Executor<S> {
     ) {
         self.engine.cancel_operation(now, key);
         let work = self.take_work(now, key, out);
-        let token = self.work_stealer.begin_handoff(key);
+        let token = self.work_stealer.begin_handoff(key, work.function_index);
         let job = self.jobs.get_job_mut(key);
         job.record_advance(now, None);
         let (identity, demand) = (job.identity.as_ref(), job.waiters.compute_demand());

@@ -39,8 +39,7 @@ pub(crate) enum Admission {
 }
 
 impl Share<'_> {
-    /// A job that the node has already accepted needs no space in the queue.
-    pub fn decide_admission(&self, demand: &Demand, is_accepted: bool) -> Admission {
+    pub fn decide_admission(&self, demand: &Demand, remote_count: usize) -> Admission {
         let function = self.function;
         let position = function.queue.find_position(demand.flow);
         let precedence = position.precedence;
@@ -54,7 +53,7 @@ impl Share<'_> {
         // A job behind an overdue run is admitted, since an idle node would take it over.
         let queued_count = position.predicted_ahead_count;
         let wait = self.predict_wait(precedence, queued_count, 1);
-        let is_full = !is_accepted && queued_count >= self.get_queue_capacity();
+        let is_full = queued_count >= self.get_queue_capacity(remote_count);
         // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
         let service_time = self.predict_new_service_time();
         let finish_time = wait.map(|wait| self.now + wait + wait / 8 + service_time);
@@ -78,7 +77,7 @@ impl Share<'_> {
             let wait = self.predict_wait(position.precedence, position.ahead_count + count, 1);
             wait.is_none_or(|wait| self.now + wait + wait / 16 + service_time <= demand.deadline)
         };
-        let (mut low, mut high) = (0, self.get_queue_capacity());
+        let (mut low, mut high) = (0, self.get_queue_capacity(0));
         if is_on_time(high) {
             return usize::MAX;
         }
@@ -102,8 +101,9 @@ impl Share<'_> {
             .predict_service_time(self.function, job_count)
     }
 
-    fn get_queue_capacity(&self) -> usize {
-        self.function.max_slots * self.function.batch_size * self.get_pool().queue_per_slot
+    fn get_queue_capacity(&self, remote_count: usize) -> usize {
+        let local_count = self.function.max_slots * self.function.batch_size;
+        (local_count.saturating_add(remote_count)).saturating_mul(self.get_pool().queue_per_slot)
     }
 
     pub fn convert_to_retry_delay(&self, wait: Option<Duration>) -> Duration {

@@ -25,16 +25,16 @@ impl Scheduler {
                 let (ticket, key) = function.queue.get_head()?;
                 let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
                 let own_count = function.predict_used_slots(now, precedence, lead);
+                let claimed_count = function.count_claimed_jobs(precedence);
+                // The job then needs no slot but the one that its batch is counted for.
+                let joins_batch = !claimed_count.is_multiple_of(function.batch_size);
                 // Callers compete only within a function.
                 let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
-                    true => own_count,
+                    true => own_count.saturating_sub(joins_batch.into()),
                     false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
                 };
-                let joins_batch = !(function.count_claimed_jobs(precedence))
-                    .is_multiple_of(function.batch_size)
-                    && own_count <= function.get_slot_limit();
                 let share = self.get_share(now, function);
-                (joins_batch || share.count_available_slots(rank, count_used) > 0).then(|| {
+                (share.count_available_slots(rank, count_used) > 0).then(|| {
                     let load = (function.estimator.get_load(now) * 1e6) as u64;
                     ((Reverse(rank), own_count, load), *key)
                 })

@@ -122,17 +122,18 @@ impl Scheduler {
         };
     }
 
+    /// `remote_count` jobs of this node occupy workers on others.
     pub fn decide_admission(
         &mut self,
         now: Time,
         index: usize,
         config: &FunctionConfig,
         demand: &Demand,
-        is_accepted: bool,
+        remote_count: usize,
     ) -> Admission {
         self.register_function(index, config);
         self.get_function_mut(index).last_requested_at = Some(now);
-        (self.get_share(now, &self.functions[&index])).decide_admission(demand, is_accepted)
+        (self.get_share(now, &self.functions[&index])).decide_admission(demand, remote_count)
     }
 
     /// Counts the new jobs that could start without waiting for a run to end.

@@ -36,6 +36,8 @@ struct Notification {
 pub(crate) struct Donor {
     /// The jobs that this node must refuse unless another takes them, oldest first.
     pub overflow: VecDeque<Key>,
+    /// The jobs that other nodes have taken, and not yet answered.
+    pub handoff_count: usize,
     /// Oldest first.
     offers: Vec<Offer>,
     /// The nodes that owe an offer.

@@ -26,8 +26,8 @@ pub(crate) struct WorkStealer {
     /// This and the next are keyed by function index.
     donors: BTreeMap<usize, Donor>,
     receivers: BTreeMap<usize, Receiver>,
-    /// The job of each Interest that this node has sent to another.
-    handoffs: HashMap<u64, Key>,
+    /// The job and the function of each Interest that this node has sent to another.
+    handoffs: HashMap<u64, (Key, usize)>,
     last_token: u64,
 }
 
@@ -94,17 +94,22 @@ impl WorkStealer {
     }
 
     /// Returns the PIT token of the Interest that hands off the job `key`.
-    pub fn begin_handoff(&mut self, key: Key) -> u64 {
+    pub fn begin_handoff(&mut self, key: Key, index: usize) -> u64 {
         self.last_token += 1;
-        self.handoffs.insert(self.last_token, key);
+        self.handoffs.insert(self.last_token, (key, index));
+        self.get_donor(index).handoff_count += 1;
         self.last_token
     }
 
     pub fn find_handoff(&self, token: u64) -> Option<Key> {
-        self.handoffs.get(&token).copied()
+        Some(self.handoffs.get(&token)?.0)
     }
 
     pub fn end_handoff(&mut self, token: u64) {
-        self.handoffs.remove(&token);
+        let (_, index) = self
+            .handoffs
+            .remove(&token)
+            .expect("the job was handed off");
+        self.get_donor(index).handoff_count -= 1;
     }
 }

@@ -213,3 +213,18 @@ fn deadline_admission_follows_the_measured_cost_of_a_larger_batch() {
         assert_eq!(cluster.get_reply(token), expected);
     }
 }
+
+#[test]
+fn batch_mates_stop_claiming_while_another_function_has_their_slot() {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.delivers_executor_messages = false;
+    cluster.measure_runtime(PLAIN, 100);
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    // They claim for the predicted end of that run, which then overruns.
+    for number in [1, 2] {
+        cluster.advance_time(20 + 70 * u64::from(number == 1));
+        cluster.send_call(0, &create_batched_identity(number), Call::new());
+    }
+    cluster.advance_time(200);
+    assert_eq!(cluster.hosts[0].get_statistics().short_slots.queued, 2);
+}

@@ -192,3 +192,18 @@ fn node_that_becomes_able_to_run_a_function_takes_an_old_backlog() {
     cluster.advance_time(2000);
     assert_eq!(cluster.count_executions(), 2);
 }
+
+#[test]
+fn workers_of_other_nodes_lengthen_the_queue_that_they_serve() {
+    let mut cluster = Cluster::with_limits(2, 100);
+    let numbers = 0..10;
+    let tokens =
+        numbers.map(|number| cluster.send_call(0, &create_plain_identity(number), Call::new()));
+    let tokens = Vec::from_iter(tokens);
+    cluster.advance_time(2 * OVERFLOW_MS);
+    // Three workers, each with two queue positions.
+    let refused = tokens
+        .iter()
+        .filter(|token| cluster.get_reply(**token) == BUSY);
+    assert_eq!((cluster.count_executions(), refused.count()), (3, 1));
+}
