@@ -8,7 +8,7 @@ use nearfield_wire::{
 };
 use smallvec::SmallVec;
 
-use crate::scheduler::{DEFAULT_RANK, Demand, Flow, Rank};
+use crate::scheduler::{DEFAULT_RANK, Flow, Rank, SchedulingOptions};
 
 /// The flags that an [`InterestUpdate`] replaces.
 const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH
@@ -182,10 +182,10 @@ impl Waiters {
     }
 
     /// The work is charged to the first caller of the highest rank.
-    pub fn compute_demand(&self) -> Demand {
+    pub fn compute_options(&self) -> SchedulingOptions {
         let flows = (self.detached_flow.into_iter()).chain(self.iter_calls().map(Waiter::get_flow));
         let flow = flows.reduce(|best, flow| if flow.rank > best.rank { flow } else { best });
-        Demand {
+        SchedulingOptions {
             flow: flow.unwrap_or(Flow {
                 rank: DEFAULT_RANK,
                 caller: 0,
@@ -196,7 +196,7 @@ impl Waiters {
 
     /// Returns what the calls that the job's function makes inherit.
     pub fn compute_lineage(&self) -> Lineage {
-        let Flow { rank, caller } = self.compute_demand().flow;
+        let Flow { rank, caller } = self.compute_options().flow;
         let depths = self.iter_calls().map(|waiter| waiter.depth);
         Lineage {
             priority: rank.priority,

@@ -81,7 +81,7 @@ impl<S: Storage> Executor<S> {
                     self.readmit_job(now, key, out);
                 } else if let Some((face, token)) = source {
                     self.replier.counters.merged += 1;
-                    self.handle_demand_change(now, key, out);
+                    self.handle_options_change(now, key, out);
                     self.add_input_source(now, key, face, token, out);
                 }
                 return;
@@ -128,7 +128,7 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job(key);
         let needs_lookup = preparation == Preparation::None;
         let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
-        let demand = job.waiters.compute_demand();
+        let options = job.waiters.compute_options();
         if !was_admitted && !job.waiters.has_call() {
             let needs_lookup = needs_lookup && !job.waiters.is_empty();
             return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
@@ -161,7 +161,7 @@ impl<S: Storage> Executor<S> {
             false => self.work_stealer.get_donor(index).handoff_count,
         };
         let admission =
-            (self.scheduler).decide_admission(now, index, config, &demand, remote_count);
+            (self.scheduler).decide_admission(now, index, config, &options, remote_count);
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
         let refusal = match admission {

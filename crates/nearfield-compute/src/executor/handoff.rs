@@ -127,28 +127,28 @@ impl<S: Storage> Executor<S> {
         let token = self.work_stealer.begin_handoff(key, work.function_index);
         let job = self.jobs.get_job_mut(key);
         job.record_advance(now, None);
-        let (identity, demand) = (job.identity.as_ref(), job.waiters.compute_demand());
+        let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
         let mut inputs = work.inputs.blobs.clone();
         let reference = identity.get_params_reference();
         inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags.set(InterestFlags::DETACH, job.waiters.is_detached());
-        flags.set(InterestFlags::CHILD, demand.flow.rank.is_child);
-        let is_shared = !job.waiters.is_requested_only_by(demand.flow.caller);
+        flags.set(InterestFlags::CHILD, options.flow.rank.is_child);
+        let is_shared = !job.waiters.is_requested_only_by(options.flow.caller);
         flags.set(InterestFlags::SHARED, is_shared);
         let interest = OutgoingInterest {
             token: &token.to_be_bytes(),
             flags,
             options: InterestOptions {
-                priority: demand.flow.rank.priority,
-                caller: demand.flow.caller,
+                priority: options.flow.rank.priority,
+                caller: options.flow.caller,
                 depth: job.waiters.compute_lineage().depth,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
                 ..InterestOptions::default()
             },
             identity,
             digest: &compute_parameters_digest(identity.params),
-            lifetime_ms: Some((demand.deadline - now).as_millis() as u64),
+            lifetime_ms: Some((options.deadline - now).as_millis() as u64),
         };
         out.send(face, |buffer| interest.encode(buffer));
         self.replier.counters.handoffs += 1;

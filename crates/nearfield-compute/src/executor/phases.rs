@@ -54,9 +54,9 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn enqueue_job(&mut self, now: Time, key: Key, mut work: Box<Work>) {
-        let demand = self.jobs.get_job(key).waiters.compute_demand();
+        let options = self.jobs.get_job(key).waiters.compute_options();
         let index = work.function_index;
-        work.ticket = Some((self.scheduler).enqueue_job(now, index, key, &demand, work.ticket));
+        work.ticket = Some((self.scheduler).enqueue_job(now, index, key, &options, work.ticket));
         self.set_phase(key, Phase::Queued(work));
     }
 

@@ -15,12 +15,12 @@ const MIN_LONG_RUNTIME: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
     /// Moves a waiting job after a waiter has joined it, left it or changed its options.
-    pub(super) fn handle_demand_change(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+    pub(super) fn handle_options_change(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let job = self.jobs.get_job(key);
         let must_enqueue = match &job.phase {
             Phase::Parked(_) => !job.waiters.is_abandoned(now),
             Phase::Queued(work) => {
-                let rank = job.waiters.compute_demand().flow.rank;
+                let rank = job.waiters.compute_options().flow.rank;
                 work.ticket.is_some_and(|ticket| rank > ticket.flow.rank)
             }
             _ => false,

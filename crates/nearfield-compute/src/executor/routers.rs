@@ -178,7 +178,7 @@ impl<S: Storage> Executor<S> {
                 }
                 Ok(LinkMessage::Update(update)) => {
                     if let Some(key) = self.jobs.apply_update(now, face, &update) {
-                        self.handle_demand_change(now, key, out);
+                        self.handle_options_change(now, key, out);
                     }
                 }
                 // A newer router may send messages that this release does not know.

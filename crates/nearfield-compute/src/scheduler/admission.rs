@@ -16,7 +16,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// What a job's waiters ask for.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Demand {
+pub(crate) struct SchedulingOptions {
     pub flow: Flow,
     /// The latest deadline, or [`Time::MAX`] for detached work.
     pub deadline: Time,
@@ -39,9 +39,9 @@ pub(crate) enum Admission {
 }
 
 impl Share<'_> {
-    pub fn decide_admission(&self, demand: &Demand, remote_count: usize) -> Admission {
+    pub fn decide_admission(&self, options: &SchedulingOptions, remote_count: usize) -> Admission {
         let function = self.function;
-        let position = function.queue.find_position(demand.flow);
+        let position = function.queue.find_position(options.flow);
         let precedence = position.precedence;
         // A wait of up to the lead hides behind the claim.
         let lead = function.get_claim_lead(self.scheduler.get_claim_lead());
@@ -60,9 +60,9 @@ impl Share<'_> {
         let retry_after = self.convert_to_retry_delay(wait);
         match finish_time {
             _ if is_full => Admission::QueueFull { retry_after },
-            Some(time) if time > demand.deadline && function.has_reliable_runtime() => {
+            Some(time) if time > options.deadline && function.has_reliable_runtime() => {
                 Admission::TooLate {
-                    retry_after: (time - demand.deadline).clamp(MIN_RETRY_DELAY, retry_after),
+                    retry_after: (time - options.deadline).clamp(MIN_RETRY_DELAY, retry_after),
                 }
             }
             _ => Admission::Queued,
@@ -70,12 +70,12 @@ impl Share<'_> {
     }
 
     /// Returns how many later jobs could start before a new one that still meets its deadline.
-    pub fn count_tolerable_overtakes(&self, demand: &Demand) -> usize {
-        let position = self.function.queue.find_position(demand.flow);
+    pub fn count_tolerable_overtakes(&self, options: &SchedulingOptions) -> usize {
+        let position = self.function.queue.find_position(options.flow);
         let service_time = self.predict_new_service_time();
         let is_on_time = |count: usize| {
             let wait = self.predict_wait(position.precedence, position.ahead_count + count, 1);
-            wait.is_none_or(|wait| self.now + wait + wait / 16 + service_time <= demand.deadline)
+            wait.is_none_or(|wait| self.now + wait + wait / 16 + service_time <= options.deadline)
         };
         let (mut low, mut high) = (0, self.get_queue_capacity(0));
         if is_on_time(high) {

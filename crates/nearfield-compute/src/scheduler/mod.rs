@@ -18,7 +18,7 @@ use std::time::Duration;
 use nearfield_config::{ComputeSettings, FunctionClass, FunctionConfig};
 use nearfield_wire::{Key, Priority, Time};
 
-pub(crate) use self::admission::{Admission, Demand};
+pub(crate) use self::admission::{Admission, SchedulingOptions};
 use self::function::FunctionState;
 use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};
@@ -128,12 +128,12 @@ impl Scheduler {
         now: Time,
         index: usize,
         config: &FunctionConfig,
-        demand: &Demand,
+        options: &SchedulingOptions,
         remote_count: usize,
     ) -> Admission {
         self.register_function(index, config);
         self.get_function_mut(index).last_requested_at = Some(now);
-        (self.get_share(now, &self.functions[&index])).decide_admission(demand, remote_count)
+        (self.get_share(now, &self.functions[&index])).decide_admission(options, remote_count)
     }
 
     /// Counts the new jobs that could start without waiting for a run to end.
@@ -216,19 +216,19 @@ impl Scheduler {
         now: Time,
         index: usize,
         key: Key,
-        demand: &Demand,
+        options: &SchedulingOptions,
         ticket: Option<Ticket>,
     ) -> Ticket {
         self.waiting_count += 1;
-        let ticket = ticket.filter(|ticket| ticket.flow.rank >= demand.flow.rank);
+        let ticket = ticket.filter(|ticket| ticket.flow.rank >= options.flow.rank);
         let ticket = ticket.unwrap_or_else(|| {
             let max_overtaken_count = match self.count_idle_capacity(now, index) {
                 0 => self
                     .get_share(now, &self.functions[&index])
-                    .count_tolerable_overtakes(demand),
+                    .count_tolerable_overtakes(options),
                 _ => usize::MAX,
             };
-            (self.get_function_mut(index).queue).issue_ticket(demand.flow, max_overtaken_count)
+            (self.get_function_mut(index).queue).issue_ticket(options.flow, max_overtaken_count)
         });
         self.get_function_mut(index)
             .queue
