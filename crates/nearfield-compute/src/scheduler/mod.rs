@@ -190,8 +190,7 @@ impl Scheduler {
 
     /// Returns whether a job that claims now would finish after `deadline`.
     pub fn would_finish_late(&self, now: Time, index: usize, deadline: Time) -> bool {
-        let is_reliable = self.functions[&index].has_reliable_runtime();
-        now + self.predict_next_service_time(index) * u32::from(is_reliable) > deadline
+        now + self.predict_next_service_time(index) > deadline
     }
 
     pub fn get_runtime(&self, index: usize) -> Option<Duration> {
@@ -298,7 +297,9 @@ impl Scheduler {
 
     /// Predicts the time from a job's claim to its reply. The store and the reply's path each take about as long as a claim.
     fn predict_service_time(&self, function: &FunctionState, job_count: usize) -> Duration {
-        function.predict_runtime(job_count).unwrap_or_default() + 3 * self.get_claim_lead()
+        let runtime = function.predict_runtime(job_count);
+        let runtime = runtime.filter(|_| function.has_reliable_runtime());
+        runtime.unwrap_or_default() + 3 * self.get_claim_lead()
     }
 
     fn predict_next_service_time(&self, index: usize) -> Duration {

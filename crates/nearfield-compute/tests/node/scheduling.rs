@@ -288,3 +288,21 @@ fn one_slow_run_does_not_make_later_requests_seem_late() {
         }
     }
 }
+
+#[test]
+fn job_that_a_slow_first_call_makes_seem_late_claims_once() {
+    let mut cluster = Cluster::with_slots(2);
+    cluster.delivers_executor_messages = false;
+    cluster.measure_runtime(PLAIN, 1000);
+    cluster.hosts[0].node.set_ready_workers(0, 1, false);
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    cluster.send_call(
+        0,
+        &create_plain_identity(2),
+        Call::new().with_lifetime(1500),
+    );
+    cluster.claim_message_count = 0;
+    cluster.advance_time(1020);
+    // A request and a reply, for each of at most two replicas.
+    assert!((2..=4).contains(&cluster.claim_message_count));
+}
