@@ -12,7 +12,7 @@ use crate::table::entry::{Entry, WindowState};
 use crate::table::pit::EntryId;
 use crate::table::target::Target;
 use crate::table::waiter::Waiter;
-use crate::table::window::{OVERDUE_AGE, Sample, TARGET_DELAY, Window};
+use crate::table::window::{OVERDUE_AGE, TARGET_DELAY, Window};
 
 /// A device need not send what it has offered, so the admissions that it can save up are bounded.
 const MAX_ADMITTED_OFFERS: u32 = 256;
@@ -64,7 +64,7 @@ impl<O: Observer> Forwarder<O> {
             true => Duration::MAX,
             false => waiter.deadline - waiter.arrived_at,
         };
-        window.admit_request(now, waiter.caller, waiter.priority, timeout)
+        window.admit_request(now, (waiter.caller, waiter.priority), timeout)
     }
 
     /// Keeps the admission of a request whose device must first send its offered inputs.
@@ -85,7 +85,11 @@ impl<O: Observer> Forwarder<O> {
             && let Some(waiter) = &entry.first_waiter
             && let Some(window) = self.fib.get_window(&entry.target)
         {
-            window.record_sample(now, Sample::Refusal, waiter.deadline - waiter.arrived_at);
+            window.record_refusal(
+                now,
+                (waiter.caller, waiter.priority),
+                waiter.deadline - waiter.arrived_at,
+            );
         }
     }
 
@@ -111,7 +115,7 @@ impl<O: Observer> Forwarder<O> {
             && let Some(window) = self.fib.get_window(&entry.target)
         {
             entry.window_state = WindowState::Overdue;
-            window.record_sample(now, Sample::Overdue, Duration::MAX);
+            window.record_overdue_entry(now);
         }
     }
 
@@ -130,11 +134,13 @@ impl<O: Observer> Forwarder<O> {
             let [pull_time, queue_time, run_time] = [Stage::Upload, Stage::Queue, Stage::Run]
                 .map(|stage| trace.stage_times.get_duration(stage));
             let own_time = upload_time.unwrap_or_default() + pull_time + queue_time + run_time;
-            let sample = Sample::Result {
-                overhead: now - (waiter.arrived_at + own_time),
+            let overhead = now - (waiter.arrived_at + own_time);
+            window.record_result(
+                now,
+                overhead,
                 queue_time,
-            };
-            window.record_sample(now, sample, waiter.deadline - waiter.arrived_at);
+                waiter.deadline - waiter.arrived_at,
+            );
         }
     }
 }

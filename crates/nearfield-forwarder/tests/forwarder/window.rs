@@ -180,7 +180,7 @@ fn window_closes_while_results_stop_and_opens_afterwards() {
 }
 
 #[test]
-fn refusals_close_the_window_except_for_much_longer_deadlines() {
+fn refusals_close_the_window_only_for_the_same_device_and_a_similar_deadline() {
     let mut load = Load::new(2, 1000);
     load.max_backlog = 80;
     load.run_seconds(2, &[3000]);
@@ -188,10 +188,21 @@ fn refusals_close_the_window_except_for_much_longer_deadlines() {
     assert!(outcome.result_counts[0] >= 2850, "{outcome:?}");
     assert!(outcome.refusal_count <= 3000 / 4, "{outcome:?}");
     for id in 0..500 {
-        let job = load
-            .network
-            .start_job(&load.zone, &Call::new(1_000_000 + id));
-        assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
+        let calls = [(0, 120_000), (1, 2000)].map(|(index, lifetime_ms)| {
+            let call = Call::new(1_000_000 + 2 * id + index);
+            (
+                load.devices[index],
+                Call {
+                    lifetime_ms,
+                    ..call
+                },
+            )
+        });
+        for (device, call) in calls {
+            load.network.send_call(device, &call);
+            let job = expect_one(load.network.take_jobs(&load.zone.computes));
+            assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
+        }
     }
 }
 
