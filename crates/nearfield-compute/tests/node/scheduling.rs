@@ -301,8 +301,11 @@ fn job_that_a_slow_first_call_makes_seem_late_claims_once() {
         &create_plain_identity(2),
         Call::new().with_lifetime(1500),
     );
+    cluster.advance_time(1005);
+    // The job holds its grant for the end of the run. Earlier messages include its lookups.
     cluster.claim_message_count = 0;
-    cluster.advance_time(1020);
-    // A request and a reply, for each of at most two replicas.
-    assert!((2..=4).contains(&cluster.claim_message_count));
+    cluster.advance_time(15);
+    assert_eq!(cluster.claim_message_count, 0);
+    cluster.finish_execution(0, Ok(b""));
+    assert_eq!(cluster.count_executions(), 3);
 }
