@@ -25,7 +25,7 @@ The lead was first one and a half measured claim latencies plus 1 ms. Workers of
 because timers and claims are sometimes late. Twice that lead plus 2 ms gave 89%, 97% and 97% against 73%, 86% and 95%, in
 alternating runs on a loaded host. Workers of 5 ms showed no clear difference: 81%, 91% and 88% against 78%, 87% and 92%. The rest
 is the time from a worker's reply to its next request. Writing that request in advance would close the gap, but would bind it
-to one worker early, and was not built.
+to one worker early, and was not built then: see `next-request.md`.
 
 ## Admission: four versions
 

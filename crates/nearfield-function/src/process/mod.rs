@@ -13,6 +13,7 @@ mod pool;
 mod program;
 mod protocol;
 pub(crate) mod reaper;
+mod request;
 pub(crate) mod sandbox;
 mod seccomp;
 mod sentinel;
@@ -20,6 +21,7 @@ mod startup;
 mod successor;
 mod watchdog;
 mod worker;
+mod worker_state;
 
 use bytes::Bytes;
 use nearfield_server::offload_if_large;

@@ -14,8 +14,9 @@ use tokio::time::{sleep, timeout};
 use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
 use super::launch::build_command;
-use super::successor::SuccessorSlot;
+use super::successor::{Successor, SuccessorSlot};
 use super::worker::{BatchEnd, Worker, describe_ending};
+use super::worker_state::{WorkerState, summarize_states};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
 use crate::{Ending, WorkerStatus};
@@ -29,16 +30,6 @@ const MIN_IDLE_LIFETIME: Duration = Duration::from_millis(250);
 const QUICK_STARTUP_DURATION: Duration = Duration::from_secs(2);
 /// How long they wait.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// The state of one of the pool's `concurrency` workers, as in [`WorkerStatus`].
-#[derive(Clone, PartialEq)]
-enum WorkerState {
-    Idle,
-    Busy,
-    Restarting,
-    Starting,
-    Dead(String),
-}
 
 pub(crate) struct WorkerPool {
     function: Rc<FunctionContext>,
@@ -168,8 +159,7 @@ impl WorkerPool {
         let slot = &self.successor_slots[index];
         let mut is_unhealthy = false;
         let reason = loop {
-            let batch = if let Some(successor) = slot.take_successor() {
-                self.function.report_start(&successor.run);
+            let batch = if let Some(successor) = self.take_successor(slot) {
                 worker.encode_successor(successor).await
             } else {
                 let accepts_batches = worker.accepts_batches;
@@ -188,11 +178,15 @@ impl WorkerPool {
                 self.states.borrow_mut()[index] = WorkerState::Idle;
                 continue;
             };
+            let is_queue_empty = self.queue.borrow().is_empty();
             let on_reply = |run: Run, ending| {
                 record_ending(&ending);
                 run.end(ending)
             };
-            match worker.run_batch(batch, slot, on_reply).await {
+            match worker
+                .run_batch(batch, slot, is_queue_empty, on_reply)
+                .await
+            {
                 BatchEnd::Answered(run, ending) => {
                     // A condemned worker's last request says nothing about its replacement.
                     if !is_unhealthy {
@@ -236,6 +230,17 @@ impl WorkerPool {
         };
         self.health.borrow_mut().clear_history(index);
         reason
+    }
+
+    /// A successor that has not been sent goes behind the batches that wait for a replacement.
+    fn take_successor(&self, slot: &SuccessorSlot) -> Option<Successor> {
+        let successor = slot.take_successor()?;
+        self.function.report_start(&successor.run);
+        if successor.sent.is_some() || self.queue.borrow().is_empty() {
+            return Some(successor);
+        }
+        self.submit_batch(vec![successor.run]);
+        None
     }
 
     /// Waits for a batch. It may be cancelled.
@@ -323,22 +328,7 @@ impl WorkerPool {
     }
 
     fn compute_status(&self) -> WorkerStatus {
-        let mut status = WorkerStatus {
-            accepts_batches: self.accepts_batches.get(),
-            ..WorkerStatus::default()
-        };
-        for state in self.states.borrow().iter() {
-            match state {
-                WorkerState::Idle | WorkerState::Busy => status.ready += 1,
-                WorkerState::Restarting => status.restarting += 1,
-                WorkerState::Starting => status.starting += 1,
-                WorkerState::Dead(error) => {
-                    status.dead += 1;
-                    status.error = Some(error.clone());
-                }
-            }
-        }
-        status
+        summarize_states(&self.states.borrow(), self.accepts_batches.get())
     }
 }
 

@@ -12,7 +12,8 @@ use nearfield_server::MAX_EVENT_LOOP_BYTES;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::protocol::{EncodedRequest, RequestWriter};
+use super::protocol::RequestWriter;
+use super::request::EncodedRequest;
 use crate::Ending;
 use crate::run::Run;
 

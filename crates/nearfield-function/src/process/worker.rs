@@ -19,9 +19,10 @@ use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
-    EncodedRequest, MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
+    MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
     create_connection, describe_oversized_result,
 };
+use super::request::EncodedRequest;
 use super::startup::hold_permit_while_busy;
 use super::successor::{Successor, SuccessorSlot};
 use super::watchdog::watch_process;
@@ -175,7 +176,7 @@ impl Worker {
     }
 
     /// Passes each reply but the last to `on_reply` as it arrives. `slot` can be left with a
-    /// successor only if the batch is answered.
+    /// successor only if the batch is answered. One is sent early only if the pool's queue is empty.
     pub async fn run_batch(
         &mut self,
         EncodedBatch {
@@ -184,6 +185,7 @@ impl Worker {
             sent_bytes,
         }: EncodedBatch,
         slot: &SuccessorSlot,
+        is_queue_empty: bool,
         on_reply: impl Fn(Run, Ending),
     ) -> BatchEnd {
         let (first_id, batch_size) = (self.request_count + 1, runs.len());
@@ -201,7 +203,9 @@ impl Worker {
             has_batch_mates: batch_size > 1,
             runtime: Cell::default(),
         };
-        let may_send_early = self.accepts_early_requests && self.request_count < self.request_limit;
+        let may_send_early = is_queue_empty
+            && self.accepts_early_requests
+            && self.request_count < self.request_limit;
         let early_request_id = may_send_early.then_some(self.request_count + 1);
         let exchange = async {
             tokio::select! {

@@ -8,16 +8,16 @@ use nearfield_config::FunctionKind::Worker;
 
 use crate::fixture::{TIMEOUT, TestRunner, assert_error_contains};
 
-/// Reads with a buffer. `wait` returns, once the file `continue` exists, whether more input waits.
+/// Waits for the file that `wait` names, and returns whether another request is in its socket.
 const SCRIPT: &str = r#"
-import os, select, sys, time
+import os, select, time
 import worker
 
 @worker.function
 def handle_request(request):
     print(request.params.get("name"), file=open("starts", "a"))
-    if request.params.get("wait"):
-        while not os.path.exists("continue"):
+    if path := request.params.get("wait"):
+        while not os.path.exists(path):
             time.sleep(0.005)
     if request.params.get("exit"):
         os._exit(3)
@@ -57,7 +57,7 @@ fn list_starts(runner: &TestRunner) -> String {
     starts.trim().replace('\n', " ")
 }
 
-const WAITING_REQUEST: &str = r#"{"name":"a","wait":true}"#;
+const WAITING_REQUEST: &str = r#"{"name":"a","wait":"continue"}"#;
 
 #[test]
 fn a_successor_waits_in_the_socket_only_if_the_worker_accepts_that() {
@@ -100,7 +100,7 @@ fn a_successor_of_any_size_is_run_once_or_withdrawn_whole() {
 fn a_successor_is_not_started_if_its_worker_crashes_times_out_retires_or_is_cancelled() {
     for expected in ["crashed", "max_runtime", "a False", "cancelled"] {
         let params = format!(
-            r#"{{"name":"a","wait":true,"exit":{}}}"#,
+            r#"{{"name":"a","wait":"continue","exit":{}}}"#,
             expected == "crashed"
         );
         let (mut runner, first_id) =
@@ -142,4 +142,25 @@ fn a_successor_that_the_worker_has_read_is_not_withdrawn() {
     std::thread::sleep(2 * timeout);
     assert_eq!(runner.wait_for_result(second_id).unwrap(), "b False 0");
     assert_eq!(list_starts(&runner), "a b");
+}
+
+#[test]
+fn successors_do_not_keep_overtaking_a_request_that_waits_for_a_worker() {
+    let (mut runner, first_id) = start_predecessor(SCRIPT, WAITING_REQUEST, |_| {});
+    let queued_id = runner.start_execution(r#"{"name":"queued"}"#, Vec::new());
+    let second_params = r#"{"name":"b","wait":"continue-b"}"#;
+    let second_id = runner.start_after(first_id, TIMEOUT, second_params, Vec::new());
+    release_predecessor(&mut runner);
+    runner.wait_until(|runner| list_starts(runner).contains('b'));
+    let third_id = runner.start_after(second_id, TIMEOUT, r#"{"name":"c"}"#, Vec::new());
+    runner.run_for(Duration::from_millis(50));
+    fs::write(runner.get_path("continue-b"), "").unwrap();
+    for id in [queued_id, third_id] {
+        runner.wait_for_result(id).unwrap();
+    }
+    assert!(
+        list_starts(&runner).ends_with(" c"),
+        "{}",
+        list_starts(&runner)
+    );
 }

@@ -1,0 +1,32 @@
+//! The states of a pool's workers, and what the node is told about them.
+
+use crate::WorkerStatus;
+
+/// The state of one of the pool's `concurrency` workers, as in [`WorkerStatus`].
+#[derive(Clone, PartialEq)]
+pub(super) enum WorkerState {
+    Idle,
+    Busy,
+    Restarting,
+    Starting,
+    Dead(String),
+}
+
+pub(super) fn summarize_states(states: &[WorkerState], accepts_batches: bool) -> WorkerStatus {
+    let mut status = WorkerStatus {
+        accepts_batches,
+        ..WorkerStatus::default()
+    };
+    for state in states {
+        match state {
+            WorkerState::Idle | WorkerState::Busy => status.ready += 1,
+            WorkerState::Restarting => status.restarting += 1,
+            WorkerState::Starting => status.starting += 1,
+            WorkerState::Dead(error) => {
+                status.dead += 1;
+                status.error = Some(error.clone());
+            }
+        }
+    }
+    status
+}
