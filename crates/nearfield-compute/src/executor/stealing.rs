@@ -16,7 +16,7 @@ const MIN_MOVED_WAIT: Duration = Duration::from_millis(10);
 
 /// A job that was handed to this node moves again only after this long, when the run that it was
 /// meant to follow has overrun.
-const MIN_RESIDENCE: Duration = Duration::from_millis(50);
+const MIN_RESIDENCE: Duration = Duration::from_millis(15);
 
 /// A job that this node cannot admit waits this long for an offer, before it gets `busy`.
 const OVERFLOW_PERIOD: Duration = Duration::from_millis(20);

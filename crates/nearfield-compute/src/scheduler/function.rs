@@ -154,6 +154,12 @@ impl FunctionState {
         (self.predict_end(run)).is_some_and(|end| end <= now + lead && now < end + lead)
     }
 
+    /// Returns the runtime unless it varies too much to predict a run's end.
+    fn get_regular_runtime(&self) -> Option<Runtime> {
+        let runtime = self.estimator.get_runtime();
+        runtime.filter(|runtime| self.batch_size > 1 || runtime.deviation <= OVERDUE_MARGIN)
+    }
+
     fn predict_end(&self, run: &Run) -> Option<Time> {
         Some(run.started_at + self.predict_runtime(run.member_count)?)
     }
@@ -203,9 +209,7 @@ impl FunctionState {
     ) -> usize {
         let committed_count = self.count_committed_slots(precedence);
         // A job that claimed for an unpredictable end could not move to an idle node meanwhile.
-        let is_regular =
-            |runtime: &Runtime| self.batch_size > 1 || runtime.deviation <= OVERDUE_MARGIN;
-        let Some(runtime) = self.estimator.get_runtime().filter(is_regular) else {
+        let Some(runtime) = self.get_regular_runtime() else {
             return committed_count;
         };
         let lead = self.get_early_claim_lead(claim_lead);
@@ -226,7 +230,8 @@ impl FunctionState {
 
     /// Counts the runs whose predicted end is within `horizon` of `now`.
     pub fn count_ending_runs(&self, now: Time, horizon: Duration) -> usize {
-        let ends = self.runs.iter().filter_map(|run| self.predict_end(run));
+        let runs = self.get_regular_runtime().map_or(&[][..], |_| &self.runs);
+        let ends = runs.iter().filter_map(|run| self.predict_end(run));
         ends.filter(|end| now < *end + horizon && *end < now + horizon)
             .count()
     }
