@@ -17,7 +17,7 @@ use super::adaptive_limit::AdaptiveLimit;
 /// The backlog that a limited window maintains.
 pub const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// A window without a limit tolerates an eighth of a request's timeout, up to this.
-const MAX_TOLERATED_DELAY: Duration = Duration::from_millis(250);
+const MAX_TOLERATED_DELAY: Duration = Duration::from_secs(1);
 /// An entry without a reply or progress after this long is overdue. A compute node reports on every
 /// request that it has held for two progress intervals.
 pub const OVERDUE_AGE: Duration = Duration::from_millis(600);
