@@ -34,7 +34,7 @@ Starting `/bin/true` under a reaper took a median of 7.3 ms in 0.3.0, 7.7 ms wit
 11.2 ms with Landlock (150 alternating runs, load average 54). A worker pays that once, and a program for each execution.
 
 Besides the tests, a secure local cluster was run as an unprivileged user, and with user namespaces refused, where it chose
-Landlock. Neither could read a key or a store. It has not been run under systemd, in Docker or with a GPU.
+Landlock. Neither could read a key or a store. It has not been run under systemd or in Docker. `gpus.md` has a run with a GPU.
 
 ## `HOME`, and `chmod` under Landlock
 

@@ -13,3 +13,11 @@ placement key like `labels`, outside the version's digest.
 The units restrict no device. But `NoNewPrivileges` disables the setuid `nvidia-modprobe`, with which CUDA creates missing device files
 after a boot, so a node with `gpus` runs it beforehand. Some distributions give those files to the groups `video` or `render`, which only
 hosts with `gpus` add to the service user. Neither step has been run under systemd on a host with a GPU.
+
+## On a real GPU
+
+One NVIDIA H200 under Linux 6.18, in a secure local cluster. A deployed function with `gpus = 1`, two workers and batches of up to eight
+ran a PyTorch matrix product and a CuPy kernel that was compiled at its start. As root and as an unprivileged user, under the namespace
+and under Landlock, 100 of 100 results matched the CPU's each time, and the authority's key stayed unreadable. CUDA and CuPy wrote their
+caches to `~/.nv` and `~/.cupy`, in the function's own `HOME`. The host had one device, so dividing several was tested only with made-up
+names.
