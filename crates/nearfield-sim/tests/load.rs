@@ -1,0 +1,82 @@
+//! Guards against the collapses of release 0.4.0. `nearfield-sim load` prints the same runs at any size.
+
+use std::time::Duration;
+
+use nearfield_sim::load::{LoadOptions, PhaseReport, Situation, measure_situation};
+
+/// Returns the steady phase, or for an overload the highest rate, and the later phases.
+fn measure_phases(situation: Situation, compute_nodes: u16) -> (PhaseReport, Vec<PhaseReport>) {
+    let options = LoadOptions {
+        compute_nodes,
+        seed: 0,
+        stall_percent: 0,
+        every_second: false,
+        trace: false,
+    };
+    let mut report = measure_situation(situation, options);
+    println!("{report}");
+    let steady = report.phases.remove(0);
+    assert!(steady.get_result_share() >= 0.999, "{steady:?}");
+    (steady, report.phases)
+}
+
+fn assert_near_steady(phase: &PhaseReport, steady: &PhaseReport, min_result_share: f64) {
+    let name = &phase.name;
+    assert!(
+        phase.get_result_share() >= min_result_share,
+        "results in {name}"
+    );
+    assert!(
+        phase.latencies[1] <= steady.latencies[1] + Duration::from_millis(30),
+        "p99 in {name}"
+    );
+    assert!(
+        phase.interests_per_request <= 1.2 * steady.interests_per_request,
+        "Interests in {name}"
+    );
+}
+
+#[test]
+fn zone_loss_and_return_stay_near_steady() {
+    let (steady, phases) = measure_phases(Situation::ZoneLoss, 6);
+    // A request that was running in the zone, and its repeats, wait for that node's lease to end.
+    (phases[1..3].iter()).for_each(|phase| assert_near_steady(phase, &steady, 0.999));
+    (phases[3..].iter()).for_each(|phase| assert_near_steady(phase, &steady, 1.0));
+}
+
+#[test]
+fn restart_and_join_fail_no_request() {
+    let (steady, phases) = measure_phases(Situation::NodeRestart, 6);
+    (phases.iter()).for_each(|phase| assert_near_steady(phase, &steady, 1.0));
+}
+
+#[test]
+fn high_uneven_utilization_stays_near_steady() {
+    let (steady, phases) = measure_phases(Situation::HighUtilization, 6);
+    assert!(phases[1].worker_utilization >= 0.88);
+    (phases.iter()).for_each(|phase| assert_near_steady(phase, &steady, 0.9999));
+}
+
+#[test]
+fn goodput_returns_within_3_s_of_a_cpu_shortage() {
+    let (steady, phases) = measure_phases(Situation::CpuShortage, 3);
+    (phases[2..].iter()).for_each(|phase| assert_near_steady(phase, &steady, 0.999));
+}
+
+#[test]
+fn goodput_returns_within_3_s_of_a_slow_uplink() {
+    let (steady, phases) = measure_phases(Situation::SlowUplink, 3);
+    assert!(phases[2].get_result_share() >= 0.999);
+    assert_near_steady(&phases[3], &steady, 1.0);
+}
+
+#[test]
+fn devices_leave_a_slow_edge_router_within_10_s() {
+    let situation = Situation::SlowEdgeNetwork;
+    let (steady, phases) = measure_phases(situation, 3);
+    assert!(phases.iter().all(|phase| phase.failure_counts.is_empty()));
+    assert!(
+        phases[2].latencies[1] <= steady.latencies[1].mul_f64(1.2),
+        "{situation}"
+    );
+}
