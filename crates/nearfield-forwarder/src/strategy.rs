@@ -67,7 +67,7 @@ pub fn select_next_hop(
         };
         let is_replica = replicas.contains(&index);
         let is_avoided = share == 0 || (is_replica && entry.is_replica_suspected());
-        let rank = compute_rank(digest, hop);
+        let rank = compute_rank(digest, hop, replicas.is_empty() && is_node);
         let drawbacks = Drawbacks {
             health: match hop.get_health() {
                 Health::Healthy if is_avoided => Health::Unavailable,
@@ -99,10 +99,20 @@ pub fn get_replica_hint(fib: &Fib, entry: &Entry, digest: &Sha256Digest) -> Inte
 }
 
 /// The rendezvous weight of `hop` for an identity, from digest bytes that the shard does not use.
+///
+/// With `is_per_shard`, a shard's identities rank the hops alike. A node that executes without being a
+/// replica then needs links to the replicas of its few shards only. See `journal/scale.md`.
 #[inline]
-fn compute_rank(digest: &Sha256Digest, hop: &NextHop) -> u64 {
+fn compute_rank(digest: &Sha256Digest, hop: &NextHop, is_per_shard: bool) -> u64 {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix = |value: u64| {
+        let mixed = (value ^ hop.name_hash).wrapping_mul(MULTIPLIER);
+        (mixed ^ mixed >> 32).wrapping_mul(MULTIPLIER)
+    };
     let identity_hash = u64::from_le_bytes(*digest.last_chunk().expect("a digest has 32 bytes"));
-    let mixed = (identity_hash ^ hop.name_hash).wrapping_mul(MULTIPLIER);
-    (mixed ^ mixed >> 32).wrapping_mul(MULTIPLIER)
+    match is_per_shard {
+        // The low byte decides whether an identity is within a share.
+        true => mix(get_shard(digest).into()) & !0xff | mix(identity_hash) & 0xff,
+        false => mix(identity_hash),
+    }
 }
