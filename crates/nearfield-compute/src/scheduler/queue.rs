@@ -31,7 +31,7 @@ pub(crate) struct Rank {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Precedence {
     pub rank: Rank,
-    /// The job's caller had nothing queued, and only a dominant caller's jobs were waiting.
+    /// The job's caller had little queued, and only a dominant caller's jobs were waiting.
     pub is_expedited: bool,
 }
 
@@ -249,7 +249,7 @@ impl FairQueue {
             .last();
         ticket.round = blocker.map_or(round, |blocker| blocker.round);
         let mut waiting = self.entries.iter().map(|(other, _)| other);
-        ticket.is_expedited = backlog == 0
+        ticket.is_expedited = is_light
             && blocker.is_none()
             && waiting
                 .find(|other| !other.is_expedited)
