@@ -161,14 +161,7 @@ fn start_simulation(load: &BalancingLoad) -> Simulation {
     scenario.compute.slots = load.workers_per_node;
     scenario.has_batches = load.runtimes == Runtimes::Batched;
     let mut simulation = Simulation::new(scenario, SmallRng::seed_from_u64(load.seed), false);
-    // A device that starts before its edge router is ready would move to another zone.
-    let devices = simulation.list_hosts(Role::Device);
-    (devices.clone()).for_each(|host| simulation.hosts[host].outage_count = 1);
-    simulation.start_cluster();
-    simulation.wait_until("the cluster starts", Simulation::check_membership);
-    simulation.run_for(Duration::from_secs(2));
-    devices.for_each(|host| simulation.end_outage(host));
-    simulation.run_for(Duration::from_secs(1));
+    simulation.start_cluster_before_devices();
     simulation
 }
 

@@ -49,6 +49,17 @@ impl Simulation {
         self.bootstrap_map(&members);
     }
 
+    /// Starts the devices once every zone serves, so that each stays with its preferred edge router.
+    pub fn start_cluster_before_devices(&mut self) {
+        let devices = self.list_hosts(Role::Device);
+        (devices.clone()).for_each(|device| self.hosts[device].outage_count = 1);
+        self.start_cluster();
+        self.wait_until("the cluster starts", Self::check_membership);
+        self.run_for(Duration::from_secs(2));
+        devices.for_each(|device| self.end_outage(device));
+        self.run_for(Duration::from_secs(1));
+    }
+
     pub fn get_process_id(&self, host: HostId) -> ProcessId {
         ProcessId {
             node: host as u32,

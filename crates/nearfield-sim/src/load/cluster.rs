@@ -42,15 +42,7 @@ impl LoadRun {
             }
             (simulation.network.host_links).push(HostLink::new(bytes_per_second));
         }
-        let devices = simulation.list_hosts(Role::Device);
-        devices
-            .clone()
-            .for_each(|device| simulation.hosts[device].outage_count = 1);
-        simulation.start_cluster();
-        simulation.wait_until("the cluster starts", Simulation::check_membership);
-        simulation.run_for(Duration::from_secs(2));
-        devices.for_each(|device| simulation.end_outage(device));
-        simulation.run_for(Duration::from_secs(1));
+        simulation.start_cluster_before_devices();
         // A router without CPU time answers late, so a device's own timeout is only counted.
         for edge in simulation.list_hosts(Role::Edge) {
             simulation.record_edge_fault(edge, Duration::from_hours(24));
