@@ -52,6 +52,7 @@ pub struct Fetcher<L, K> {
     capacity_bytes: u64,
     next_sweep: Option<Time>,
     spawner: Option<WorkSpawner>,
+    restarts_stalled_transfers: bool,
 }
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
@@ -67,7 +68,15 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             capacity_bytes,
             next_sweep: None,
             spawner,
+            restarts_stalled_transfers: true,
         }
+    }
+
+    /// Makes the fetcher wait for a slow transfer from its only source. An [offer](crate::Offers) ends
+    /// once its last byte is queued, so a second transfer would find nothing.
+    pub fn for_offers(mut self) -> Self {
+        self.restarts_stalled_transfers = false;
+        self
     }
 
     /// Numbers the transfers from `first_id` on, so that two fetchers can share a link.
@@ -192,11 +201,13 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             return;
         }
         self.next_sweep = Some(now + SWEEP_INTERVAL);
+        let may_restart = self.restarts_stalled_transfers;
         for id in self.fetches.keys().cloned().collect::<Vec<_>>() {
             let fetch = self.get_fetch(&id);
             if fetch.last_advance + IDLE_TIMEOUT <= now {
                 self.finish_fetch(id, Err(FetchError::Stalled), send);
-            } else if !fetch.is_waiting_for_assembly()
+            } else if (may_restart || !fetch.sources.is_empty())
+                && !fetch.is_waiting_for_assembly()
                 && fetch
                     .transfer
                     .is_some_and(|transfer| transfer.last_activity + STALL_TIMEOUT <= now)

@@ -116,7 +116,8 @@ impl<O: Observer> Forwarder<O> {
             result_fetcher: Fetcher::new(
                 config.limits.max_transfer_bytes as u64,
                 config.work_spawner.clone(),
-            ),
+            )
+            .for_offers(),
             relays: RelayTable::default(),
             blob_store: BlobStore::new(
                 if config.role == Role::Edge {

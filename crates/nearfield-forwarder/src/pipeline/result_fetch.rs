@@ -26,6 +26,8 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         self.pit.get_mut(id).ensure_extension().fetched_result_trace = Some(LocalTrace::new(trace));
+        // The execution has ended, so the transfer gets a whole progress timeout.
+        self.record_transfer_progress(now, id);
         let (face, token) = (self.fib.get_hop(hop).face, id.to_token());
         let send = &mut send_to(out);
         self.result_fetcher.add_source(now, &id, face, token, send);
@@ -39,15 +41,16 @@ impl<O: Observer> Forwarder<O> {
         );
     }
 
+    fn record_transfer_progress(&mut self, now: Time, id: EntryId) {
+        if now - self.pit.get(id).last_progress >= PROGRESS_INTERVAL {
+            self.record_progress(now, id, now, None);
+        }
+    }
+
     pub(super) fn handle_fetch_events(&mut self, now: Time, out: &mut impl Outbox) {
         while let Some(event) = self.result_fetcher.poll_event() {
             match event {
-                FetchEvent::Advanced { key }
-                    if now - self.pit.get(key).last_progress >= PROGRESS_INTERVAL =>
-                {
-                    self.record_progress(now, key, now, None);
-                }
-                FetchEvent::Advanced { .. } => {}
+                FetchEvent::Advanced { key } => self.record_transfer_progress(now, key),
                 FetchEvent::Finished {
                     key,
                     digest,

@@ -1,7 +1,7 @@
 //! Results that travel by reference.
 
 use nearfield_forwarder::LocalEvent;
-use nearfield_transfer::FetchError;
+use nearfield_transfer::{FetchError, WINDOW_BYTES};
 use nearfield_wire::{BlobReference, Content, ErrorCode};
 
 use crate::blobs::{Download, create_content};
@@ -21,6 +21,19 @@ fn send_large_result(network: &mut Network, job: &Job, content: &[u8]) -> usize 
     std::iter::repeat_with(|| network.serve_content(job.node, Some(content)))
         .take_while(|&count| count > 0)
         .sum()
+}
+
+#[test]
+fn result_whose_segments_are_delayed_is_fetched_once() {
+    let (mut network, zone) = create_zone(1, 1);
+    let content = create_content(200_000);
+    let job = network.start_job(&zone, &Call::new_stock(encode_params(1)));
+    network.advance_ms(1000);
+    send_reference(&mut network, &job, &content);
+    network.advance_ms(2500);
+    assert!(network.serve_content(job.node, Some(&content)) <= WINDOW_BYTES as usize);
+    network.advance_ms(10);
+    assert!(network.take_replies(zone.devices[0]) == [Ok(content.to_vec())]);
 }
 
 #[test]
