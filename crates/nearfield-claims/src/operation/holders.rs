@@ -112,7 +112,7 @@ impl Operation {
         if matches!(self.goal, Goal::Reset { .. }) {
             return self.emit_conclusion(context, Conclusion::Reset(ResetResult::Running));
         }
-        self.free_slot(context);
+        self.downgrade_to_lookup(context);
         self.phase = Phase::Attached {
             holder,
             has_heard: false,

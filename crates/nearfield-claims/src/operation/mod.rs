@@ -135,7 +135,7 @@ impl Operation {
                 return self
                     .emit_conclusion(context, Conclusion::Failed(FailureReason::ClaimsSuspended));
             } else if !voters.intersect(responsive).is_quorum() {
-                self.free_slot(context);
+                self.downgrade_to_lookup(context);
             }
         }
         // Only a claim that is not tracked can be unknown to a survivor.
@@ -312,7 +312,7 @@ impl Operation {
     }
 
     /// Turns a claim into a lookup, so that waiting for another node occupies no slot.
-    fn free_slot(&mut self, context: &mut Context) {
+    fn downgrade_to_lookup(&mut self, context: &mut Context) {
         if matches!(self.goal, Goal::Lookup | Goal::Claim { .. }) {
             self.goal = Goal::Lookup;
             context.actions.push(Action::ReportAttached);

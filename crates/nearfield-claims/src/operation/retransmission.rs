@@ -96,7 +96,7 @@ impl Operation {
                 .count()
                 < QUORUM =>
             {
-                self.free_slot(context);
+                self.downgrade_to_lookup(context);
                 self.start_round(context);
             }
             (Request::Store { record, source }, STALLED_ROUND_TIMEOUTS)
