@@ -45,6 +45,8 @@ pub(super) struct Connection {
     pub slowness: u8,
     /// Until then, the device makes it the active connection only for lack of another.
     pub avoid_until: Time,
+    /// The same, after the device has left it for slowness.
+    pub slow_until: Time,
     pub redial_time: Time,
 }
 
@@ -63,6 +65,7 @@ impl Connection {
             last_sample: None,
             slowness: 0,
             avoid_until: Time::ZERO,
+            slow_until: Time::ZERO,
             redial_time: Time::MAX,
         }
     }

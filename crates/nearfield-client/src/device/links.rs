@@ -28,8 +28,9 @@ const COMPARISON_INTERVAL: Duration = Duration::from_millis(250);
 const RETENTION_PERIOD: Duration = Duration::from_secs(10);
 /// A device returns to an edge router that has been healthy for one to four times this long.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
-/// Each departure for slowness doubles the return delay, up to this many times.
-const MAX_RETURN_BACKOFF_COUNT: u32 = 3;
+/// The same for an edge router that it has left for slowness. One that is short of CPU looks healthy
+/// once its devices have left.
+const SLOW_RETURN_DELAY: Duration = Duration::from_secs(20);
 /// A device with one edge router redials it if the probe after an idle period is unanswered for this
 /// many probe timeouts. A NAT or firewall may have dropped the connection's state.
 const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
@@ -57,7 +58,6 @@ pub(super) struct Links {
     /// `None` while the device is idle, and so has no timer and sends nothing.
     in_use_until: Option<Time>,
     keep_spares_until: Time,
-    return_backoff_count: u32,
 }
 
 impl Links {
@@ -73,7 +73,6 @@ impl Links {
             last_probe: Time::ZERO,
             in_use_until: None,
             keep_spares_until: Time::ZERO,
-            return_backoff_count: 0,
         }
     }
 
@@ -168,18 +167,26 @@ impl Links {
         }
     }
 
-    /// The jitter spreads the return of an edge router's, or a zone's, devices.
     fn postpone_return(&mut self, now: Time, edge: usize) {
-        let jitter = FixedState::default().hash_one((now, self.get_name(edge))) as u32;
-        let min_delay = RETURN_DELAY * (1 << self.return_backoff_count);
+        let return_time = self.draw_return_time(now, edge, RETURN_DELAY);
         if let Some(open) = &mut self.connections[edge] {
-            open.avoid_until = now + min_delay + 3 * min_delay * jitter / u32::MAX;
+            open.avoid_until = return_time;
         }
+    }
+
+    /// The jitter spreads the return of an edge router's, or a zone's, devices.
+    fn draw_return_time(&self, now: Time, edge: usize, min_delay: Duration) -> Time {
+        let jitter = FixedState::default().hash_one((now, self.get_name(edge))) as u32;
+        now + min_delay + 3 * min_delay * jitter / u32::MAX
     }
 
     /// Call it before a call's first Interest. `has_calls` excludes that call.
     pub fn prepare_call(&mut self, now: Time, has_calls: bool, out: &mut impl Outbox) {
         let was_idle = self.in_use_until.replace(now + RETENTION_PERIOD).is_none();
+        // An old notice is no reason to dial. The probe below renews it.
+        if was_idle && let Some(open) = &mut self.connections[self.active] {
+            open.is_ready = true;
+        }
         if was_idle || !self.is_waiting(has_calls) {
             self.start_waiting(now);
         }
@@ -305,7 +312,7 @@ impl Links {
             let is_avoided = if is_active {
                 open.is_slow()
             } else {
-                now < open.avoid_until
+                now < open.avoid_until.max(open.slow_until)
             };
             (
                 !open.is_serving(),
@@ -323,11 +330,12 @@ impl Links {
         if previous == best {
             return;
         }
-        if self
-            .get_connection(previous)
-            .is_some_and(Connection::is_slow)
+        let return_time = self.draw_return_time(now, previous, SLOW_RETURN_DELAY);
+        if let Some(open) = self.connections[previous]
+            .as_mut()
+            .filter(|open| open.is_slow())
         {
-            self.return_backoff_count = MAX_RETURN_BACKOFF_COUNT.min(self.return_backoff_count + 1);
+            open.slow_until = return_time;
         }
         self.postpone_return(now, previous);
         self.keep_spares_until = now + RETENTION_PERIOD;
@@ -338,9 +346,6 @@ impl Links {
             out.disconnect(&edge.name);
         }
         self.connections.truncate(self.active + 1);
-        if self.active == 0 {
-            self.return_backoff_count = 0;
-        }
     }
 
     fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
@@ -371,7 +376,11 @@ impl Links {
             return Time::MAX;
         }
         let is_alternative = |(edge, open): (usize, &Connection)| {
-            edge != self.active && open.is_ready && open.get_sample().is_some()
+            edge != self.active
+                && open.is_ready
+                && open
+                    .get_sample()
+                    .is_some_and(|(time, _)| time >= open.slow_until)
         };
         match self.iter_connections().any(is_alternative) {
             true => Time::MAX,
