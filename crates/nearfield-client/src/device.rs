@@ -3,6 +3,8 @@
 mod call;
 mod connection;
 mod links;
+mod pool;
+mod prober;
 mod replies;
 mod uploads;
 
@@ -19,7 +21,8 @@ use nearfield_wire::{
 
 use self::call::Call;
 use self::connection::Connection;
-use self::links::{Links, Routes};
+use self::links::Links;
+use self::pool::Routes;
 use self::replies::Source;
 use self::uploads::{Uploads, is_backlogged};
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
@@ -139,12 +142,12 @@ impl Device {
 
     /// Dials the preferred edge router. Call it once, before anything else.
     pub fn start(&mut self, now: Time, out: &mut impl Outbox) {
-        self.links.dial_edge(now, out);
+        self.links.start(now, out);
     }
 
     /// Returns whether the device has a connection to an edge router that is not draining.
     pub fn is_connected(&self) -> bool {
-        self.links.get_active().is_some()
+        self.links.pool.get_active().is_some()
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -156,13 +159,14 @@ impl Device {
         if self.calls.is_empty() {
             self.next_expiry = Time::MAX;
         }
-        self.links.prepare_call(now, !self.calls.is_empty(), out);
+        (self.links.prober).prepare_call(now, &mut self.links.pool, !self.calls.is_empty(), out);
         self.route_calls(now, out);
         let attachments = self.uploads.select_attachments(now, &request);
         let mut call = Call::new(now, request, attachments);
         (self.links.retry_budget).record_request(call.count_attached_bytes());
         call.is_displaced = !self
             .links
+            .pool
             .get_active()
             .is_some_and(Connection::is_responsive);
         if self.is_connected() && !(self.uploads.is_empty() && self.is_uplink_free(out)) {
@@ -181,7 +185,7 @@ impl Device {
     /// saved. Queued work is dropped if no other caller waits for it, unless it is detached.
     pub fn cancel(&mut self, id: u64, out: &mut impl Outbox) {
         if let Some(open) =
-            (self.calls.get(&id)).and_then(|call| self.links.get_connection(call.edge))
+            (self.calls.get(&id)).and_then(|call| self.links.pool.get_connection(call.edge))
         {
             let update = InterestUpdate {
                 token: id,
@@ -230,7 +234,7 @@ impl Device {
     fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
         let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
         (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
-        let routes = self.links.get_routes();
+        let routes = self.links.pool.get_routes();
         if self.routes.replace(routes) != Some(routes) {
             for (&id, call) in &mut self.calls {
                 if routes.responsive_edges & (1 << call.edge) == 0 {
@@ -257,6 +261,7 @@ impl Device {
     fn expire_calls(&mut self, now: Time, out: &mut impl Outbox) {
         let is_routed = self
             .links
+            .pool
             .get_active()
             .is_some_and(Connection::is_responsive);
         let horizon = now + 2 * EXPIRY_MARGIN;
@@ -312,7 +317,7 @@ impl Endpoint for Device {
     }
 
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        let Some(edge) = self.links.find_edge(face) else {
+        let Some(edge) = self.links.pool.find_edge(face) else {
             return;
         };
         self.handle_packet(now, Source { edge, face }, frame, out);
@@ -320,10 +325,10 @@ impl Endpoint for Device {
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
-        let Some(edge) = self.links.find_edge(face) else {
+        let Some(edge) = self.links.pool.find_edge(face) else {
             return;
         };
-        self.links.handle_close(edge);
+        self.links.pool.connections[edge] = None;
         for (id, call) in &mut self.calls {
             call.forget_edge(edge);
             if call.is_downloading_from(edge) {
@@ -335,7 +340,7 @@ impl Endpoint for Device {
     }
 
     fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
-        (self.links).handle_timeout(now, !self.calls.is_empty(), out);
+        (self.links.prober).handle_timeout(now, &mut self.links.pool, !self.calls.is_empty(), out);
         self.route_calls(now, out);
         self.fetcher.handle_timeout(now, &mut send_to(out));
         self.handle_fetch_events(now, out);

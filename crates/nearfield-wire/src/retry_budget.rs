@@ -4,8 +4,8 @@
 const RETRY_SHARE_DIVISOR: usize = 5;
 /// The cost of an Interest beyond its input bytes.
 const INTEREST_COST_BYTES: usize = 1 << 10;
-/// The cost of a dial: about the CPU time of a TLS handshake, in input bytes.
-const DIAL_COST_BYTES: usize = 16 << 10;
+/// The cost of a dial. A TLS handshake takes about as much CPU time as an image request.
+const DIAL_COST_BYTES: usize = 64 << 10;
 
 /// A token bucket that one sender shares among all its requests and next hops.
 ///

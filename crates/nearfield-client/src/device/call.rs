@@ -139,10 +139,10 @@ impl Call {
         out: &mut impl Outbox,
     ) {
         self.is_upload_queued = false;
-        let Some(connection) = links.get_active() else {
+        let Some(connection) = links.pool.get_active() else {
             return;
         };
-        let (edge, face) = (links.get_active_edge(), connection.face);
+        let (edge, face) = (links.pool.active, connection.face);
         self.edge = edge;
         if self.is_asked(edge) {
             return;

@@ -14,8 +14,8 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 /// What a slow probe adds to [`Connection::slowness`]. A prompt one subtracts 1.
 const SLOW_PROBE_WEIGHT: u8 = 4;
-/// Three slow probes in close succession reach this, and the device leaves.
-const MAX_SLOWNESS: u8 = 2 * SLOW_PROBE_WEIGHT + 1;
+/// The device leaves at this value, and dials another edge router one slow probe earlier.
+const MAX_SLOWNESS: u8 = 4 * SLOW_PROBE_WEIGHT + 1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Liveness {
@@ -86,7 +86,14 @@ impl Connection {
 
     /// Whether the device should compare this edge router with another.
     pub fn needs_comparison(&self) -> bool {
-        self.slowness > SLOW_PROBE_WEIGHT || self.silence.is_suspected() || !self.is_ready
+        self.slowness + SLOW_PROBE_WEIGHT >= MAX_SLOWNESS
+            || self.silence.is_suspected()
+            || !self.is_ready
+    }
+
+    /// Whether the edge router's host has not even acknowledged a probe. An overloaded one does.
+    pub fn is_unreachable(&self) -> bool {
+        self.silence.is_suspected() && self.backlog_bytes > 0
     }
 
     pub fn is_slow(&self) -> bool {
@@ -169,8 +176,9 @@ impl Connection {
         }
     }
 
-    pub fn poll_timeout(&self, is_waiting: bool) -> Time {
-        (self.silence.poll_timeout(is_waiting))
+    /// No new probe is due before `earliest_probe`.
+    pub fn poll_timeout(&self, earliest_probe: Time) -> Time {
+        (self.silence.poll_timeout(true).max(earliest_probe))
             .min(self.get_stall_time())
             .min(self.redial_time)
     }

@@ -70,7 +70,7 @@ impl Device {
         };
         // The reply to an old Interest says nothing about the uplink now.
         if now - call.get_submit_time() <= SilenceDetector::MAX_TIMEOUT
-            && let Some(open) = self.links.get_connection_mut(source.edge)
+            && let Some(open) = self.links.pool.get_connection_mut(source.edge)
         {
             open.record_reply(now, call.get_submit_time());
         }
@@ -142,6 +142,7 @@ impl Device {
     ) {
         if failure.code == ErrorCode::Busy {
             self.uploads.record_busy();
+            self.links.record_busy(now);
         }
         if failure.code == ErrorCode::MissingBlob
             && let Some(call) = self.calls.get_mut(&id)
@@ -166,8 +167,8 @@ impl Device {
     }
 
     fn handle_edge_error(&mut self, edge: usize, id: u64, message: String, out: &mut impl Outbox) {
-        let failure =
-            Failure::new(ErrorCode::Unavailable, message).with_node(self.links.get_name(edge));
+        let failure = Failure::new(ErrorCode::Unavailable, message)
+            .with_node(&self.links.pool.edges[edge].name);
         self.handle_failure(edge, id, failure, out);
     }
 
@@ -178,7 +179,7 @@ impl Device {
             return;
         };
         let is_serving = edge == call.edge
-            && (self.links.get_connection(edge)).is_some_and(Connection::is_responsive);
+            && (self.links.pool.get_connection(edge)).is_some_and(Connection::is_responsive);
         if is_serving || !failure.retryable {
             self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
         } else {
@@ -194,7 +195,7 @@ impl Device {
         message: LinkMessage,
         out: &mut impl Outbox,
     ) {
-        let Some(open) = self.links.get_connection_mut(source.edge) else {
+        let Some(open) = self.links.pool.get_connection_mut(source.edge) else {
             return;
         };
         // A transfer advances only by round trips, and on a slow link a probe queues behind it.
@@ -263,6 +264,7 @@ impl Device {
         }
         call.last_progress = call.last_progress.max(advanced);
         call.fraction = progress.fraction;
+        self.links.prober.last_activity = now;
         self.events.push_back(Event::Progress {
             id: report.token,
             progress,

@@ -90,7 +90,7 @@ pub(super) fn is_backlogged(face: FaceId, out: &impl Outbox) -> bool {
 
 impl Device {
     pub(super) fn is_uplink_free(&self, out: &impl Outbox) -> bool {
-        (self.links.get_active())
+        (self.links.pool.get_active())
             .is_some_and(|open| open.is_responsive() && !is_backlogged(open.face, out))
     }
 

@@ -14,13 +14,18 @@ fn leaves_a_silent_edge_between_calls() {
 #[test]
 fn leaves_an_edge_that_is_50_ms_slower_without_resending() {
     let (mut harness, first) = Harness::start();
+    for step in 4..8 {
+        harness.advance_with_delays(&[(first, 52)], 500 * step);
+        assert_eq!(harness.complete_call(), first);
+    }
+    harness.advance_with_delays(&[(first, 52)], 3_600);
+    let second = harness.accept_dial("b");
     harness.submit(1, build_request());
-    harness.advance_with_delays(&[(first, 52)], 310);
-    let second = harness.open_face("b");
-    harness.advance_with_delays(&[(first, 52), (second, 2)], 1_000);
+    harness.take_interest(first);
+    harness.advance_with_delays(&[(first, 52), (second, 2)], 4_000);
     assert_eq!(harness.take_events(), []);
     harness.device.cancel(1, &mut harness.out);
-    for step in 3..60 {
+    for step in 9..60 {
         assert_eq!(harness.complete_call(), second);
         harness.advance_with_delays(&[(first, 52), (second, 2)], 500 * step);
     }
@@ -34,6 +39,32 @@ fn one_slow_probe_causes_no_dial() {
     harness.advance_with_delays(&[(first, 90)], 1_100);
     harness.advance_with_delays(&[(first, 2)], 9_000);
     assert_eq!(harness.out.dials.len(), 1);
+}
+
+#[test]
+fn slowness_causes_no_dial_while_the_cluster_is_busy() {
+    let (mut harness, face) = Harness::start();
+    for id in 0..40 {
+        harness.submit(id, build_request());
+        let interest = harness.take_interest(face);
+        harness.send_nack(face, &interest, ErrorCode::Busy);
+        harness.advance_with_delays(&[(face, 80)], 500 * id);
+    }
+    assert_eq!(harness.out.dials.len(), 1);
+}
+
+#[test]
+fn overloaded_edges_get_one_more_dial_and_few_probes() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request());
+    let mut probe_count = 0;
+    for now_ms in 0..2_900 {
+        harness.advance_to(now_ms);
+        // The host acknowledges each probe, but the edge router does not read it.
+        probe_count += harness.take_probes(face).len();
+        harness.out.frames.clear();
+    }
+    assert_eq!((harness.out.dials.len(), probe_count), (2, 7));
 }
 
 /// Returns the milliseconds from the first ready probe reply of the preferred edge to its first call.
@@ -82,7 +113,8 @@ fn leaves_an_edge_that_is_not_ready_only_for_one_that_is() {
     harness.answer_probes(second);
     harness.advance_to(2_050);
     assert_eq!(harness.complete_call(), first);
-    harness.advance_to(2_051);
-    let third = harness.accept_dial("c");
-    assert_eq!(harness.complete_call(), third);
+    harness.advance_to(3_050);
+    harness.send_message(first, LinkMessage::NotReady);
+    harness.advance_with_delays(&[(first, 0), (second, 0)], 3_050);
+    assert_eq!(harness.complete_call(), second);
 }
