@@ -16,6 +16,9 @@ const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 const SLOW_PROBE_WEIGHT: u8 = 4;
 /// The device leaves at this value, and dials another edge router one slow probe earlier.
 const MAX_SLOWNESS: u8 = 4 * SLOW_PROBE_WEIGHT + 1;
+/// The next probe follows a reply after at least this many of its round trips.
+const PROBE_SPACING_ROUND_TRIPS: u32 = 10;
+const MAX_PROBE_SPACING: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Liveness {
@@ -84,6 +87,20 @@ impl Connection {
         self.last_sample.filter(|_| self.is_responsive())
     }
 
+    /// Returns the earliest time for another probe. Slow links get few, as they may be congested.
+    pub fn get_earliest_probe(&self) -> Time {
+        let (answered_at, round_trip) = self.last_sample.unwrap_or_default();
+        answered_at + (PROBE_SPACING_ROUND_TRIPS * round_trip).min(MAX_PROBE_SPACING)
+    }
+
+    /// Whether it has answered a probe, however slowly, and may take the device's calls.
+    pub fn is_alternative(&self) -> bool {
+        self.last_sample
+            .is_some_and(|(time, _)| time >= self.slow_until)
+            && self.is_ready
+            && !(self.is_draining || self.silence.is_suspected())
+    }
+
     /// Whether the device should compare this edge router with another.
     pub fn needs_comparison(&self) -> bool {
         self.slowness + SLOW_PROBE_WEIGHT >= MAX_SLOWNESS
@@ -91,9 +108,13 @@ impl Connection {
             || !self.is_ready
     }
 
-    /// Whether the edge router's host has not even acknowledged a probe. An overloaded one does.
+    /// Whether the edge router was prompt, and its host has now not even acknowledged a probe. An
+    /// overloaded host acknowledges, and a congested link has usually been slow before.
     pub fn is_unreachable(&self) -> bool {
-        self.silence.is_suspected() && self.backlog_bytes > 0
+        let was_prompt = self
+            .last_sample
+            .is_none_or(|(_, round_trip)| round_trip < self.probe_timeout);
+        self.silence.is_suspected() && self.backlog_bytes > 0 && was_prompt
     }
 
     pub fn is_slow(&self) -> bool {

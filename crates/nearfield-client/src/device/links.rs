@@ -16,7 +16,7 @@ use super::prober::{Prober, RETENTION_PERIOD};
 use crate::Edge;
 
 /// While the active edge router is closed or unreachable, the device dials one more at this interval.
-/// The interval doubles while the connection is open, as the device's own link may be the cause.
+/// The interval quadruples while the connection is open, as the device's own link may be the cause.
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while the edge router is reachable. It may be overloaded, and the others with it. For
 /// the same reason, slowness causes no dial for this long after a busy reply.
@@ -209,7 +209,7 @@ impl Links {
         let is_free =
             active.is_none_or(|open| open.silence.is_suspected() && !self.pool.has_spares());
         if active.is_some() && self.last_dial.is_some() {
-            self.dial_interval = OVERLOAD_DIAL_INTERVAL.min(2 * self.dial_interval);
+            self.dial_interval = OVERLOAD_DIAL_INTERVAL.min(4 * self.dial_interval);
         }
         if is_free || self.retry_budget.try_dial() {
             self.pool.dial_next_edge(out);
@@ -224,10 +224,8 @@ impl Links {
             Some(open) if open.needs_comparison() => OVERLOAD_DIAL_INTERVAL,
             Some(_) => return Time::MAX,
         };
-        let is_alternative = |(edge, open): (usize, &Connection)| {
-            let has_answered = (open.get_sample()).is_some_and(|(time, _)| time >= open.slow_until);
-            edge != self.pool.active && open.is_ready && has_answered
-        };
+        let is_alternative =
+            |(edge, open): (usize, &Connection)| edge != self.pool.active && open.is_alternative();
         if self.pool.connections.len() == self.pool.edges.len()
             || self.pool.iter_connections().any(is_alternative)
         {

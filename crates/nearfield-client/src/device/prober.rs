@@ -55,7 +55,11 @@ impl Prober {
             Some(open) if open.slowness > 0 => self.probe_timeout,
             _ => MAX_SAMPLE_AGE,
         };
-        if self.last_probe + max_sample_age > now {
+        if now < self.last_probe + max_sample_age
+            || pool
+                .get_active()
+                .is_some_and(|open| now < open.get_earliest_probe())
+        {
             return;
         }
         self.send_probes(now, pool, out);
@@ -68,14 +72,23 @@ impl Prober {
         }
     }
 
-    /// Probes all edge routers at once, so that their round trips are comparable.
+    /// Probes edge routers at once, so that their round trips are comparable. A spare is probed rarely
+    /// unless the active one has been slower.
     fn send_probes(&mut self, now: Time, pool: &mut Pool, out: &mut impl Outbox) {
         self.last_probe = now;
-        for open in pool.connections.iter_mut().flatten() {
-            if !open.is_probed {
+        let (active, is_comparing) = (
+            pool.active,
+            pool.get_active()
+                .is_none_or(|open| open.slowness > 0 || !open.is_ready),
+        );
+        for (edge, entry) in pool.connections.iter_mut().enumerate() {
+            if let Some(open) = entry
+                && !open.is_probed
+                && (edge <= active
+                    || is_comparing
+                    || open.get_earliest_probe() + RETENTION_PERIOD <= now)
+            {
                 open.silence.start_waiting(now);
-            }
-            if open.silence.get_unanswered_probe().is_none() {
                 open.send_probe(now, out);
             }
         }
@@ -111,17 +124,20 @@ impl Prober {
     }
 
     /// Returns the earliest time at which silence causes a probe of `edge`. The active edge router's
-    /// probes back off while no call advances. The others are probed only while it is overdue.
+    /// probes back off while no call advances. The others are probed only while it is suspected.
     fn get_earliest_probe(&self, pool: &Pool, edge: usize, has_calls: bool) -> Time {
         let Some(open) = pool.get_connection(edge).filter(|open| !open.is_probed) else {
             return Time::ZERO;
         };
         let (answered_at, _) = open.get_sample().unwrap_or_default();
         if edge == pool.active && has_calls {
-            answered_at + (answered_at - self.last_activity) / 2
-        } else if edge != pool.active && pool.get_active().is_some_and(|open| !open.is_responsive())
+            (answered_at + (answered_at - self.last_activity) / 2).max(open.get_earliest_probe())
+        } else if edge != pool.active
+            && pool
+                .get_active()
+                .is_some_and(|open| open.silence.is_suspected())
         {
-            Time::ZERO
+            open.get_earliest_probe()
         } else {
             Time::MAX
         }
@@ -131,6 +147,6 @@ impl Prober {
 fn get_heartbeat_time(pool: &Pool) -> Time {
     let open = (pool.get_connection(pool.active)).filter(|open| !open.is_probed);
     open.map_or(Time::MAX, |open| {
-        open.silence.get_silence_start() + HEARTBEAT_INTERVAL
+        (open.silence.get_silence_start() + HEARTBEAT_INTERVAL).max(open.get_earliest_probe())
     })
 }
