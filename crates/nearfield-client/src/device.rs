@@ -295,9 +295,14 @@ impl Device {
             {
                 self.uploads.record_upload_timeout(now);
             }
-            let origin = if call.is_displaced {
+            let connection = self.links.pool.get_connection_mut(call.edge);
+            let connection = connection.filter(|open| !call.is_displaced && open.was_prompt());
+            let origin = if connection.is_none() {
                 ReplyOrigin::EdgeLost
-            } else if call.grace < self.deadline_grace {
+            } else if let Some(open) = connection.filter(|_| call.grace < self.deadline_grace) {
+                // The edge router must still be answering when the grace period ends.
+                open.send_probe(now, out);
+                open.silence.record_probe(now);
                 call.grace = self.deadline_grace;
                 self.next_expiry = self.next_expiry.min(call.get_expiry());
                 self.events.push_back(Event::Overdue { id, code });

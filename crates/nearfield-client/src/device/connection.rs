@@ -111,10 +111,11 @@ impl Connection {
     /// Whether the edge router was prompt, and its host has now not even acknowledged a probe. An
     /// overloaded host acknowledges, and a congested link has usually been slow before.
     pub fn is_unreachable(&self) -> bool {
-        let was_prompt = self
-            .last_sample
-            .is_none_or(|(_, round_trip)| round_trip < self.probe_timeout);
-        self.silence.is_suspected() && self.backlog_bytes > 0 && was_prompt
+        self.silence.is_suspected() && self.backlog_bytes > 0 && self.was_prompt()
+    }
+
+    pub fn was_prompt(&self) -> bool {
+        (self.last_sample).is_none_or(|(_, round_trip)| round_trip < self.probe_timeout)
     }
 
     pub fn is_slow(&self) -> bool {

@@ -35,12 +35,19 @@ impl Harness {
     }
 
     fn start_with_edges(names: &[&str]) -> (Self, FaceId) {
+        Self::start_with_grace(names, Duration::ZERO)
+    }
+
+    fn start_with_grace(names: &[&str], deadline_grace: Duration) -> (Self, FaceId) {
         let edges = names.iter().map(|&name| Edge {
             name: name.into(),
             address: name.into(),
         });
         let mut harness = Self {
-            device: Device::new(DeviceConfig::new(edges.collect())),
+            device: Device::new(DeviceConfig {
+                deadline_grace,
+                ..DeviceConfig::new(edges.collect())
+            }),
             out: MemoryOutbox::default(),
             faces: slotmap::SlotMap::with_key(),
             now: Time::ZERO,

@@ -19,6 +19,16 @@ fn delivers_one_reply_and_then_idles() {
 }
 
 #[test]
+fn edge_that_falls_silent_between_two_probes_is_not_reported_as_healthy() {
+    let (mut harness, face) = Harness::start_with_grace(&["a"], Duration::from_millis(300));
+    harness.submit(1, build_request());
+    harness.advance_responsively_to(face, 3_100);
+    harness.advance_to(3_500);
+    let expected = (Err(ErrorCode::Unavailable), ReplyOrigin::EdgeLost);
+    assert_eq!(harness.take_reply(), Some(expected));
+}
+
+#[test]
 fn rejects_result_with_other_function_or_parameters() {
     let (mut harness, face) = Harness::start();
     for id in [1, 2] {
