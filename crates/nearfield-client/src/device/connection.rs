@@ -16,9 +16,8 @@ const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 const SLOW_PROBE_WEIGHT: u8 = 4;
 /// The device leaves at this value, and dials another edge router one slow probe earlier.
 const MAX_SLOWNESS: u8 = 4 * SLOW_PROBE_WEIGHT + 1;
-/// The next probe follows a reply after at least this many of its round trips.
-const PROBE_SPACING_ROUND_TRIPS: u32 = 10;
-const MAX_PROBE_SPACING: Duration = Duration::from_secs(2);
+/// The time from a late probe reply to the next probe.
+const CONGESTED_PROBE_SPACING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Liveness {
@@ -89,8 +88,8 @@ impl Connection {
 
     /// Returns the earliest time for another probe. Slow links get few, as they may be congested.
     pub fn get_earliest_probe(&self) -> Time {
-        let (answered_at, round_trip) = self.last_sample.unwrap_or_default();
-        answered_at + (PROBE_SPACING_ROUND_TRIPS * round_trip).min(MAX_PROBE_SPACING)
+        let (answered_at, _) = self.last_sample.unwrap_or_default();
+        answered_at + CONGESTED_PROBE_SPACING * u32::from(!self.was_prompt())
     }
 
     /// Whether it has answered a probe, however slowly, and may take the device's calls.

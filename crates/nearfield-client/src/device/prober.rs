@@ -147,6 +147,6 @@ impl Prober {
 fn get_heartbeat_time(pool: &Pool) -> Time {
     let open = (pool.get_connection(pool.active)).filter(|open| !open.is_probed);
     open.map_or(Time::MAX, |open| {
-        (open.silence.get_silence_start() + HEARTBEAT_INTERVAL).max(open.get_earliest_probe())
+        open.silence.get_silence_start() + HEARTBEAT_INTERVAL
     })
 }
