@@ -29,7 +29,7 @@ impl Simulation {
     ) {
         let (frames, due_time) = (&input.frames[..], input.due_time);
         self.network
-            .set_input_arrival_time(receiver, Some(input.arrival_time));
+            .set_input_timing(receiver, Some((input.arrival_time, input.transfer_time)));
         let time = self.timeline.now;
         self.recorder.fingerprint = compute_hash((self.recorder.fingerprint, time, frames));
         self.recorder.traffic_bytes += frames.len() as u64;
@@ -55,7 +55,7 @@ impl Simulation {
                 self.deliver_frame(link, process, frame);
             }
         }
-        self.network.set_input_arrival_time(receiver, None);
+        self.network.set_input_timing(receiver, None);
     }
 
     pub fn deliver_frame(&mut self, link: Link, process: &mut Process, frame: &[u8]) {

@@ -48,6 +48,8 @@ pub struct Frames {
     pub due_time: Time,
     /// When their first byte arrived.
     pub arrival_time: Time,
+    /// The time from then until the last bytes arrived.
+    pub transfer_time: std::time::Duration,
 }
 
 /// An event that waits for the process's next batch.

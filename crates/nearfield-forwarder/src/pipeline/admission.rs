@@ -93,6 +93,8 @@ impl<O: Observer> Forwarder<O> {
             let message = "the request was not read by its deadline";
             return Err((ErrorCode::DeadlineExceeded, message.into()));
         }
+        // The deadline counts the device's upload, but the latency that detects an overload does not.
+        let uploaded_at = now - out.get_read_delay();
         let create_arrival = |name_digest| {
             let waiter = Waiter::new(
                 received_at,
@@ -101,11 +103,10 @@ impl<O: Observer> Forwarder<O> {
                 interest.token,
                 name_digest,
             );
-            Arrival::new(
-                now,
-                apply_options(waiter, options)
-                    .with_timeout(Duration::from_millis(interest.lifetime_ms)),
-            )
+            let lifetime = Duration::from_millis(interest.lifetime_ms);
+            let mut waiter = apply_options(waiter, options).with_timeout(lifetime);
+            waiter.arrived_at = uploaded_at;
+            Arrival::new(now, waiter)
         };
         if let Some(prepared) = prepared
             && let Some(params) = prepared.params.clone().transpose()?

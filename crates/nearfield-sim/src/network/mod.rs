@@ -138,7 +138,7 @@ struct Interface {
     /// The end of the process's latest batch, before which it writes nothing.
     batch_end_time: Time,
     /// When the frame that the process is handling began to arrive.
-    input_arrival_time: Option<Time>,
+    input_timing: Option<(Time, Duration)>,
 }
 
 pub struct Network {
@@ -244,8 +244,8 @@ impl Network {
         self.interfaces[host].batch_end_time = self.cpu.get_free_time(now, host);
     }
 
-    pub fn set_input_arrival_time(&mut self, host: HostId, time: Option<Time>) {
-        self.interfaces[host].input_arrival_time = time;
+    pub fn set_input_timing(&mut self, host: HostId, timing: Option<(Time, Duration)>) {
+        self.interfaces[host].input_timing = timing;
     }
 
     pub fn get_batch_end_time(&self, host: HostId) -> Time {
@@ -367,6 +367,7 @@ impl Network {
                     frames,
                     due_time,
                     arrival_time,
+                    transfer_time,
                 };
                 self.arrivals.push_back((to, Input::Frames(face, frames)))
             }

@@ -123,8 +123,15 @@ impl Outbox for HostOutbox<'_> {
 
     fn get_input_delay(&self) -> Duration {
         let now = self.network.cpu.get_free_time(self.timeline.now, self.host);
-        let arrival_time = self.network.interfaces[self.host].input_arrival_time;
-        now - arrival_time.unwrap_or(now)
+        let timing = self.network.interfaces[self.host].input_timing;
+        timing.map_or(Duration::ZERO, |(arrival_time, _)| now - arrival_time)
+    }
+
+    fn get_read_delay(&self) -> Duration {
+        let (_, transfer_time) = self.network.interfaces[self.host]
+            .input_timing
+            .unwrap_or_default();
+        self.get_input_delay().saturating_sub(transfer_time)
     }
 
     fn abort(&mut self, face: FaceId) {
