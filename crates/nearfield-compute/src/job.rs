@@ -68,7 +68,8 @@ pub(crate) enum Phase {
         function_index: usize,
         work: Option<Box<Work>>,
     },
-    /// Has left its queue because its callers have left, and keeps its ticket for a retry.
+    /// Has left its queue and keeps its ticket: its callers have left and may retry, or it is
+    /// detached and waits for a fault to pass.
     Parked(Box<Work>),
     /// Has been forwarded to an idle node, as an Interest with `token`.
     HandedOff {
@@ -208,6 +209,8 @@ impl Phase {
 
 #[derive(Debug)]
 pub(crate) struct Job {
+    /// Distinguishes the job from earlier and later ones of its identity, on any node.
+    pub id: u64,
     pub identity: Identity,
     pub waiters: Waiters,
     pub phase: Phase,
@@ -223,6 +226,8 @@ pub(crate) struct Job {
     pub is_looking_up: bool,
     /// Until when the job may be in overflow, once it has been.
     pub overflow_deadline: Option<Time>,
+    /// When to tell the replicas of the job, unless this node is one.
+    pub next_registration: Time,
     /// When the work last advanced. Receiving an Interest is no advance: otherwise a failover to
     /// this node would restart the waiters' progress timeout.
     pub advanced_at: Option<Time>,
@@ -230,8 +235,10 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(now: Time, identity: Identity) -> Self {
+    pub fn new(now: Time, id: u64, identity: Identity) -> Self {
         Self {
+            id,
+            next_registration: now,
             identity,
             waiters: Waiters::default(),
             phase: Phase::Changing,

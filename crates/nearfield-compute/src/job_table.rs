@@ -1,20 +1,31 @@
 //! The pending jobs, by storage key and by the PIT tokens of their waiters.
 
+use std::hash::BuildHasher;
+
 use nearfield_wire::link::InterestUpdate;
-use nearfield_wire::{FaceId, Key, Time};
+use nearfield_wire::{FaceId, Identity, Key, Time};
 use smallvec::SmallVec;
 
 use crate::HashMap;
 use crate::job::{Job, Phase, UploadStep};
 use crate::waiters::Waiter;
 
-#[derive(Default)]
 pub(crate) struct JobTable {
     jobs: HashMap<Key, Job>,
     keys: HashMap<(FaceId, u64), Key>,
+    last_job_id: u64,
 }
 
 impl JobTable {
+    /// Job identifiers start at a value that differs between processes.
+    pub fn new(node_name: &str, seed: u64) -> Self {
+        Self {
+            jobs: HashMap::default(),
+            keys: HashMap::default(),
+            last_job_id: foldhash::quality::FixedState::with_seed(seed).hash_one(node_name),
+        }
+    }
+
     pub fn count_jobs(&self) -> usize {
         self.jobs.len()
     }
@@ -55,8 +66,10 @@ impl JobTable {
         selected.map(|(key, _)| key).collect()
     }
 
-    pub fn insert_job(&mut self, key: Key, job: Job) {
-        self.jobs.insert(key, job);
+    pub fn insert_job(&mut self, now: Time, key: Key, identity: Identity) {
+        self.last_job_id = self.last_job_id.wrapping_add(1);
+        self.jobs
+            .insert(key, Job::new(now, self.last_job_id, identity));
     }
 
     /// Returns the job, and separately all its waiters.

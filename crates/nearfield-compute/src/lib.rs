@@ -21,6 +21,7 @@ mod catalog;
 mod executor;
 mod inputs;
 mod job;
+mod job_directory;
 mod job_table;
 mod load;
 mod node;

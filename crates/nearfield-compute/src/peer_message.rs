@@ -8,7 +8,7 @@ use nearfield_config::FunctionConfig;
 use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
-use crate::queries::{Answer, Question};
+use crate::queries::{Answer, JobQuery, Question};
 
 /// A function's version. Its index differs between nodes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ impl<'a> VersionName<'a> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage<'a> {
     /// The sender has jobs to move, and expects one [`Self::Offer`] when the receiver has capacity.
     Backlog {
@@ -54,6 +54,7 @@ pub(crate) enum PeerMessage<'a> {
         name: VersionName<'a>,
         runtime: Duration,
     },
+    /// This and the next stand in for the two after them, on a link without `REPLICA_QUERIES`.
     Query {
         id: u64,
         key: Key,
@@ -63,6 +64,17 @@ pub(crate) enum PeerMessage<'a> {
         id: u64,
         answer: Answer,
     },
+    JobQuery {
+        id: u64,
+        query: JobQuery,
+    },
+    JobAnswer {
+        id: u64,
+        answer: Answer,
+        job_ids: Vec<u64>,
+    },
+    /// The sender is no replica of the identity, and has a job of it.
+    Registration(Key),
 }
 
 impl<'a> PeerMessage<'a> {

@@ -35,7 +35,6 @@ pub(crate) struct Waiter {
     /// The job's last advance that was reported to this waiter.
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
-    /// For a cancellation: no node has objected to it.
     pub has_asked_peers: bool,
 }
 
@@ -61,6 +60,10 @@ impl Waiter {
 
     pub fn is_call(&self) -> bool {
         self.method == Method::Call
+    }
+
+    pub fn may_cancel_running(&self) -> bool {
+        self.flags.contains(InterestFlags::MAY_CANCEL_RUNNING)
     }
 
     /// An overloaded edge router has sent the call only in case it needs no run.

@@ -53,12 +53,17 @@ impl Capabilities {
     /// of a compute node's replies.
     pub const LOAD_REPORTS: Self = Self(1);
 
+    /// Lookups and cancellations that ask an identity's replicas, and
+    /// [`LinkMessage::CheckCancellation`](crate::link::LinkMessage::CheckCancellation).
+    pub const REPLICA_QUERIES: Self = Self(1 << 7);
+
     /// The function key `calls`, and [bound versions](crate::binding). No version has the key until
     /// every node has this bit.
     pub const CALLS: Self = Self(1 << 6);
 
     /// Every addition that this release has.
-    pub const SUPPORTED: Self = Self(Self::CALLS.0 | Self::LOAD_REPORTS.0);
+    pub const SUPPORTED: Self =
+        Self(Self::CALLS.0 | Self::LOAD_REPORTS.0 | Self::REPLICA_QUERIES.0);
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -54,6 +54,11 @@ pub enum LinkMessage<'a> {
     /// From a zone router to the other routers, when a face opens and after a change. It replaces the
     /// sender's previous one. Requires the same capability.
     ZoneLoad(ZoneLoad),
+    /// Asks downstream whether a device still waits for the cancellation with this PIT token. Requires
+    /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES).
+    CheckCancellation(u64),
+    /// Answers that it does. Otherwise there is no answer.
+    ConfirmCancellation(u64),
 }
 
 impl<'a> LinkMessage<'a> {

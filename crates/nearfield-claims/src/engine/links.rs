@@ -103,6 +103,14 @@ impl Links {
         self.loopback.extend(self.bulk_loopback.drain(..));
     }
 
+    pub fn find_face(&self, node: NodeId) -> Option<FaceId> {
+        self.links.get(node.to_index())?.faces.last().copied()
+    }
+
+    pub fn find_node(&self, face: FaceId) -> Option<NodeId> {
+        self.face_nodes.get(&face).copied()
+    }
+
     /// Returns whether `node` is connected and not suspected.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.links

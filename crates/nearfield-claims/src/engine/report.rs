@@ -1,7 +1,7 @@
 //! What the engine tells operators about itself and about one identity.
 
-use nearfield_control::{Incarnation, Members, SHARD_COUNT};
-use nearfield_wire::{Key, Shard, Time};
+use nearfield_control::{Incarnation, Members, NodeId, SHARD_COUNT};
+use nearfield_wire::{FaceId, Key, Shard, Time};
 
 use super::Engine;
 use crate::limits::RETRANSMIT_INTERVAL;
@@ -76,6 +76,29 @@ impl<S: Storage> Engine<S> {
     /// Returns whether this node votes on every shard that the map assigns to it.
     pub fn is_ready(&self) -> bool {
         self.storage_error.is_none() && self.count_joining_shards() == 0
+    }
+
+    /// Lists the nodes other than this one that replicate `key`, unless they are dead.
+    pub fn iter_other_replicas(&self, key: Key) -> impl Iterator<Item = NodeId> {
+        let topology = &self.shared.topology;
+        let members = topology.get_configuration(key.get_shard()).members.iter();
+        members
+            .filter(|member| member.node != topology.local.node && !topology.is_dead(**member))
+            .map(|member| member.node)
+    }
+
+    pub fn is_replica(&self, key: Key) -> bool {
+        let topology = &self.shared.topology;
+        (topology.get_configuration(key.get_shard()).members).contains(&topology.local)
+    }
+
+    /// Returns the face on which this node sends to `node`, if one is open.
+    pub fn find_face(&self, node: NodeId) -> Option<FaceId> {
+        self.shared.links.find_face(node)
+    }
+
+    pub fn find_node(&self, face: FaceId) -> Option<NodeId> {
+        self.shared.links.find_node(face)
     }
 
     /// Returns whether at least half of this node's copysets have another member that is connected,

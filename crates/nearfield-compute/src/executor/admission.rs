@@ -7,7 +7,7 @@ use nearfield_wire::{
 
 use super::Executor;
 use super::phases::create_timeout_reply;
-use crate::job::{Job, Phase, Work};
+use crate::job::{Phase, Work};
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::Admission;
 use crate::waiters::Waiter;
@@ -51,7 +51,7 @@ impl<S: Storage> Executor<S> {
                 self.add_waiter(now, identity, waiter, interest.options.attachments, out)
             }
             Method::Lookup => self.handle_lookup(now, identity, waiter, out),
-            Method::Cancel => self.start_query(now, identity.to_identity(), waiter, out),
+            Method::Cancel => self.start_inquiry(now, identity.to_identity(), waiter, out),
         }
     }
 
@@ -90,9 +90,12 @@ impl<S: Storage> Executor<S> {
             None if waiter.is_shed() && !self.engine.has_local_outcome(key) => Refusal::Shed.into(),
             None => {
                 let is_call = waiter.is_call() && !waiter.is_shed();
-                (self.jobs).insert_job(key, Job::new(now, identity.to_identity()));
+                (self.jobs).insert_job(now, key, identity.to_identity());
                 self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
+                if is_call {
+                    self.register_job(now, key, out);
+                }
                 let work = is_call.then(|| self.assemble_work(key, attachments));
                 return self.admit_job(now, key, work.flatten(), Preparation::None, out);
             }
@@ -140,7 +143,15 @@ impl<S: Storage> Executor<S> {
             Ok(index) => index,
             Err(obstacle) => {
                 let reply = self.describe_obstacle(job.identity.as_ref(), obstacle);
-                return self.refuse_job(now, key, work, reply, needs_lookup, out);
+                let is_final = matches!(
+                    obstacle,
+                    Obstacle::NotInstalled | Obstacle::Refusal(Refusal::Draining)
+                );
+                if is_final || needs_lookup {
+                    return self.refuse_job(now, key, work, reply, needs_lookup, out);
+                }
+                self.set_phase(key, Phase::LookingUp(work));
+                return self.fail_or_park_job(now, key, reply, out);
             }
         };
         // A change of a version's settings gives it a new index, and so a new queue.

@@ -9,7 +9,7 @@ use super::Executor;
 use super::admission::Preparation;
 use super::phases::create_timeout_reply;
 use crate::Action;
-use crate::job::{Job, Phase};
+use crate::job::Phase;
 use crate::reply::{Refusal, Reply};
 
 impl<S: Storage> Executor<S> {
@@ -21,7 +21,7 @@ impl<S: Storage> Executor<S> {
         {
             return false;
         }
-        self.jobs.insert_job(key, Job::new(now, identity.clone()));
+        self.jobs.insert_job(now, key, identity.clone());
         self.set_phase(key, Phase::Resetting);
         self.schedule_sweep(now);
         true
@@ -182,6 +182,11 @@ impl<S: Storage> Executor<S> {
                 Reply::Failure(create_failure(ErrorCode::Unavailable))
             }
         };
-        self.finish_job(now, key, reply, out);
+        match reason {
+            FailureReason::Unavailable
+            | FailureReason::DiskFull
+            | FailureReason::ClaimsSuspended => self.fail_or_park_job(now, key, reply, out),
+            _ => self.finish_job(now, key, reply, out),
+        }
     }
 }

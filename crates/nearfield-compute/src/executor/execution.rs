@@ -74,7 +74,7 @@ impl<S: Storage> Executor<S> {
             } else {
                 Answer::Finished
             };
-            self.send_answer(canceller, answer, out);
+            self.send_answer(canceller, answer, Vec::new(), out);
         }
         match ending {
             _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),

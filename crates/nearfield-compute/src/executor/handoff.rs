@@ -17,7 +17,7 @@ use nearfield_wire::{
 use super::Executor;
 use crate::job::{Job, Phase};
 use crate::peer_message::{PeerMessage, VersionName};
-use crate::queries::Requester;
+use crate::queries::JobQuery;
 use crate::reply::Reply;
 use crate::work_stealer::Offer;
 
@@ -97,14 +97,27 @@ impl<S: Storage> Executor<S> {
                 }
             }
             PeerMessage::Query { id, key, question } => {
-                let requester = Requester {
-                    face: Some(face),
-                    query_id: id,
+                let query = JobQuery {
+                    key,
+                    question,
+                    job_ids: None,
+                    includes_directory: false,
                 };
-                self.answer_question(now, key, question, requester, out);
+                self.relay_query(now, face, id, query, out);
             }
+            PeerMessage::JobQuery { id, query } => self.relay_query(now, face, id, query, out),
             PeerMessage::Answer { id, answer } => {
-                self.queries.record_answer(id, Some(face), answer)
+                self.queries.record_answer(id, Some(face), answer, &[])
+            }
+            PeerMessage::JobAnswer {
+                id,
+                answer,
+                job_ids,
+            } => self.queries.record_answer(id, Some(face), answer, &job_ids),
+            PeerMessage::Registration(key) => {
+                if let Some(node) = self.engine.find_node(face) {
+                    self.directory.register_job(now, key, node);
+                }
             }
         }
     }

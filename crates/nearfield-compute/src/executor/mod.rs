@@ -10,6 +10,7 @@ mod handoff;
 mod load;
 mod phases;
 mod queries;
+mod questions;
 mod queueing;
 mod routers;
 mod stealing;
@@ -28,6 +29,7 @@ use nearfield_wire::{FaceId, Key, Outbox, Time};
 use crate::catalog::Catalog;
 use crate::inputs::InputStore;
 use crate::job::Phase;
+use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
 use crate::queries::Queries;
@@ -50,6 +52,7 @@ pub struct Executor<S> {
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
+    directory: JobDirectory,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     /// The job of each running execution.
@@ -81,11 +84,12 @@ impl<S: Storage> Executor<S> {
             steps: Vec::new(),
             catalog,
             scheduler,
-            jobs: JobTable::default(),
+            jobs: JobTable::new(&descriptor.name, config.seed),
             inputs: InputStore::new(settings, config.work_spawner.clone()),
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             queries: Queries::default(),
+            directory: JobDirectory::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             executions: HashMap::default(),

@@ -1,20 +1,18 @@
 //! Answers lookups and cancellations. Neither ever starts work.
 
 use nearfield_claims::Storage;
-use nearfield_wire::link::RequestState;
+use nearfield_wire::link::{LinkMessage, RequestState};
 use nearfield_wire::{Attachments, ErrorCode, Identity, IdentityRef, Key, Method, Outbox, Time};
 
 use super::Executor;
-use crate::Action;
 use crate::job::Phase;
-use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, Query, Question, Requester};
+use crate::queries::{Answer, Purpose, Query, Question};
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
-    /// Answers from this node's job if there is one. Otherwise the lookup asks the replicas, then
-    /// the other nodes, and then the replicas again, in case the work has finished in between.
+    /// Answers from this node's job if there is one. Otherwise the lookup asks the replicas, for
+    /// an outcome, then for a job, and then for an outcome again, in case the work has finished in between.
     pub(super) fn handle_lookup(
         &mut self,
         now: Time,
@@ -35,7 +33,7 @@ impl<S: Storage> Executor<S> {
         let is_new_lookup = |waiter: &Waiter| !waiter.is_call() && !waiter.has_asked_peers;
         for waiter in self.jobs.remove_waiters(key, is_new_lookup) {
             let identity = self.jobs.get_job(key).identity.clone();
-            self.start_query(now, identity, waiter, out);
+            self.start_inquiry(now, identity, waiter, out);
         }
         let job = self.jobs.get_job(key);
         if job.waiters.has_lookup() && !matches!(job.phase, Phase::Attached(_)) {
@@ -55,8 +53,8 @@ impl<S: Storage> Executor<S> {
         self.answer_waiters(now, key, |waiter| !waiter.is_call(), &reply, out);
     }
 
-    /// Puts the question of `waiter` to every compute node, this one included.
-    pub(super) fn start_query(
+    /// Asks which nodes have a job for the lookup or the cancellation `waiter`.
+    pub(super) fn start_inquiry(
         &mut self,
         now: Time,
         identity: Identity,
@@ -67,93 +65,85 @@ impl<S: Storage> Executor<S> {
             let reply = Refusal::TooManyQueries.into();
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
-        let (key, question) = (identity.compute_key(), Question::new(&waiter));
-        let id = (self.queries).start_query(now, identity, waiter, self.work_stealer.iter_peers());
-        let message = PeerMessage::Query { id, key, question };
-        (self.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
-        let requester = Requester {
-            face: None,
-            query_id: id,
+        let question = match waiter.method {
+            Method::Cancel => Question::MayCancel {
+                caller: waiter.caller,
+            },
+            _ => Question::Lookup,
         };
-        self.answer_question(now, key, question, requester, out);
+        let key = identity.compute_key();
+        self.ask_replicas(
+            now,
+            Purpose::Inquiry(identity, waiter),
+            key,
+            question,
+            None,
+            out,
+        );
     }
 
-    /// The answer to the cancellation of a running job follows the end of its execution.
-    pub(super) fn answer_question(
+    /// A cancellation that was delayed until after its reply would end the work of a later call. So
+    /// the device must still be waiting once the jobs `job_ids` are known.
+    fn request_confirmation(
         &mut self,
         now: Time,
-        key: Key,
-        question: Question,
-        requester: Requester,
+        identity: Identity,
+        waiter: Waiter,
+        job_ids: &[u64],
         out: &mut impl Outbox,
     ) {
-        let Some(job) = self.jobs.find_job_mut(key) else {
-            return self.send_answer(requester, Answer::Absent, out);
-        };
-        let (caller, is_privileged) = match question {
-            Question::Lookup => {
-                let answer = Answer::from_state(job.get_request_state(), job.fraction);
-                return self.send_answer(requester, answer, out);
-            }
-            Question::MayCancel { caller } => (caller, false),
-            Question::Cancel {
-                caller,
-                is_privileged,
-            } => (caller, is_privileged),
-        };
-        let answer = match &mut job.phase {
-            Phase::Running(running) if is_privileged => {
-                if running.cancellers.is_empty() {
-                    (self.actions).push_back(Action::CancelExecution(running.execution_id));
-                }
-                return running.cancellers.push(requester);
-            }
-            Phase::Running(_) => Answer::Started,
-            // The caller may repeat the cancellation once the crash has been recorded.
-            Phase::Crashed { .. } => Answer::Silent,
-            Phase::Saving | Phase::Hashing { .. } => Answer::Finished,
-            // The node that runs the work answers, and tells this one.
-            Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
-            Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,
-            _ if !is_privileged && !job.waiters.is_requested_only_by(caller) => Answer::Shared,
-            _ if matches!(question, Question::MayCancel { .. }) => Answer::Queued,
-            _ => {
-                self.abort_job(now, key, Reply::new_cancelled(), out);
-                Answer::Cancelled
-            }
-        };
-        self.send_answer(requester, answer, out);
-    }
-
-    pub(super) fn send_answer(
-        &mut self,
-        requester: Requester,
-        answer: Answer,
-        out: &mut impl Outbox,
-    ) {
-        let id = requester.query_id;
-        match requester.face {
-            Some(face) => PeerMessage::Answer { id, answer }.send(face, out),
-            None => self.queries.record_answer(id, None, answer),
+        let (face, token) = (waiter.face, waiter.token);
+        let purpose = Purpose::Confirmation(identity, waiter);
+        let id = (self.queries).start_query(now, purpose, Question::Lookup, [face].into_iter());
+        self.queries
+            .record_answer(id, None, Answer::Absent, job_ids);
+        match self.queries.legacy_faces.contains(&face) {
+            true => self.queries.record_confirmation(face, token),
+            false => LinkMessage::CheckCancellation(token).send(face, out),
         }
     }
 
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let Query {
-            identity,
-            mut waiter,
+            purpose,
             answer,
+            job_ids,
             ..
         } = query;
-        let reply = match answer {
-            Answer::Absent | Answer::Silent if waiter.method == Method::Lookup => {
+        let (identity, waiter) = match (purpose, answer) {
+            (Purpose::Relay(requester), _) => {
+                return self.send_answer(requester, answer, job_ids, out);
+            }
+            (Purpose::Inquiry(identity, mut waiter), Answer::Absent | Answer::Silent)
+                if waiter.method == Method::Lookup =>
+            {
                 waiter.has_asked_peers = true;
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
             }
-            Answer::Queued if waiter.method == Method::Cancel => {
-                waiter.has_asked_peers = true;
-                return self.start_query(now, identity, waiter, out);
+            (Purpose::Inquiry(identity, waiter), _) if is_cancellable(&waiter, answer) => {
+                return self.request_confirmation(now, identity, waiter, &job_ids, out);
             }
+            (Purpose::Confirmation(identity, waiter), Answer::Queued) => {
+                let key = identity.compute_key();
+                let question = Question::Cancel {
+                    caller: waiter.caller,
+                    is_privileged: waiter.may_cancel_running(),
+                };
+                let purpose = Purpose::Cancellation(identity, waiter);
+                return self.ask_replicas(now, purpose, key, question, Some(job_ids), out);
+            }
+            // The named jobs have ended, or have moved to another node.
+            (Purpose::Cancellation(identity, waiter), Answer::Absent) => {
+                return self.start_inquiry(now, identity, waiter, out);
+            }
+            (
+                Purpose::Inquiry(identity, waiter)
+                | Purpose::Confirmation(identity, waiter)
+                | Purpose::Cancellation(identity, waiter),
+                _,
+            ) => (identity, waiter),
+        };
+        let reply = match answer {
             Answer::Queued => Reply::Status(RequestState::Queued, None),
             Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),
             Answer::Cancelled => Reply::Status(RequestState::Cancelled, None),
@@ -173,6 +163,10 @@ impl<S: Storage> Executor<S> {
                 ErrorCode::Forbidden,
                 "other devices have requested the same work; this token may not cancel it",
             ),
+            Answer::Started if waiter.may_cancel_running() => Reply::new_failure(
+                ErrorCode::Forbidden,
+                "the request is running in a batch, which cannot stop without its other requests",
+            ),
             Answer::Started => Reply::new_failure(
                 ErrorCode::Forbidden,
                 "the request is running; this token may cancel only queued work",
@@ -180,4 +174,11 @@ impl<S: Storage> Executor<S> {
         };
         self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
     }
+}
+
+/// Returns whether `answer` to [`Question::MayCancel`] lets the cancellation `waiter` proceed.
+fn is_cancellable(waiter: &Waiter, answer: Answer) -> bool {
+    let needs_privilege = matches!(answer, Answer::Shared | Answer::Started);
+    waiter.method == Method::Cancel
+        && (answer == Answer::Queued || needs_privilege && waiter.may_cancel_running())
 }

@@ -68,6 +68,26 @@ impl<S: Storage> Executor<S> {
         false
     }
 
+    /// Ends a job with `reply` to a fault that may pass. An admitted job that is detached has no
+    /// caller to retry it, so only its waiters get the reply, and the job is parked.
+    pub(super) fn fail_or_park_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        reply: Reply,
+        out: &mut impl Outbox,
+    ) {
+        let job = self.jobs.get_job(key);
+        let is_admitted = (job.phase.get_work()).is_some_and(|work| work.ticket.is_some());
+        if !is_admitted || !job.waiters.is_detached() {
+            return self.finish_job(now, key, reply, out);
+        }
+        self.engine.leave_upload_election(key, false);
+        let work = self.take_work(now, key, out);
+        self.set_phase(key, Phase::Parked(work));
+        self.answer_waiters(now, key, |_| true, &reply, out);
+    }
+
     pub(super) fn drop_abandoned_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         self.replier.counters.abandoned += 1;
         let message = "the queued request was dropped, because no caller was waiting for it";

@@ -121,6 +121,9 @@ impl<S: Storage> Executor<S> {
         peer: &Peer,
         out: &mut impl Outbox,
     ) {
+        if !peer.capabilities.contains(Capabilities::REPLICA_QUERIES) {
+            self.queries.legacy_faces.push(face);
+        }
         match peer.role {
             Role::ZoneRouter | Role::Edge => {
                 self.routers.push(face);
@@ -180,6 +183,9 @@ impl<S: Storage> Executor<S> {
                     if let Some(key) = self.jobs.apply_update(now, face, &update) {
                         self.handle_options_change(now, key, out);
                     }
+                }
+                Ok(LinkMessage::ConfirmCancellation(token)) => {
+                    self.queries.record_confirmation(face, token)
                 }
                 // A newer router may send messages that this release does not know.
                 _ => {}

@@ -43,6 +43,10 @@ impl<S: Storage> Executor<S> {
         self.report_progress(now, out);
         self.expire_waiters(now, out);
         self.look_up_queued_jobs(now);
+        let is_due = |job: &Job| job.next_registration <= now && job.waiters.has_call();
+        for key in self.jobs.list_keys(is_due) {
+            self.register_job(now, key, out);
+        }
         self.scheduler.remove_idle_flows();
         self.next_sweep = (self.jobs.count_jobs() > 0).then(|| now + PROGRESS_INTERVAL);
     }
@@ -62,6 +66,7 @@ impl<S: Storage> Executor<S> {
                     self.engine.report_upload_progress(now, key);
                     self.review_queued_job(now, key, out);
                 }
+                Phase::Parked(_) if job.waiters.is_detached() => self.readmit_job(now, key, out),
                 Phase::Parked(_) if now - job.phase_started_at >= RETRY_PERIOD => {
                     self.drop_abandoned_job(now, key, out);
                 }

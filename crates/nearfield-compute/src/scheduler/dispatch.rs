@@ -122,6 +122,12 @@ impl Scheduler {
         Some((id, members))
     }
 
+    /// Returns whether the run `id` has more than one unfinished member.
+    pub fn has_batch_mates(&self, index: usize, id: RunId) -> bool {
+        let mut runs = self.functions[&index].runs.iter();
+        runs.any(|run| run.id == id && run.unfinished_count > 1)
+    }
+
     /// Ends one member of a run, and frees the slot with the last. `completed_flow` is present if
     /// the function has finished the member, so that its duration is a runtime. Returns the
     /// successor that has taken the slot.

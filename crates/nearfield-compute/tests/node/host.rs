@@ -44,6 +44,8 @@ pub struct Host {
     pub executions: Vec<Execution>,
     pub batch_sizes: Vec<usize>,
     pub cancelled_ids: Vec<u64>,
+    /// Whether a device still waits for each cancellation.
+    pub confirms_cancellations: bool,
     /// The tasks that were started while `are_tasks_paused`.
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
@@ -110,6 +112,7 @@ impl Host {
             executions: Vec::new(),
             batch_sizes: Vec::new(),
             cancelled_ids: Vec::new(),
+            confirms_cancellations: true,
             tasks: Vec::new(),
             are_tasks_paused: false,
             kill_timer: None,
@@ -264,6 +267,10 @@ impl Host {
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,
+            LinkMessage::CheckCancellation(token) if self.confirms_cancellations => self
+                .push_frame(ROUTER, |buffer| {
+                    LinkMessage::ConfirmCancellation(token).encode(buffer)
+                }),
             LinkMessage::Load(report) => self.load_reports.push(report),
             LinkMessage::Status(status) => {
                 self.record_reply(status.token, Reply::Status(status.state, status.fraction))

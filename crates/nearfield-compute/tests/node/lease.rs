@@ -4,14 +4,13 @@ use nearfield_wire::{ErrorCode, InterestFlags};
 
 use crate::cluster::*;
 
+fn set_peers_paused(cluster: &mut Cluster, is_paused: bool) {
+    (cluster.hosts[1..].iter_mut()).for_each(|host| host.is_paused = is_paused);
+}
+
 #[test]
 fn kill_timer_follows_the_lease_from_the_first_claim_message_to_the_save() {
     let mut cluster = Cluster::new();
-    let set_peers_paused = |cluster: &mut Cluster, is_paused| {
-        cluster.hosts[1..]
-            .iter_mut()
-            .for_each(|host| host.is_paused = is_paused);
-    };
     set_peers_paused(&mut cluster, true);
     cluster.send_interest(0, &create_plain_identity(1));
     let first_expiry = cluster.hosts[0].kill_timer;
@@ -67,4 +66,24 @@ fn draining_node_tells_its_routers_and_finishes_its_execution() {
         ]
     );
     cluster.assert_idle();
+}
+
+#[test]
+fn detached_job_stays_queued_while_its_node_lacks_replicas_or_a_lease() {
+    for has_lease in [true, false] {
+        let mut cluster = Cluster::without_handoffs();
+        cluster.send_interest(0, &create_plain_identity(1));
+        cluster.send_flagged_interest(0, &create_plain_identity(2), InterestFlags::DETACH);
+        cluster.renews_leases = has_lease;
+        set_peers_paused(&mut cluster, has_lease);
+        cluster.advance_time(6000);
+        cluster.renews_leases = true;
+        set_peers_paused(&mut cluster, false);
+        cluster.advance_time(2000);
+        cluster.finish_execution(0, Ok(b""));
+        assert_eq!(
+            cluster.hosts[0].executions[1].identity,
+            create_plain_identity(2)
+        );
+    }
 }

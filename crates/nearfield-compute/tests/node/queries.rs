@@ -185,3 +185,69 @@ fn result_that_arrives_before_the_worker_is_killed_is_saved() {
         Some(Reply::Result(b"answer".into()))
     );
 }
+
+#[test]
+fn cancellation_that_no_device_waits_for_ends_nothing() {
+    let (mut cluster, tokens) = create_busy_cluster();
+    cluster.hosts[2].confirms_cancellations = false;
+    for number in [0, 3] {
+        send_cancel(&mut cluster, number, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    }
+    cluster.advance_time(1000);
+    assert!(cluster.hosts[0].cancelled_ids.is_empty());
+    assert_eq!(cluster.get_reply(tokens[3]), None);
+}
+
+#[test]
+fn cancellation_that_a_paused_node_reads_late_spares_its_later_job() {
+    let (mut cluster, _) = create_busy_cluster();
+    cluster.hosts[1].is_paused = true;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.advance_time(2500);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+    let later_call = cluster.send_call(1, &create_plain_identity(3), Call::new());
+    // The node reads the call before the questions, which came on another link.
+    cluster.hosts[1]
+        .inbox
+        .make_contiguous()
+        .sort_by_key(|(source, _)| *source != ROUTER);
+    cluster.hosts[1].is_paused = false;
+    cluster.advance_time(100);
+    assert_eq!(cluster.get_reply(later_call), None);
+}
+
+#[test]
+fn cancellation_is_unavailable_while_a_node_that_may_have_the_work_is_cut_off() {
+    let mut cluster = Cluster::new();
+    cluster.send_interest(0, &create_plain_identity(1));
+    cluster.hosts[0].is_paused = true;
+    cluster.close_faces_to_node(0);
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    assert_eq!(
+        cluster.get_reply(cancel),
+        Some(Reply::Failure(ErrorCode::Unavailable))
+    );
+}
+
+#[test]
+fn cancellation_of_a_batch_member_is_refused_and_changes_nothing() {
+    let mut cluster = Cluster::with_slots(1);
+    (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = true);
+    let identities = ["{}", r#"{"mate": 1}"#].map(|json| create_json_identity(BATCHED, json));
+    let tokens = (identities.each_ref()).map(|identity| cluster.send_interest(0, identity));
+    (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = false);
+    cluster.advance_time(0);
+    assert_eq!(cluster.hosts[0].batch_sizes, [2]);
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    let cancel = cluster.send_call(2, &identities[0], call);
+    assert_eq!(cluster.get_reply(cancel), Some(FORBIDDEN));
+    assert!(cluster.hosts[0].cancelled_ids.is_empty());
+    cluster.end_execution(0, &identities[0], Ending::Result("answer".into()));
+    assert_eq!(
+        cluster.get_reply(tokens[0]),
+        Some(Reply::Result(b"answer".into()))
+    );
+}

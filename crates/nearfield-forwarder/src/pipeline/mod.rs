@@ -4,6 +4,7 @@ mod admission;
 mod attachments;
 mod authorization;
 mod blob_relay;
+mod cancellation;
 mod completion;
 mod direct_links;
 mod expiry;
@@ -269,6 +270,12 @@ impl<O: Observer> Forwarder<O> {
                 self.handle_transfer(now, id, face, message, out)
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
+            (LinkMessage::CheckCancellation(token), Some(hop)) => {
+                self.check_cancellation(hop, token, out)
+            }
+            (LinkMessage::ConfirmCancellation(token), _) if !face.is_device() => {
+                self.confirm_cancellation(face, token, out)
+            }
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,
         }

@@ -210,6 +210,23 @@ fn device_may_cancel_only_what_it_alone_requested() {
 }
 
 #[test]
+fn cancellation_is_confirmed_only_while_its_device_waits() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &create_query(Method::Cancel));
+    let count_confirmations = |network: &mut Network| {
+        network.send_frame(job.face, |buffer| {
+            LinkMessage::CheckCancellation(job.token).encode(buffer)
+        });
+        let expected = LinkMessage::ConfirmCancellation(job.token);
+        let select = |_, frame: &[u8]| (parse_link_message(frame)? == expected).then_some(());
+        network.take_frames(job.node, select).len()
+    };
+    assert_eq!(count_confirmations(&mut network), 1);
+    network.set_paused(zone.edges[0], true);
+    assert_eq!(count_confirmations(&mut network), 0);
+}
+
+#[test]
 fn named_version_must_be_deployed() {
     let (mut network, zone) = create_zone(1, 1);
     let call_version = |version| {

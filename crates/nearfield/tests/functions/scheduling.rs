@@ -4,7 +4,7 @@ use std::fs;
 use std::thread;
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_local::harness::{LocalCluster, send_post, wait_until};
 use tempfile::TempDir;
 
 use crate::fixture::{TIMEOUT, build_worker_script};
@@ -14,6 +14,13 @@ const BLOCK: &str = "case $request in *blocked*) until [ -e released ]; do sleep
 
 /// Starts three nodes with a worker for each name, script and further keys in `functions`.
 fn start_cluster(functions: &[(&str, &str, &str)]) -> Result<(LocalCluster, TempDir)> {
+    start_nodes("3", functions)
+}
+
+fn start_nodes(
+    node_count: &str,
+    functions: &[(&str, &str, &str)],
+) -> Result<(LocalCluster, TempDir)> {
     let directory = TempDir::new()?;
     let mut declarations = String::new();
     for (name, script, keys) in functions {
@@ -26,7 +33,14 @@ fn start_cluster(functions: &[(&str, &str, &str)]) -> Result<(LocalCluster, Temp
     let path = directory.path().join("functions.toml");
     fs::write(&path, declarations)?;
     let path = path.to_str().unwrap();
-    let arguments = ["--compute-nodes", "3", "--slots", "1", "--functions", path];
+    let arguments = [
+        "--compute-nodes",
+        node_count,
+        "--slots",
+        "1",
+        "--functions",
+        path,
+    ];
     let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &arguments)?;
     Ok((cluster, directory))
 }
@@ -117,6 +131,41 @@ fn assert_request_moves(params: String) -> Result<()> {
         let node = queued.join().unwrap();
         (0..3).try_for_each(release_node)?;
         assert_eq!(node?, format!("compute-{idle_index}"));
+        Ok(())
+    })
+}
+
+#[test]
+fn lookup_and_cancel_find_work_on_a_node_that_is_not_its_replica() -> Result<()> {
+    let script = build_worker_script("", &format!("{BLOCK} send_result done"));
+    // The node replicates a third of the identities.
+    let (cluster, directory) = start_nodes("9", &[("work", &script, "nodes = ['compute-0']")])?;
+    let edge = cluster.get_node("edge-1")?.http_address;
+    let send_request = |method: &str, index: u32| {
+        let params = format!(r#"{{"blocked":{index}}}"#);
+        send_post(&edge, &format!("/v1/{method}/work"), params.as_bytes())
+    };
+    thread::scope(|scope| {
+        let calls =
+            Vec::from_iter((0..9).map(|index| scope.spawn(move || send_request("call", index))));
+        let result = wait_for_total(&cluster, "nearfield_short_queue_length", 8).and_then(|()| {
+            for index in 0..9 {
+                wait_until("the lookup finds the request", TIMEOUT, || {
+                    Ok(send_request("lookup", index)?.status == 202)
+                })?;
+            }
+            (0..9)
+                .map(|index| Ok(send_request("cancel", index)?.status))
+                .collect::<Result<Vec<_>>>()
+        });
+        fs::write(directory.path().join("released"), "")?;
+        assert_eq!(result?, [200; 9]);
+        for call in calls {
+            assert_eq!(
+                call.join().unwrap()?.get_error_code().as_deref(),
+                Some("cancelled")
+            );
+        }
         Ok(())
     })
 }
