@@ -40,3 +40,5 @@ The replicas know saved and running work, but queued work may be on any node. A 
 therefore asks every node, and then the replicas again, in case the work finished in between. Registering each queued job with
 its replicas would make lookups cheaper, but would add messages to every queued request under overload, and lookups of pending
 work come at the rate of people. Cancellations use the same query.
+
+The announcement rules above were replaced by [work-stealing.md](work-stealing.md), and the lookups by [lookup-and-cancel.md](lookup-and-cancel.md).
