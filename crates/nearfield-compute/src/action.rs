@@ -15,7 +15,7 @@ pub enum Action {
     StartExecution(Execution),
     /// Give two or more executions of one function and binding to one worker. Each ends by itself.
     StartBatch(Vec<Execution>),
-    /// Stop the execution with this identifier, and spare its batch mates. Its [`Ending`] follows.
+    /// Stop the execution with this identifier, and spare its batch mates. Its [`ExecutionResult`] follows.
     CancelExecution(u64),
     /// Call [`Task::run`] on another thread, and pass the output to
     /// [`Executor::handle_task_output`](crate::Executor::handle_task_output).
@@ -46,14 +46,14 @@ pub struct Execution {
     /// 1, or 2 after a crash.
     pub attempt: u8,
     /// The execution whose worker runs this one next, and for how long this one may wait for it.
-    /// After that time the driver ends it as [`Ending::NotStarted`].
+    /// After that time the driver ends it as [`ExecutionResult::NotStarted`].
     pub predecessor: Option<(u64, Duration)>,
     pub lineage: Lineage,
 }
 
 /// How an execution has ended. No process works on it any more.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum ExecutionResult {
     Result(Bytes),
     /// The function's error or timeout, which is saved.
     Error(String),
@@ -69,13 +69,13 @@ pub enum Ending {
     Cancelled,
 }
 
-impl Ending {
+impl ExecutionResult {
     pub(crate) fn is_outcome(&self) -> bool {
         matches!(self, Self::Result(_) | Self::Error(_))
     }
 }
 
-impl From<Result<Bytes, String>> for Ending {
+impl From<Result<Bytes, String>> for ExecutionResult {
     fn from(result: Result<Bytes, String>) -> Self {
         result.map_or_else(Self::Error, Self::Result)
     }

@@ -36,7 +36,7 @@ mod task;
 mod waiters;
 mod work_stealer;
 
-pub use action::{Action, Ending, Execution, ExitReason};
+pub use action::{Action, Execution, ExecutionResult, ExitReason};
 pub use catalog::propose_versions;
 pub use executor::Executor;
 pub use inputs::FIRST_INPUT_TRANSFER_ID;

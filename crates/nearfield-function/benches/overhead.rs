@@ -9,7 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{Command, Ending, Event, Execution, Runner, RunnerOptions, Sandbox};
+use nearfield_function::{
+    Command, Event, Execution, ExecutionResult, Runner, RunnerOptions, Sandbox,
+};
 use nearfield_server::{read_clock, sleep_until};
 use serde_json::json;
 
@@ -98,7 +100,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         };
         runner.start(0, [execution]);
         let (ending, end_time) = results.recv().await.context("the runner stopped")?;
-        let Ending::Result(result) = ending else {
+        let ExecutionResult::Result(result) = ending else {
             bail!("expected a result, got {ending:?}")
         };
         let mut overhead = end_time - start_time;

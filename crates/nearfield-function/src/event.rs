@@ -9,7 +9,7 @@ pub enum Event {
     /// An execution that waited for its predecessor has its worker now.
     Started { id: u64, function_index: usize },
     /// The last event of each execution. The function has stopped working on it.
-    Ended { id: u64, ending: Ending },
+    Ended { id: u64, ending: ExecutionResult },
     /// A function's status has changed. The loss of a worker precedes its executions' endings.
     Workers {
         function_index: usize,
@@ -18,7 +18,7 @@ pub enum Event {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Ending {
+pub enum ExecutionResult {
     Result(Bytes),
     /// The function's own error, or its timeout. It is the request's outcome.
     Error(String),

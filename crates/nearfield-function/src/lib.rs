@@ -10,7 +10,7 @@ mod run;
 mod runner;
 mod stand_in;
 
-pub use event::{Ending, Event, FunctionCounters, StartError, WorkerStatus};
+pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStatus};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
 pub use process::sandbox::{Sandbox, SandboxMechanism};

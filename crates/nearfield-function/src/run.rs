@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::runner::RunnerContext;
-use crate::{Ending, Event, Execution};
+use crate::{Event, Execution, ExecutionResult};
 
 /// Shorter than the interval at which nodes relay progress, so that each relay has a new report.
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -77,11 +77,11 @@ impl Run {
     }
 
     /// Reports `ending`, or `Cancelled` if the node has asked for that.
-    pub fn end(self, ending: Ending) {
+    pub fn end(self, ending: ExecutionResult) {
         let Self { id, context, .. } = self;
         let is_cancelled = context.is_cancelled_by_id.borrow_mut().remove(&id) == Some(true);
         let ending = if is_cancelled {
-            Ending::Cancelled
+            ExecutionResult::Cancelled
         } else {
             ending
         };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nearfield_config::{FunctionConfig, FunctionKind, StandInSettings};
 use nearfield_function::{
-    Ending, Event, Execution, Runner, RunnerOptions, derive_container_number,
+    Event, Execution, ExecutionResult, Runner, RunnerOptions, derive_container_number,
 };
 use nearfield_server::create_runtime;
 use nix::time::ClockId;
@@ -64,8 +64,8 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
             match events.recv().await.unwrap() {
                 Event::Progress { id: 9, fraction } => fractions.push(fraction),
                 Event::Ended { id: 9, ending } => match ending {
-                    Ending::Result(result) => break (Ok(result), start_time.elapsed()),
-                    Ending::Error(message) => break (Err(message), start_time.elapsed()),
+                    ExecutionResult::Result(result) => break (Ok(result), start_time.elapsed()),
+                    ExecutionResult::Error(message) => break (Err(message), start_time.elapsed()),
                     ending => panic!("unexpected {ending:?}"),
                 },
                 Event::Workers { status, .. } => assert!(status.ready > 0),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use anyhow::Context;
 use nearfield_compute::Execution;
 use nearfield_config::{Listener, NodeConfig};
-use nearfield_function::Ending;
+use nearfield_function::ExecutionResult;
 use nearfield_gateway::{Edges, Gateway, ParentRun};
 use nearfield_security::CredentialsDirectory;
 use nearfield_server::{DeviceCredentials, LoopbackTls, NodeContext};
@@ -74,12 +74,21 @@ pub(crate) fn begin_run(driver: &Driver, executions: &[Execution]) {
 
 /// Returns the ending to record. A failure that a child's unsaved failure may have caused is not
 /// saved either. A crash counts unless it follows such a failure.
-pub(crate) fn end_execution(gateway: &Gateway, execution_id: u64, ending: Ending) -> Ending {
+pub(crate) fn end_execution(
+    gateway: &Gateway,
+    execution_id: u64,
+    ending: ExecutionResult,
+) -> ExecutionResult {
     match (ending, gateway.end_execution(execution_id)) {
-        (Ending::Crashed(message), Some(call)) if !call.has_failed => Ending::Crashed(message),
-        (Ending::Error(message) | Ending::Crashed(message), Some(call)) => Ending::Transient(
-            format!("{message} (not saved, because {})", call.description),
-        ),
+        (ExecutionResult::Crashed(message), Some(call)) if !call.has_failed => {
+            ExecutionResult::Crashed(message)
+        }
+        (ExecutionResult::Error(message) | ExecutionResult::Crashed(message), Some(call)) => {
+            ExecutionResult::Transient(format!(
+                "{message} (not saved, because {})",
+                call.description
+            ))
+        }
         (ending, _) => ending,
     }
 }

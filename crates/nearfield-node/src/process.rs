@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use nearfield_compute::{ComputeConfig, ComputeNode, Executor};
 use nearfield_config::ComputeSettings;
 use nearfield_control::{HostLockId, Launch, NodeDescriptor};
-use nearfield_function::{Ending, Event, Runner, StartError};
+use nearfield_function::{Event, ExecutionResult, Runner, StartError};
 use nearfield_server::{Links, NodeContext, Reactor, create_work_spawner, http, spawn_task};
 use nearfield_store::DiskStorage;
 use nearfield_wire::{Outbox, Role, Time};
@@ -184,7 +184,7 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
     }
 }
 
-fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: Ending) {
+fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: ExecutionResult) {
     reactor.with(|driver, now, links| {
         let ending = calls::end_execution(&driver.gateway, id, ending);
         driver.functions.record_end(now, id, &ending);
@@ -194,16 +194,16 @@ fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: Ending) {
     });
 }
 
-fn convert_ending(ending: Ending) -> nearfield_compute::Ending {
-    use nearfield_compute::Ending as Target;
+fn convert_ending(ending: ExecutionResult) -> nearfield_compute::ExecutionResult {
+    use nearfield_compute::ExecutionResult as Target;
     match ending {
-        Ending::Result(content) => Target::Result(content),
-        Ending::Error(message) => Target::Error(append_files_hint(message)),
-        Ending::Transient(message) => Target::Transient(message),
-        Ending::Crashed(message) => Target::Crashed(message),
-        Ending::NotStarted(StartError::DiskFull) => Target::DiskFull,
-        Ending::NotStarted(StartError::Other(message)) => Target::NotStarted(message),
-        Ending::Cancelled => Target::Cancelled,
+        ExecutionResult::Result(content) => Target::Result(content),
+        ExecutionResult::Error(message) => Target::Error(append_files_hint(message)),
+        ExecutionResult::Transient(message) => Target::Transient(message),
+        ExecutionResult::Crashed(message) => Target::Crashed(message),
+        ExecutionResult::NotStarted(StartError::DiskFull) => Target::DiskFull,
+        ExecutionResult::NotStarted(StartError::Other(message)) => Target::NotStarted(message),
+        ExecutionResult::Cancelled => Target::Cancelled,
     }
 }
 

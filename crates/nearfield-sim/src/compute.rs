@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_claims::{ResetResult, StorageError, SyncId};
-use nearfield_compute::{Action, ComputeConfig, ComputeNode, Ending, ExitReason};
+use nearfield_compute::{Action, ComputeConfig, ComputeNode, ExecutionResult, ExitReason};
 use nearfield_wire::{Identity, Outbox, Time};
 use rand::Rng;
 
@@ -26,7 +26,7 @@ pub struct ComputeProcess {
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,
     /// The executions that ended in this batch.
-    endings: Vec<(u64, RunningFunction, Ending)>,
+    endings: Vec<(u64, RunningFunction, ExecutionResult)>,
     has_crashed: bool,
     kill_time: Option<Time>,
 }

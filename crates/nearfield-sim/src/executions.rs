@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_checker::{ExecutionRecord, ProcessExit, ProcessId};
-use nearfield_compute::{Ending, Execution};
+use nearfield_compute::{Execution, ExecutionResult};
 use nearfield_wire::{Key, Time};
 use rand::Rng;
 
@@ -71,10 +71,10 @@ impl Simulation {
                 .random_bool(self.scenario.worker_fault_probability)
         {
             let endings = [
-                Ending::Crashed,
-                Ending::Crashed,
-                Ending::Transient,
-                Ending::NotStarted,
+                ExecutionResult::Crashed,
+                ExecutionResult::Crashed,
+                ExecutionResult::Transient,
+                ExecutionResult::NotStarted,
             ];
             let ending = choose_value(&mut self.timeline.rng, &endings);
             function.fail_with(ending("simulated worker fault".into()));
@@ -114,15 +114,20 @@ impl Simulation {
     }
 
     /// Notes that no process works on `function` any more.
-    pub fn record_ending(&mut self, host: HostId, function: &RunningFunction, ending: &Ending) {
+    pub fn record_ending(
+        &mut self,
+        host: HostId,
+        function: &RunningFunction,
+        ending: &ExecutionResult,
+    ) {
         let (key, execution_id) = (function.key, function.execution_id);
         let name = match ending {
-            Ending::Result(_) => "result",
-            Ending::Error(_) => "error",
-            Ending::Transient(_) => "transient error",
-            Ending::Crashed(_) => "worker crash",
-            Ending::NotStarted(_) | Ending::DiskFull => "not started",
-            Ending::Cancelled => "cancelled",
+            ExecutionResult::Result(_) => "result",
+            ExecutionResult::Error(_) => "error",
+            ExecutionResult::Transient(_) => "transient error",
+            ExecutionResult::Crashed(_) => "worker crash",
+            ExecutionResult::NotStarted(_) | ExecutionResult::DiskFull => "not started",
+            ExecutionResult::Cancelled => "cancelled",
         };
         trace!(self, "execution {execution_id} of {key:?} ends: {name}");
         self.recorder.coverage.increment("ending", name);
@@ -133,9 +138,9 @@ impl Simulation {
         let attempts = &mut subject.attempts;
         match ending {
             // An outcome that wins the race with a cancellation is saved.
-            Ending::Result(_) | Ending::Error(_) => {}
+            ExecutionResult::Result(_) | ExecutionResult::Error(_) => {}
             _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
-            Ending::Crashed(_) => {
+            ExecutionResult::Crashed(_) => {
                 attempts.worker_crash_count += 1;
                 attempts.last_worker_crash_us = Some(self.timeline.get_microseconds());
                 let worker = ProcessId {
@@ -152,7 +157,7 @@ impl Simulation {
             _ => {
                 attempts.execution_ids.retain(|id| *id != execution_id);
                 attempts.was_refused = true;
-                if matches!(ending, Ending::Transient(_)) {
+                if matches!(ending, ExecutionResult::Transient(_)) {
                     // Clocks drift by up to 500 ppm.
                     attempts.retry_time =
                         self.timeline.now + MIN_TRANSIENT_RETRY_DELAY.mul_f64(0.999);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nearfield_canonical::Value;
 use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
 use nearfield_client::{Blob, Request};
-use nearfield_compute::{Ending, Execution};
+use nearfield_compute::{Execution, ExecutionResult};
 use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
 use nearfield_wire::{Key, compute_sha256};
 use rand::Rng;
@@ -215,7 +215,7 @@ pub fn ends_in_error(request: &Request) -> bool {
 pub enum Step {
     /// Report progress, and continue after this delay.
     Progress(Duration),
-    Finish(Ending),
+    Finish(ExecutionResult),
     CrashNode,
 }
 
@@ -227,7 +227,7 @@ pub struct RunningFunction {
     /// The function stops at its next step, unless that is its last.
     pub is_cancelled: bool,
     /// Replaces the ending that the parameters prescribe.
-    failure: Option<Ending>,
+    failure: Option<ExecutionResult>,
     params: Bytes,
     remaining_runtime: Duration,
     remaining_stall: Duration,
@@ -266,9 +266,9 @@ impl RunningFunction {
         }
     }
 
-    pub fn fail_with(&mut self, ending: Ending) {
+    pub fn fail_with(&mut self, ending: ExecutionResult) {
         self.remaining_stall = Duration::ZERO;
-        if matches!(ending, Ending::NotStarted(_)) {
+        if matches!(ending, ExecutionResult::NotStarted(_)) {
             self.remaining_runtime = Duration::ZERO;
         }
         self.failure = Some(ending);
@@ -284,7 +284,7 @@ impl RunningFunction {
         };
         if !delay.is_zero() {
             return match self.is_cancelled {
-                true => Step::Finish(Ending::Cancelled),
+                true => Step::Finish(ExecutionResult::Cancelled),
                 false => Step::Progress(delay),
             };
         }
@@ -293,10 +293,10 @@ impl RunningFunction {
         }
         Step::Finish(match get_field(&self.params, "ending").as_str() {
             Some("crash") => return Step::CrashNode,
-            Some("error") => Ending::Error(format!("{ERROR_PREFIX}{}", self.execution_id)),
-            _ => {
-                Ending::Result(build_result(self.identity, self.execution_id, &self.params).into())
-            }
+            Some("error") => ExecutionResult::Error(format!("{ERROR_PREFIX}{}", self.execution_id)),
+            _ => ExecutionResult::Result(
+                build_result(self.identity, self.execution_id, &self.params).into(),
+            ),
         })
     }
 }

@@ -13,7 +13,7 @@ use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::Answer;
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::{RunId, Succession};
-use crate::{Action, Ending, Execution};
+use crate::{Action, Execution, ExecutionResult};
 
 /// Other nodes are told of a first measurement that is at least this long. They measure a faster
 /// function themselves before it matters.
@@ -36,7 +36,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         id: u64,
-        ending: Ending,
+        result: ExecutionResult,
         out: &mut impl Outbox,
     ) {
         let Some(key) = self.executions.remove(&id) else {
@@ -47,8 +47,8 @@ impl<S: Storage> Executor<S> {
             unreachable!("only the end of its execution ends a running phase");
         };
         if !(self.scheduler).remove_successor(running.work.function_index, running.run_id) {
-            self.release_slot(now, &running, &ending, out);
-        } else if !matches!(ending, Ending::NotStarted(_)) {
+            self.release_slot(now, &running, &result, out);
+        } else if !matches!(result, ExecutionResult::NotStarted(_)) {
             self.count_started_execution(running.attempt);
         } else if running.cancellers.is_empty() {
             // Its predecessor is late, so it queues again, as after an expired grant.
@@ -67,7 +67,7 @@ impl<S: Storage> Executor<S> {
         let function = self.catalog.get_installed(work.function_index);
         let (retention, error_retention) = (function.retention, function.get_error_retention());
         // An outcome that has won the race with a cancellation is saved.
-        let is_cancelled = !cancellers.is_empty() && !ending.is_outcome();
+        let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
         for canceller in cancellers {
             let answer = if is_cancelled {
                 Answer::Cancelled
@@ -76,17 +76,17 @@ impl<S: Storage> Executor<S> {
             };
             self.send_answer(canceller, answer, Vec::new(), out);
         }
-        match ending {
+        match result {
             _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),
-            Ending::Result(content) => {
+            ExecutionResult::Result(content) => {
                 self.set_phase(key, Phase::Saving);
                 (self.engine).save_outcome(now, key, Outcome::Result(content), retention);
             }
-            Ending::Error(message) => {
+            ExecutionResult::Error(message) => {
                 self.set_phase(key, Phase::Saving);
                 (self.engine).save_outcome(now, key, Outcome::Error(message), error_retention);
             }
-            Ending::Transient(message) => {
+            ExecutionResult::Transient(message) => {
                 let retry_after = duration.max(MIN_TRANSIENT_RETRY_DELAY);
                 self.release_claim(
                     now,
@@ -98,7 +98,7 @@ impl<S: Storage> Executor<S> {
                     out,
                 );
             }
-            Ending::Crashed(message) => {
+            ExecutionResult::Crashed(message) => {
                 work.exempted_at = Some(now);
                 self.set_phase(
                     key,
@@ -111,12 +111,16 @@ impl<S: Storage> Executor<S> {
                 self.engine.report_crash(now, key, error_retention);
             }
             // The router tries another node.
-            Ending::NotStarted(message) => {
+            ExecutionResult::NotStarted(message) => {
                 let reply = Reply::new_failure(ErrorCode::Unavailable, message);
                 self.abort_job(now, key, reply, out);
             }
-            Ending::DiskFull => self.abort_job(now, key, Refusal::BlobDiskFull.into(), out),
-            Ending::Cancelled => unreachable!("only a cancellation ends an execution this way"),
+            ExecutionResult::DiskFull => {
+                self.abort_job(now, key, Refusal::BlobDiskFull.into(), out)
+            }
+            ExecutionResult::Cancelled => {
+                unreachable!("only a cancellation ends an execution this way")
+            }
         }
         self.process_events(now, out);
     }
@@ -131,11 +135,11 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         running: &Running,
-        ending: &Ending,
+        result: &ExecutionResult,
         out: &mut impl Outbox,
     ) {
         let index = running.work.function_index;
-        let has_completed = ending.is_outcome();
+        let has_completed = result.is_outcome();
         let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
         let was_measured = self.scheduler.get_reliable_runtime(index).is_some();
         if let Some(key) =

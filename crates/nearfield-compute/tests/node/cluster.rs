@@ -9,7 +9,7 @@ use nearfield_control::{ClusterMap, ControlMessage, Function, MapDelta, NodeDesc
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::*;
 
-pub use nearfield_compute::Ending;
+pub use nearfield_compute::ExecutionResult;
 
 pub use crate::host::{Host, Reply};
 
@@ -261,7 +261,12 @@ impl Cluster {
     }
 
     /// Ends the node's latest execution of `identity`, and lets 10 ms pass.
-    pub fn end_execution(&mut self, node_index: usize, identity: &Identity, ending: Ending) {
+    pub fn end_execution(
+        &mut self,
+        node_index: usize,
+        identity: &Identity,
+        ending: ExecutionResult,
+    ) {
         let host = &mut self.hosts[node_index];
         let execution = host
             .executions

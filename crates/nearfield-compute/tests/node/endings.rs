@@ -4,8 +4,8 @@ use nearfield_wire::{ErrorCode, Identity};
 
 use crate::cluster::*;
 
-fn create_crash() -> Ending {
-    Ending::Crashed("the worker was killed by SIGKILL".into())
+fn create_crash() -> ExecutionResult {
+    ExecutionResult::Crashed("the worker was killed by SIGKILL".into())
 }
 
 fn create_batched_identity(number: u32) -> Identity {
@@ -34,7 +34,7 @@ fn find_last_attempt(cluster: &Cluster, identity: &Identity) -> (usize, u8) {
 fn crashed_request_runs_once_more_for_the_waiters_of_every_node() {
     let results = [
         (
-            Ending::Result("answer".into()),
+            ExecutionResult::Result("answer".into()),
             Reply::Result(b"answer".into()),
         ),
         (create_crash(), Reply::Failure(ErrorCode::AttemptsExhausted)),
@@ -88,7 +88,7 @@ fn transient_error_blocks_every_node_for_a_second_or_the_run_s_duration_and_uses
         cluster.end_execution(
             0,
             &identity,
-            Ending::Transient("the database is down".into()),
+            ExecutionResult::Transient("the database is down".into()),
         );
         let failure = &cluster.hosts[0].failures[&tokens[0]];
         assert_eq!(failure.retry_after_ms, Some(expected_delay_ms));
@@ -129,9 +129,13 @@ fn idle_worker_starts_at_once_and_a_freed_one_takes_a_full_batch() {
     cluster.end_execution(
         0,
         &create_batched_identity(1),
-        Ending::Error("unreadable".into()),
+        ExecutionResult::Error("unreadable".into()),
     );
-    cluster.end_execution(0, &create_batched_identity(2), Ending::Result("two".into()));
+    cluster.end_execution(
+        0,
+        &create_batched_identity(2),
+        ExecutionResult::Result("two".into()),
+    );
     assert_eq!(
         Vec::from_iter(tokens[1..4].iter().map(|token| cluster.get_reply(*token))),
         [
@@ -198,7 +202,7 @@ fn deadline_admission_follows_the_measured_cost_of_a_larger_batch() {
             cluster.end_execution(
                 0,
                 &create_batched_identity(number),
-                Ending::Result("".into()),
+                ExecutionResult::Result("".into()),
             );
         }
         for number in 5..=8 {

@@ -144,7 +144,7 @@ fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt(
         (None, 1)
     );
 
-    cluster.end_execution(0, &identity, Ending::Cancelled);
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
     assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
     for token in [first, second] {
         assert_eq!(
@@ -245,7 +245,7 @@ fn cancellation_of_a_batch_member_is_refused_and_changes_nothing() {
     let cancel = cluster.send_call(2, &identities[0], call);
     assert_eq!(cluster.get_reply(cancel), Some(FORBIDDEN));
     assert!(cluster.hosts[0].cancelled_ids.is_empty());
-    cluster.end_execution(0, &identities[0], Ending::Result("answer".into()));
+    cluster.end_execution(0, &identities[0], ExecutionResult::Result("answer".into()));
     assert_eq!(
         cluster.get_reply(tokens[0]),
         Some(Reply::Result(b"answer".into()))

@@ -189,7 +189,11 @@ fn saturating_functions_share_the_slots_evenly() {
     }
     cluster.advance_time(50);
     for number in 1..=4 {
-        cluster.end_execution(0, &create_plain_identity(number), Ending::Result("".into()));
+        cluster.end_execution(
+            0,
+            &create_plain_identity(number),
+            ExecutionResult::Result("".into()),
+        );
     }
     let executions = cluster.hosts[0].executions[6..].iter();
     let mut indexes = Vec::from_iter(executions.map(|execution| execution.function_index));
@@ -208,7 +212,11 @@ fn child_runs_although_its_parents_hold_every_slot() {
         let token = cluster.send_call(0, &create_plain_identity(1), Call::new().with_flags(flags));
         cluster.advance_time(delay_ms);
         assert_eq!(cluster.count_executions(), 5);
-        cluster.end_execution(0, &create_plain_identity(1), Ending::Result("child".into()));
+        cluster.end_execution(
+            0,
+            &create_plain_identity(1),
+            ExecutionResult::Result("child".into()),
+        );
         assert_eq!(
             cluster.get_reply(token),
             Some(Reply::Result(b"child".into()))

@@ -1,6 +1,6 @@
 //! Jobs that are given to a worker before its current run has ended.
 
-use nearfield_compute::{Ending, Execution};
+use nearfield_compute::{Execution, ExecutionResult};
 use nearfield_wire::Priority;
 
 use crate::cluster::*;
@@ -29,7 +29,7 @@ fn count_started_executions(cluster: &Cluster) -> u64 {
     executor.get_statistics().counters.executions_started
 }
 
-fn end_execution(cluster: &mut Cluster, number: u32, ending: Ending) {
+fn end_execution(cluster: &mut Cluster, number: u32, ending: ExecutionResult) {
     cluster.end_execution(0, &create_plain_identity(number), ending);
 }
 
@@ -43,11 +43,11 @@ fn successor_takes_over_the_slot_of_a_short_run() {
     assert_eq!(predecessor_id, find_execution(&cluster, 1).unwrap().id);
     assert_eq!(count_started_executions(&cluster), 2);
 
-    end_execution(&mut cluster, 1, Ending::Result("".into()));
+    end_execution(&mut cluster, 1, ExecutionResult::Result("".into()));
     assert_eq!(count_started_executions(&cluster), 3);
     assert!(find_execution(&cluster, 11).is_none());
     for number in [10, 11] {
-        end_execution(&mut cluster, number, Ending::Result("".into()));
+        end_execution(&mut cluster, number, ExecutionResult::Result("".into()));
     }
     cluster.assert_idle();
 }
@@ -57,13 +57,13 @@ fn withdrawn_successor_queues_again_and_uses_no_attempt() {
     let mut cluster = start_runs(1, 20);
     let token = cluster.send_call(0, &create_plain_identity(10), Call::new());
     cluster.advance_time(50);
-    end_execution(&mut cluster, 10, Ending::NotStarted(String::new()));
+    end_execution(&mut cluster, 10, ExecutionResult::NotStarted(String::new()));
     assert_eq!(cluster.get_reply(token), None);
 
-    end_execution(&mut cluster, 1, Ending::Result("".into()));
+    end_execution(&mut cluster, 1, ExecutionResult::Result("".into()));
     let execution = find_execution(&cluster, 10).unwrap();
     assert_eq!((execution.attempt, execution.predecessor), (1, None));
-    end_execution(&mut cluster, 10, Ending::Result("".into()));
+    end_execution(&mut cluster, 10, ExecutionResult::Result("".into()));
     assert_eq!(count_started_executions(&cluster), 3);
     cluster.assert_idle();
 }

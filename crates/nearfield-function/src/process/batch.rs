@@ -12,7 +12,7 @@ use super::protocol::{
     MessageReader, ProtocolError, RequestWriter, WorkerMessage, describe_oversized_result,
 };
 use super::watchdog::Assignment;
-use crate::Ending;
+use crate::ExecutionResult;
 use crate::run::Run;
 
 /// The unanswered requests of a batch, with their ids in the protocol.
@@ -67,8 +67,8 @@ impl PendingBatch {
     pub async fn read_replies(
         &self,
         reader: &mut MessageReader,
-        on_reply: impl Fn(Run, Ending),
-    ) -> Result<(Run, Ending), ProtocolError> {
+        on_reply: impl Fn(Run, ExecutionResult),
+    ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
             let (run, ending) = self.read_reply(reader).await?;
             if self.runs.borrow().is_empty() {
@@ -83,7 +83,10 @@ impl PendingBatch {
     }
 
     /// Handles progress until a reply arrives.
-    async fn read_reply(&self, reader: &mut MessageReader) -> Result<(Run, Ending), ProtocolError> {
+    async fn read_reply(
+        &self,
+        reader: &mut MessageReader,
+    ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
             match reader.read_message().await? {
                 WorkerMessage::Progress {
@@ -98,11 +101,11 @@ impl PendingBatch {
                     self.find_run(id)?;
                     if length > MAX_BLOB_BYTES && self.has_batch_mates {
                         reader.skip_result(length).await?;
-                        let ending = Ending::Error(describe_oversized_result(length));
+                        let ending = ExecutionResult::Error(describe_oversized_result(length));
                         return Ok((self.take_run(id)?, ending));
                     }
                     let result = reader.read_result(length).await?;
-                    return Ok((self.take_run(id)?, Ending::Result(result)));
+                    return Ok((self.take_run(id)?, ExecutionResult::Result(result)));
                 }
                 WorkerMessage::Error {
                     id,
@@ -111,8 +114,8 @@ impl PendingBatch {
                 } => {
                     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
                     let ending = match transient {
-                        true => Ending::Transient(message),
-                        false => Ending::Error(message),
+                        true => ExecutionResult::Transient(message),
+                        false => ExecutionResult::Error(message),
                     };
                     return Ok((self.take_run(id)?, ending));
                 }

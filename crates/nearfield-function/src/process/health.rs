@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use crate::Ending;
+use crate::ExecutionResult;
 
 /// The weight that a worker's earlier requests keep with each new one.
 const DECAY: f32 = 15.0 / 16.0;
@@ -53,11 +53,11 @@ impl PoolHealth {
         self.histories[index] = History::default();
     }
 
-    pub fn record_ending(&mut self, index: usize, ending: &Ending) {
+    pub fn record_ending(&mut self, index: usize, ending: &ExecutionResult) {
         let history = &mut self.histories[index];
         history.total_weight = history.total_weight * DECAY + 1.0;
         history.error_weight *= DECAY;
-        if let Ending::Result(_) = ending {
+        if let ExecutionResult::Result(_) = ending {
             history.consecutive_errors = 0;
             if history.unconfirmed_count == 1 {
                 (self.next_replacement_time, self.cooldown) = (Time::ZERO, MIN_COOLDOWN);
@@ -67,7 +67,7 @@ impl PoolHealth {
             history.error_weight += 1.0;
             history.unconfirmed_count = 0;
             // An outage of a database fails every request on every worker.
-            history.consecutive_errors += u32::from(matches!(ending, Ending::Error(_)));
+            history.consecutive_errors += u32::from(matches!(ending, ExecutionResult::Error(_)));
         }
     }
 
@@ -113,7 +113,7 @@ mod tests {
     fn list_replacements(
         worker_count: usize,
         request_count: usize,
-        mut choose_ending: impl FnMut(usize, u32) -> Ending,
+        mut choose_ending: impl FnMut(usize, u32) -> ExecutionResult,
     ) -> Vec<usize> {
         let mut health = PoolHealth::new(worker_count);
         let mut generations = vec![0; worker_count];
@@ -130,10 +130,10 @@ mod tests {
             .collect()
     }
 
-    fn create_ending(is_error: bool) -> Ending {
+    fn create_ending(is_error: bool) -> ExecutionResult {
         match is_error {
-            true => Ending::Error(String::new()),
-            false => Ending::Result(Default::default()),
+            true => ExecutionResult::Error(String::new()),
+            false => ExecutionResult::Result(Default::default()),
         }
     }
 
@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn an_outage_replaces_no_worker() {
-        let choose_ending = |_, _| Ending::Transient(String::new());
+        let choose_ending = |_, _| ExecutionResult::Transient(String::new());
         assert_eq!(list_replacements(4, 10_000, choose_ending), [0; 0]);
     }
 

@@ -19,7 +19,7 @@ use super::worker::{BatchEnd, Worker, describe_ending};
 use super::worker_state::{WorkerState, summarize_states};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
-use crate::{Ending, WorkerStatus};
+use crate::{ExecutionResult, WorkerStatus};
 
 const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -153,7 +153,8 @@ impl WorkerPool {
             true => self.set_state(index, WorkerState::Restarting),
             false => self.set_state(index, WorkerState::Starting),
         };
-        let record_ending = |ending: &Ending| self.health.borrow_mut().record_ending(index, ending);
+        let record_ending =
+            |ending: &ExecutionResult| self.health.borrow_mut().record_ending(index, ending);
         self.accepts_batches.set(worker.accepts_batches);
         self.set_state(index, WorkerState::Idle);
         let slot = &self.successor_slots[index];
@@ -334,6 +335,6 @@ impl WorkerPool {
 
 fn end_unstarted_runs(runs: Vec<Run>, message: &str) {
     for run in runs {
-        run.end(Ending::NotStarted(message.to_owned().into()));
+        run.end(ExecutionResult::NotStarted(message.to_owned().into()));
     }
 }

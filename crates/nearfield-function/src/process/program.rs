@@ -24,7 +24,7 @@ use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
 use crate::run::Run;
 use crate::runner::FunctionContext;
-use crate::{Ending, StartError};
+use crate::{ExecutionResult, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
@@ -97,7 +97,7 @@ impl Program {
         }
         run.end(outcome.unwrap_or_else(|error| {
             self.start_failed.notify_one();
-            Ending::NotStarted(error)
+            ExecutionResult::NotStarted(error)
         }));
     }
 
@@ -105,7 +105,7 @@ impl Program {
         &self,
         run: &Run,
         blob_directory: Option<PathBuf>,
-    ) -> Result<Ending, StartError> {
+    ) -> Result<ExecutionResult, StartError> {
         let mut command = build_command(&self.function);
         let gpus = GpuAssignment::acquire(&self.function);
         gpus.set_variable(&mut command);
@@ -159,7 +159,7 @@ impl Program {
         process: &mut ProcessTree,
         input: String,
         run: &Run,
-    ) -> Result<Ending, StartError> {
+    ) -> Result<ExecutionResult, StartError> {
         let stdin = process.reaper.stdin.take().expect("stdin is a pipe");
         let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
         let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
@@ -179,18 +179,18 @@ impl Program {
         );
         let result = match transfer {
             Ok(((), result, ())) => result,
-            Err(message) => return Ok(Ending::Error(message)),
+            Err(message) => return Ok(ExecutionResult::Error(message)),
         };
         let status = process.wait_for_exit().await;
         let exit_code = status.as_ref().ok().and_then(|status| status.code());
         let create_ending = match exit_code {
-            Some(0) => return Ok(Ending::Result(result)),
+            Some(0) => return Ok(ExecutionResult::Result(result)),
             Some(code) if reaper::is_start_failure(code, &diagnostics.get_tail()) => {
                 return Err(diagnostics.get_tail().into());
             }
-            Some(TRANSIENT_EXIT_CODE) => Ending::Transient,
-            Some(code) if !CRASH_EXIT_CODES.contains(&code) => Ending::Error,
-            _ => Ending::Crashed,
+            Some(TRANSIENT_EXIT_CODE) => ExecutionResult::Transient,
+            Some(code) if !CRASH_EXIT_CODES.contains(&code) => ExecutionResult::Error,
+            _ => ExecutionResult::Crashed,
         };
         Ok(create_ending(
             diagnostics.describe_exit("the program", status),

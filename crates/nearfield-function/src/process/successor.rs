@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::protocol::RequestWriter;
 use super::request::EncodedRequest;
-use crate::Ending;
+use crate::ExecutionResult;
 use crate::run::Run;
 
 /// How often the node checks whether the worker has read its current request.
@@ -113,7 +113,7 @@ impl SuccessorSlot {
         let withdrawn = self.successor.borrow_mut().take_if(is_unread);
         if let Some(Successor { run, .. }) = withdrawn {
             let message = "its worker did not become free".to_owned();
-            run.end(Ending::NotStarted(message.into()));
+            run.end(ExecutionResult::NotStarted(message.into()));
         }
         self.is_empty()
     }

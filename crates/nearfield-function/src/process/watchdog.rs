@@ -7,7 +7,7 @@ use nix::unistd::Pid;
 
 use super::activity;
 use crate::run::REPORT_INTERVAL;
-use crate::{Ending, StartError};
+use crate::{ExecutionResult, StartError};
 
 const MIN_TICK_COUNT: u32 = 4;
 /// How long a stopped worker may leave a request unread.
@@ -32,7 +32,7 @@ pub(super) async fn watch_process(
     config: &FunctionConfig,
     reaper_pid: Pid,
     assignment: &impl Assignment,
-) -> Ending {
+) -> ExecutionResult {
     let max_runtime = config.max_runtime;
     let tick = (max_runtime / MIN_TICK_COUNT).clamp(Duration::from_millis(1), REPORT_INTERVAL);
     // The time for which the process has been stopped since it last ran.
@@ -40,7 +40,7 @@ pub(super) async fn watch_process(
     loop {
         tokio::time::sleep(tick.min(max_runtime - assignment.get_runtime())).await;
         if assignment.is_cancelled() {
-            return Ending::Cancelled;
+            return ExecutionResult::Cancelled;
         }
         if activity::is_stopped(reaper_pid).await {
             stop_duration += tick;
@@ -50,13 +50,13 @@ pub(super) async fn watch_process(
         }
         if assignment.get_runtime() >= max_runtime {
             let message = format!("the function exceeded its max_runtime of {max_runtime:?}");
-            return Ending::Error(message);
+            return ExecutionResult::Error(message);
         }
         if stop_duration >= MAX_UNREAD_STOP_DURATION && assignment.is_unread() {
-            return Ending::NotStarted(StartError::Other("the worker is stopped".into()));
+            return ExecutionResult::NotStarted(StartError::Other("the worker is stopped".into()));
         }
         if stop_duration >= max_runtime {
-            return Ending::Crashed(format!(
+            return ExecutionResult::Crashed(format!(
                 "the function's process was stopped for its max_runtime of {max_runtime:?}"
             ));
         }

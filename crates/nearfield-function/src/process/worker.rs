@@ -26,7 +26,7 @@ use super::request::EncodedRequest;
 use super::startup::hold_permit_while_busy;
 use super::successor::{Successor, SuccessorSlot};
 use super::watchdog::watch_process;
-use crate::Ending;
+use crate::ExecutionResult;
 use crate::run::Run;
 use crate::runner::FunctionContext;
 
@@ -62,9 +62,9 @@ pub(super) struct EncodedBatch {
 /// How a batch ended. Its earlier replies have been reported.
 pub(super) enum BatchEnd {
     /// The last reply. The worker is idle.
-    Answered(Run, Ending),
+    Answered(Run, ExecutionResult),
     /// The worker is dead, and these requests have no reply.
-    Interrupted(Vec<Run>, Ending),
+    Interrupted(Vec<Run>, ExecutionResult),
     /// The worker is dead for this reason, and never read the batch.
     Unread(Vec<Run>, String),
 }
@@ -147,7 +147,7 @@ impl Worker {
         for run in candidates {
             match super::convert_params_to_json(run.params.clone()).await {
                 Ok(params_json) => members.push((run, params_json)),
-                Err(message) => run.end(Ending::NotStarted(message.into())),
+                Err(message) => run.end(ExecutionResult::NotStarted(message.into())),
             }
         }
         let batch_size = members.len();
@@ -186,7 +186,7 @@ impl Worker {
         }: EncodedBatch,
         slot: &SuccessorSlot,
         is_queue_empty: bool,
-        on_reply: impl Fn(Run, Ending),
+        on_reply: impl Fn(Run, ExecutionResult),
     ) -> BatchEnd {
         let (first_id, batch_size) = (self.request_count + 1, runs.len());
         (slot.predecessor_id).set((batch_size == 1).then(|| runs[0].id));
@@ -234,9 +234,9 @@ impl Worker {
                 return BatchEnd::Answered(run, ending);
             }
             Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
-                Ending::Error(self.stop_after_error(error).await)
+                ExecutionResult::Error(self.stop_after_error(error).await)
             }
-            Ok(Err(error)) => Ending::Crashed(self.stop_after_error(error).await),
+            Ok(Err(error)) => ExecutionResult::Crashed(self.stop_after_error(error).await),
             Err(ending) => {
                 self.kill_and_wait().await;
                 ending
@@ -246,7 +246,7 @@ impl Worker {
         if !self.withdraw_successor(slot)
             && let Some(Successor { run, .. }) = slot.take_successor()
         {
-            run.end(Ending::Crashed(
+            run.end(ExecutionResult::Crashed(
                 "the worker was killed for an earlier request".into(),
             ));
         }
@@ -257,12 +257,12 @@ impl Worker {
                 BatchEnd::Unread(runs, describe_ending(ending))
             }
             // The fault may be a batch mate's. A second attempt runs alone.
-            Ending::Error(message) if batch_size > 1 => {
-                BatchEnd::Interrupted(runs, Ending::Crashed(message))
+            ExecutionResult::Error(message) if batch_size > 1 => {
+                BatchEnd::Interrupted(runs, ExecutionResult::Crashed(message))
             }
             // The worker read the request between the watchdog's check and its death.
-            ending @ Ending::NotStarted(_) => {
-                BatchEnd::Interrupted(runs, Ending::Crashed(describe_ending(ending)))
+            ending @ ExecutionResult::NotStarted(_) => {
+                BatchEnd::Interrupted(runs, ExecutionResult::Crashed(describe_ending(ending)))
             }
             ending => BatchEnd::Interrupted(runs, ending),
         }
@@ -310,11 +310,15 @@ impl Worker {
     }
 }
 
-pub(super) fn describe_ending(ending: Ending) -> String {
+pub(super) fn describe_ending(ending: ExecutionResult) -> String {
     match ending {
-        Ending::Error(message) | Ending::Transient(message) | Ending::Crashed(message) => message,
-        Ending::NotStarted(error) => error.to_string(),
-        Ending::Result(_) | Ending::Cancelled => "its request was cancelled".into(),
+        ExecutionResult::Error(message)
+        | ExecutionResult::Transient(message)
+        | ExecutionResult::Crashed(message) => message,
+        ExecutionResult::NotStarted(error) => error.to_string(),
+        ExecutionResult::Result(_) | ExecutionResult::Cancelled => {
+            "its request was cancelled".into()
+        }
     }
 }
 

@@ -16,14 +16,14 @@ const MAX_PADDING_BYTES: usize = MAX_BLOB_BYTES - 1024;
 struct Params {
     run_ms: u32,
     stall_ms: u32,
-    then: Ending,
+    then: ExecutionResult,
     /// The length of the result's `padding` field.
     result_bytes: usize,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Ending {
+enum ExecutionResult {
     #[default]
     Result,
     Error,
@@ -40,13 +40,15 @@ pub(crate) fn plan_execution(params: &[u8], _digest: &[u8; 32]) -> Result<Execut
     Ok(ExecutionPlan {
         runtime: Duration::from_millis(params.run_ms.into()),
         stall_duration: Duration::from_millis(params.stall_ms.into()),
-        should_crash_node: params.then == Ending::Crash,
+        should_crash_node: params.then == ExecutionResult::Crash,
         answer: match params.then {
-            Ending::Result => Ok(format!(
+            ExecutionResult::Result => Ok(format!(
                 r#""padding":"{}""#,
                 "x".repeat(params.result_bytes)
             )),
-            Ending::Error | Ending::Crash => Err("the parameters requested an error".into()),
+            ExecutionResult::Error | ExecutionResult::Crash => {
+                Err("the parameters requested an error".into())
+            }
         },
     })
 }

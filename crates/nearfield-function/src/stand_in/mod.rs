@@ -16,7 +16,7 @@ use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 use sha2::{Digest, Sha256};
 
-use crate::Ending;
+use crate::ExecutionResult;
 use crate::run::{REPORT_INTERVAL, Run};
 pub(crate) use host::StandInHost;
 
@@ -63,7 +63,7 @@ impl StandIn {
 
     pub async fn run_execution(self: Rc<Self>, run: Run) {
         let outcome = self.compute_answer(&run).await;
-        run.end(outcome.map_or_else(Ending::Error, Ending::Result));
+        run.end(outcome.map_or_else(ExecutionResult::Error, ExecutionResult::Result));
     }
 
     /// Returns early if `run` is cancelled.

@@ -3,7 +3,7 @@
 use anyhow::{anyhow, bail};
 use bytes::Bytes;
 use nearfield_config::FunctionConfig;
-use nearfield_function::{Ending, Event, Execution, Runner, RunnerOptions, StartError};
+use nearfield_function::{Event, Execution, ExecutionResult, Runner, RunnerOptions, StartError};
 use tokio::sync::mpsc;
 
 /// An empty map in CBOR.
@@ -40,11 +40,11 @@ pub(super) async fn run_sandboxed_command(
         }
     };
     match ending {
-        Ending::Result(output) => Ok(output),
-        Ending::Error(message)
-        | Ending::Transient(message)
-        | Ending::Crashed(message)
-        | Ending::NotStarted(StartError::Other(message)) => Err(anyhow!(message)),
+        ExecutionResult::Result(output) => Ok(output),
+        ExecutionResult::Error(message)
+        | ExecutionResult::Transient(message)
+        | ExecutionResult::Crashed(message)
+        | ExecutionResult::NotStarted(StartError::Other(message)) => Err(anyhow!(message)),
         ending => bail!("the command ended as {ending:?}"),
     }
 }

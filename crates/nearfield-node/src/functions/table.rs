@@ -8,7 +8,7 @@ use std::time::Duration;
 use nearfield_compute::ComputeNode;
 use nearfield_config::{FunctionConfig, FunctionKind};
 use nearfield_control::ClusterMap;
-use nearfield_function::{Ending, Runner};
+use nearfield_function::{ExecutionResult, Runner};
 use nearfield_monitor::functions::{
     FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus,
 };
@@ -71,16 +71,19 @@ impl FunctionTable {
         self.executions.insert(execution_id, (function_index, now));
     }
 
-    pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &Ending) {
+    pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &ExecutionResult) {
         if let Some((index, started_at)) = self.executions.remove(&execution_id)
-            && !matches!(ending, Ending::NotStarted(_) | Ending::Cancelled)
+            && !matches!(
+                ending,
+                ExecutionResult::NotStarted(_) | ExecutionResult::Cancelled
+            )
             && let Some(entry) = self
                 .entries
                 .values_mut()
                 .find(|entry| entry.function_index == Some(index))
         {
             entry.status.runtime.record_latency(now - started_at);
-            if matches!(ending, Ending::Result(_)) {
+            if matches!(ending, ExecutionResult::Result(_)) {
                 entry.last_success = Some(now);
             } else {
                 entry.status.failed_executions += 1;

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{Ending, Event, Execution, Runner, RunnerOptions, Sandbox, WorkerStatus};
+use nearfield_function::{
+    Event, Execution, ExecutionResult, Runner, RunnerOptions, Sandbox, WorkerStatus,
+};
 use nearfield_server::Runtime;
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -188,14 +190,14 @@ impl TestRunner {
     }
 }
 
-fn format_ending(ending: Ending) -> Result<String, String> {
+fn format_ending(ending: ExecutionResult) -> Result<String, String> {
     match ending {
-        Ending::Result(bytes) => Ok(String::from_utf8(bytes.into()).unwrap()),
-        Ending::Error(message) => Err(format!("error: {message}")),
-        Ending::Transient(message) => Err(format!("transient: {message}")),
-        Ending::Crashed(message) => Err(format!("crashed: {message}")),
-        Ending::NotStarted(error) => Err(format!("not started: {error}")),
-        Ending::Cancelled => Err("cancelled".into()),
+        ExecutionResult::Result(bytes) => Ok(String::from_utf8(bytes.into()).unwrap()),
+        ExecutionResult::Error(message) => Err(format!("error: {message}")),
+        ExecutionResult::Transient(message) => Err(format!("transient: {message}")),
+        ExecutionResult::Crashed(message) => Err(format!("crashed: {message}")),
+        ExecutionResult::NotStarted(error) => Err(format!("not started: {error}")),
+        ExecutionResult::Cancelled => Err("cancelled".into()),
     }
 }
 
