@@ -133,7 +133,7 @@ impl Device {
             routes: None,
             deadline_grace: config.deadline_grace,
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
-            fetcher: Fetcher::new(u64::MAX, config.work_spawner),
+            fetcher: Fetcher::new(u64::MAX, config.work_spawner).for_offers(),
             uploads: Uploads::default(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),

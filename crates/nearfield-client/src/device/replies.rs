@@ -116,6 +116,8 @@ impl Device {
                 let length = u64::from(reference.length).min(MAX_BLOB_BYTES as u64);
                 self.fetcher
                     .start(now, id, reference.sha256, length, [(source.face, id)], send);
+                // The execution has ended, so the download gets a whole progress timeout.
+                self.record_download_progress(now, id);
             }
         }
     }
@@ -271,23 +273,23 @@ impl Device {
         });
     }
 
+    fn record_download_progress(&mut self, now: Time, id: u64) {
+        if let Some(call) = self.calls.get(&id)
+            && call.last_progress + PROGRESS_INTERVAL <= now
+        {
+            let report = ProgressReport {
+                token: id,
+                age_ms: 0,
+                fraction: call.fraction,
+            };
+            self.handle_progress(now, &report);
+        }
+    }
+
     pub(super) fn handle_fetch_events(&mut self, now: Time, out: &mut impl Outbox) {
         while let Some(event) = self.fetcher.poll_event() {
             match event {
-                FetchEvent::Advanced { key: token } => {
-                    if let Some(call) = self.calls.get(&token)
-                        && call.last_progress + PROGRESS_INTERVAL <= now
-                    {
-                        self.handle_progress(
-                            now,
-                            &ProgressReport {
-                                token,
-                                age_ms: 0,
-                                fraction: call.fraction,
-                            },
-                        );
-                    }
-                }
+                FetchEvent::Advanced { key: id } => self.record_download_progress(now, id),
                 FetchEvent::Finished {
                     key: id, result, ..
                 } => {

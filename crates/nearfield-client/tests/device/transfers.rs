@@ -85,6 +85,34 @@ fn keeps_its_download_when_a_draining_edge_also_replies() {
 }
 
 #[test]
+fn waits_for_a_slow_download_without_a_second_transfer() {
+    let content = Content::Reference(BlobReference::from_content(&[7; 200_000]));
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(face);
+    harness.advance_responsively_to(face, 2_000);
+    let data = Data {
+        content,
+        ..build_data(&interest)
+    };
+    harness.send_data(face, data);
+    let count_transfer_frames = |harness: &Harness| {
+        let is_transfer = |frame: &[u8]| match Packet::parse(frame).unwrap() {
+            Packet::Message(_, payload) => {
+                matches!(LinkMessage::decode(payload), Ok(LinkMessage::Transfer(_)))
+            }
+            _ => false,
+        };
+        let frames = harness.out.frames.iter();
+        frames.filter(|(_, frame)| is_transfer(frame)).count()
+    };
+    assert_eq!(count_transfer_frames(&harness), 1);
+    harness.advance_to(4_500);
+    assert_eq!(count_transfer_frames(&harness), 1);
+    assert_eq!(harness.take_reply(), None);
+}
+
+#[test]
 fn fetches_a_large_result_again_after_losing_its_edge() {
     let result: Vec<u8> = (0..2_000_000_u32)
         .map(|index| (index % 251) as u8)

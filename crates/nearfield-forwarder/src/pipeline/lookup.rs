@@ -157,7 +157,7 @@ impl<O: Observer> Forwarder<O> {
             self.store_uploads(id, &owner, uploads);
         }
         if pending.is_none() && scope != Scope::Shed {
-            self.enter_window(now - out.get_read_delay(), id);
+            self.enter_window(id);
         }
         self.schedule_expiry(now, id);
         match pending {

@@ -93,9 +93,8 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Counts a new entry whose request had arrived whole by `uploaded_at`.
     #[inline]
-    pub(super) fn enter_window(&mut self, uploaded_at: Time, id: EntryId) {
+    pub(super) fn enter_window(&mut self, id: EntryId) {
         let entry = self.pit.get_mut(id);
         if let Some(waiter) = &entry.first_waiter
             && is_counted(waiter, &entry.target)
@@ -103,9 +102,6 @@ impl<O: Observer> Forwarder<O> {
         {
             window.add_entry(entry.creator.caller);
             entry.window_state = WindowState::Counted;
-            if let Some(extension) = &mut entry.extension {
-                extension.upload_time = uploaded_at - waiter.arrived_at;
-            }
         }
     }
 
@@ -130,10 +126,9 @@ impl<O: Observer> Forwarder<O> {
         if let (Reply::Result(_, trace), Some(waiter)) = (reply, &entry.first_waiter)
             && trace.source == Source::Run
         {
-            let upload_time = entry.extension.as_ref().map(|state| state.upload_time);
-            let [pull_time, queue_time, run_time] = [Stage::Upload, Stage::Queue, Stage::Run]
+            let [upload_time, queue_time, run_time] = [Stage::Upload, Stage::Queue, Stage::Run]
                 .map(|stage| trace.stage_times.get_duration(stage));
-            let own_time = upload_time.unwrap_or_default() + pull_time + queue_time + run_time;
+            let own_time = upload_time + queue_time + run_time;
             let overhead = now - (waiter.arrived_at + own_time);
             window.record_result(
                 now,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_wire::{
@@ -79,8 +78,6 @@ pub struct Extension {
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     /// What the creator is charged for `attachments`: those that are not in `uploads`.
     pub attached_bytes: usize,
-    /// How long the first waiter's frame took to arrive, which is no sign of a backlog.
-    pub upload_time: Duration,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     /// The trace of the large result that is being fetched.
