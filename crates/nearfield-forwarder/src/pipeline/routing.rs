@@ -91,7 +91,7 @@ impl<O: Observer> Forwarder<O> {
         let failure = self
             .replier
             .create_failure(ErrorCode::Unavailable, "the router is shutting down");
-        // ExecutionResult an entry of a superseded version can create another.
+        // Ending an entry of a superseded version can create another.
         while self.pit.get_entry_count() > 0 {
             for id in self.list_all_entries() {
                 self.finish_entry(now, id, Reply::Failure(&failure), out);
