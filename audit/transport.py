@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import struct
+import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,10 +32,26 @@ def parse_tokens(text: str) -> list[str]:
     return [line.partition(",")[2] for line in text.split()]
 
 
+class TimedReader(asyncio.StreamReader):
+    """Keeps the arrival time of the last data, since asyncio closes the socket at its end."""
+
+    tcp_socket: socket.socket | None = None
+    arrival_time: float | None = None
+
+    def update_arrival_time(self) -> None:
+        if self.tcp_socket is not None and self.tcp_socket.fileno() >= 0:
+            info = self.tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+            self.arrival_time = time.monotonic() - int(TCP_INFO.unpack(info)[0]) / 1000
+
+    def feed_eof(self) -> None:
+        self.update_arrival_time()
+        super().feed_eof()
+
+
 @dataclass
 class Connection:
     address: str
-    reader: asyncio.StreamReader
+    reader: TimedReader
     writer: asyncio.StreamWriter
 
     def send_request(self, method: str, path: str, headers: dict[str, str], body: bytes) -> None:
@@ -62,14 +79,11 @@ class Connection:
         return b"".join([chunk async for chunk in self.read_chunks(headers)])
 
     def get_read_delay(self) -> float:
-        """Returns the seconds since the kernel last received data, or 0 after a close."""
-        if not self.is_open():
+        """Returns the seconds since the kernel last received data, or 0 after a reset."""
+        self.reader.update_arrival_time()
+        if self.reader.arrival_time is None or self.reader.exception():
             return 0
-        tcp_socket = self.writer.get_extra_info("socket")
-        if tcp_socket is None or tcp_socket.fileno() < 0:
-            return 0
-        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-        return int(TCP_INFO.unpack(info)[0]) / 1000
+        return time.monotonic() - self.reader.arrival_time
 
     def is_open(self) -> bool:
         return not (self.reader.at_eof() or self.writer.is_closing())
@@ -80,5 +94,9 @@ class Connection:
 
 async def open_connection(address: str, context: ssl.SSLContext | None) -> Connection:
     host, _, port = address.rpartition(":")
-    streams = asyncio.open_connection(host, int(port), ssl=context)
-    return Connection(address, *await asyncio.wait_for(streams, CONNECT_TIMEOUT))
+    loop, reader = asyncio.get_running_loop(), TimedReader()
+    protocol = asyncio.StreamReaderProtocol(reader)
+    opening = loop.create_connection(lambda: protocol, host, int(port), ssl=context)
+    transport, _ = await asyncio.wait_for(opening, CONNECT_TIMEOUT)
+    reader.tcp_socket = transport.get_extra_info("socket")
+    return Connection(address, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
