@@ -5,9 +5,13 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, yield_now};
 
 /// The most that one stream copies before the event loop polls its sockets and timers again.
 pub(crate) const BYTES_PER_TURN: usize = 128 << 10;
+/// The most streams that continue a long copy in one turn. Timers and replies wait for whole turns.
+const STREAMS_PER_TURN: usize = 4;
 /// Growing a larger buffer would copy for too long.
 const MAX_REALLOCATED_BYTES: usize = 1 << 20;
 
@@ -26,6 +30,14 @@ pub struct YieldingStream<S> {
     stream: S,
     /// The bytes read and written since the last yield.
     byte_count: usize,
+    /// A task, so that a stream that is no longer polled holds no other stream back.
+    next_turn: Option<JoinHandle<()>>,
+}
+
+async fn wait_for_turn() {
+    static PERMITS: Semaphore = Semaphore::const_new(STREAMS_PER_TURN);
+    let _permit = PERMITS.acquire().await;
+    yield_now().await;
 }
 
 impl<S: Unpin> YieldingStream<S> {
@@ -33,6 +45,7 @@ impl<S: Unpin> YieldingStream<S> {
         Self {
             stream,
             byte_count: 0,
+            next_turn: None,
         }
     }
 
@@ -42,9 +55,9 @@ impl<S: Unpin> YieldingStream<S> {
         copy: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         if self.byte_count >= BYTES_PER_TURN {
-            self.byte_count = 0;
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+            let next_turn = (self.next_turn).get_or_insert_with(|| tokio::spawn(wait_for_turn()));
+            ready!(Pin::new(next_turn).poll(context))?;
+            (self.byte_count, self.next_turn) = (0, None);
         }
         let count = ready!(copy(Pin::new(&mut self.stream), context))?;
         self.byte_count += count;
@@ -137,5 +150,24 @@ mod tests {
             9
         );
         assert!(read == content);
+    }
+
+    #[tokio::test]
+    async fn many_long_copies_take_turns() {
+        let copy_stream = |_| {
+            tokio::spawn(async {
+                let content = vec![0; BYTES_PER_TURN + 1];
+                YieldingStream::new(tokio::io::sink())
+                    .write_all(&content)
+                    .await
+            })
+        };
+        let copies = Vec::from_iter((0..20 * STREAMS_PER_TURN).map(copy_stream));
+        let mut turn_count = 0;
+        while !copies.iter().all(JoinHandle::is_finished) {
+            yield_now().await;
+            turn_count += 1;
+        }
+        assert!(turn_count >= 19, "{turn_count}");
     }
 }
