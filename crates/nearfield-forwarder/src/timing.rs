@@ -10,7 +10,7 @@ use nearfield_wire::link::VERSION_LEASE;
 pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// A zone router describes its zone at most this often.
-pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(100);
+pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An edge router that bypasses its zone routers probes them this often, to keep its version lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);

@@ -1,6 +1,7 @@
 //! Distributes the compute nodes' load reports, and tells devices whether the zone can serve.
 
 use std::cmp::Reverse;
+use std::rc::Rc;
 
 use nearfield_wire::link::{LinkMessage, LoadReport, ZoneLoad};
 use nearfield_wire::{Capabilities, Outbox, Role, Time};
@@ -8,8 +9,8 @@ use nearfield_wire::{Capabilities, Outbox, Role, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::table::face::Face;
-use crate::table::next_hop::{Health, HopIndex, Locality, NextHop};
-use crate::table::shares::{advance_shares, record_load_report};
+use crate::table::next_hop::{Health, HopIndex, Locality, NextHop, compute_name_hash};
+use crate::table::shares::{advance_shares, record_load_report, summarize_zone_load};
 use crate::timing::ZONE_LOAD_INTERVAL;
 
 /// When a zone router describes its zone.
@@ -78,21 +79,47 @@ impl<O: Observer> Forwarder<O> {
             is_urgent: false,
             updated_at: now,
         };
-        if zone_load != *self.fib.get_zone_load() {
-            self.fib.set_zone_load(zone_load);
-            for face in self.faces.iter() {
+        let reports = [
+            summarize_zone_load(&zone_load),
+            self.describe_zone_to_edges(&zone_load),
+        ];
+        self.fib.set_zone_load(zone_load);
+        let previous = std::mem::replace(&mut self.zone_load_reports, reports);
+        let has_changed = [0, 1].map(|index| previous[index] != self.zone_load_reports[index]);
+        if has_changed.contains(&true) {
+            let is_outdated =
+                |face: &&Rc<Face>| has_changed[usize::from(face.peer.role == Role::Edge)];
+            for face in self.faces.iter().filter(is_outdated) {
                 self.send_zone_load(face, out);
             }
         }
     }
 
+    /// Edge routers follow one zone router, so the others spare them the frequent changes.
+    fn describe_zone_to_edges(&self, zone_load: &ZoneLoad) -> ZoneLoad {
+        let own_hash = compute_name_hash(&self.config.name);
+        let is_followed = |hop: &NextHop| {
+            hop.locality == Locality::Sibling
+                && hop.get_health() == Health::Healthy
+                && hop.zone_load.as_ref().is_some_and(|load| load.can_serve)
+                && hop.name_hash < own_hash
+        };
+        match self.fib.iter_hops().any(|(_, hop)| is_followed(hop)) {
+            true => summarize_zone_load(zone_load),
+            false => zone_load.clone(),
+        }
+    }
+
     pub(super) fn send_zone_load(&self, face: &Face, out: &mut impl Outbox) {
-        if self.config.role == Role::ZoneRouter
-            && matches!(face.peer.role, Role::Edge | Role::ZoneRouter)
-            && face.peer.capabilities.contains(Capabilities::LOAD_REPORTS)
+        let report = match (self.config.role, face.peer.role) {
+            (Role::ZoneRouter, Role::ZoneRouter) => &self.zone_load_reports[0],
+            (Role::ZoneRouter, Role::Edge) => &self.zone_load_reports[1],
+            _ => return,
+        };
+        if face.peer.capabilities.contains(Capabilities::LOAD_REPORTS)
             && let Some(id) = face.id
         {
-            LinkMessage::ZoneLoad(self.fib.get_zone_load().clone()).send(id, out);
+            LinkMessage::ZoneLoad(report.clone()).send(id, out);
         }
     }
 

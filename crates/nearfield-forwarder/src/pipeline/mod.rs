@@ -66,6 +66,8 @@ pub struct Forwarder<O = ()> {
     blob_store: BlobStore,
     retry_budget: RetryBudget,
     load_schedule: LoadSchedule,
+    /// What a zone router last sent to the other zone routers, and to its edge routers.
+    zone_load_reports: [ZoneLoad; 2],
     blob_transfers: BlobTransfers,
     /// The address of each compute node that an edge router dials, by name.
     direct_links: BTreeMap<String, String>,
@@ -100,17 +102,14 @@ impl<O: Observer> Forwarder<O> {
             "role {} is not a router",
             config.role
         );
-        let mut fib = Fib::default();
-        if config.role == Role::ZoneRouter {
-            fib.set_zone_load(ZoneLoad {
-                can_serve: config.zone_node_count == 0,
-                functions: Vec::new(),
-            });
-        }
+        let zone_load = ZoneLoad {
+            can_serve: config.zone_node_count == 0,
+            functions: Vec::new(),
+        };
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
-            fib,
+            fib: Fib::default(),
             pit: Pit::default(),
             content_store: ContentStore::new(config.limits.content_store_bytes),
             replier: Replier::new(&config, observer),
@@ -130,6 +129,7 @@ impl<O: Observer> Forwarder<O> {
             ),
             retry_budget: RetryBudget::new(RETRY_BURST_BYTES),
             load_schedule: LoadSchedule::default(),
+            zone_load_reports: [zone_load.clone(), zone_load],
             blob_transfers: BlobTransfers::default(),
             direct_links: BTreeMap::new(),
             announcer: Announcer::default(),

@@ -12,7 +12,10 @@ const MEMORY_DURATION: Duration = Duration::from_secs(1);
 const GROWTH_DURATION: Duration = Duration::from_millis(100);
 /// An overloaded sample adds its weight to the score, and any other subtracts 1.
 const MAX_SCORE: u32 = 8;
-const MIN_LIMIT: f32 = 8.0;
+/// An edge router with 20 requests/s has about one entry pending, so more would not drain a backlog.
+const MIN_LIMIT: f32 = 2.0;
+/// A limit that has been this long at its minimum has had time to drain any backlog of its making.
+const DRAIN_DURATION: Duration = Duration::from_secs(2);
 /// The fraction by which one round of overloaded samples lowers the limit, and one without any
 /// wait raises it.
 const LARGE_STEP: f32 = 1.0 / 2.0;
@@ -27,6 +30,8 @@ pub struct AdaptiveLimit {
     overloaded_since: Time,
     /// The last overloaded sample or rejection.
     overloaded_at: Time,
+    /// When `value` was last above its minimum.
+    exhausted_since: Time,
 }
 
 impl AdaptiveLimit {
@@ -40,9 +45,9 @@ impl AdaptiveLimit {
         now > self.overloaded_at + MEMORY_DURATION
     }
 
-    /// Whether the limit cannot lower `pending_count` further.
-    pub fn is_exhausted(&self, now: Time, pending_count: usize) -> bool {
-        self.get_value(now) == Some(MIN_LIMIT) && pending_count as f32 <= MIN_LIMIT
+    #[inline]
+    pub fn is_exhausted(&self, now: Time) -> bool {
+        self.get_value(now) == Some(MIN_LIMIT) && now >= self.exhausted_since + DRAIN_DURATION
     }
 
     /// Returns whether `count` is within the limit.
@@ -65,6 +70,9 @@ impl AdaptiveLimit {
         }
         self.score = MAX_SCORE.min(self.score + weight);
         self.overloaded_at = now;
+        if self.value != Some(MIN_LIMIT) {
+            self.exhausted_since = now;
+        }
         if self.score == MAX_SCORE && now >= self.overloaded_since + MIN_OVERLOAD_DURATION {
             self.value.get_or_insert(pending_count as f32 / 2.0);
         }

@@ -49,13 +49,17 @@ pub struct NextHop {
     pub zone_load: Option<ZoneLoad>,
 }
 
+pub fn compute_name_hash(name: &str) -> u64 {
+    let digest = compute_sha256(name.as_bytes());
+    u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
+}
+
 impl NextHop {
     pub fn new(face: FaceId, peer: &Peer, locality: Locality) -> Self {
-        let digest = compute_sha256(peer.name.as_bytes());
         Self {
             face,
             locality,
-            name_hash: u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")),
+            name_hash: compute_name_hash(&peer.name),
             announcement: Announcement::default(),
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             reports_load: peer.capabilities.contains(Capabilities::LOAD_REPORTS),

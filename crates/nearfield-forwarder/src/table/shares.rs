@@ -155,6 +155,16 @@ fn list_reduced_shares(class: FunctionClass, nodes: &[NodeShare<'_>]) -> Vec<(u6
         .collect()
 }
 
+/// Keeps only the nodes that cannot serve, which rarely change.
+pub fn summarize_zone_load(zone_load: &ZoneLoad) -> ZoneLoad {
+    let mut summary = zone_load.clone();
+    summary.functions.retain_mut(|function| {
+        function.shares.retain(|&(_, share)| share == 0);
+        !function.shares.is_empty()
+    });
+    summary
+}
+
 /// Returns the share of one version's identities that `hop` takes. `own_zone` describes this
 /// router's zone.
 pub fn find_share(own_zone: &ZoneLoad, hop: &NextHop, key: (&FunctionName, &str)) -> u8 {

@@ -139,7 +139,7 @@ impl Window {
     #[inline]
     fn subtract_baseline(&mut self, now: Time, overhead: Duration) -> Duration {
         let baseline = self.baseline.unwrap_or(overhead);
-        let max_baseline = match self.backlog_limit.is_exhausted(now, self.count_used()) {
+        let max_baseline = match self.backlog_limit.is_exhausted(now) {
             true => baseline.max(MAX_RAISED_BASELINE),
             false => baseline,
         };

@@ -32,7 +32,7 @@ fn report_delays(network: &mut Network, zone: &Zone, delays_ms: &[u32]) {
     for (&node, &delay_ms) in zone.computes.iter().zip(delays_ms) {
         network.send_load_report(node, delay_ms);
     }
-    network.advance_ms(100);
+    network.advance_ms(200);
 }
 
 fn create_serving_zone(has_direct_links: bool) -> (Network, Zone) {
@@ -61,10 +61,10 @@ fn slow_node_loses_its_share_by_degrees_until_it_recovers() {
         let (mut network, zone) = create_serving_zone(has_direct_links);
         let steps = [
             (25, 2000, 75..125),
-            (60, 0, 70..115),
-            (60, 500, 15..50),
+            (60, 0, 45..85),
+            (60, 200, 5..40),
             (60, 500, 0..5),
-            (10, 900, 30..70),
+            (10, 800, 30..70),
             (10, 1000, 75..125),
         ];
         for (delay_ms, duration_ms, expected_counts) in steps {
@@ -96,7 +96,7 @@ fn shared_delay_moves_no_request_and_sends_no_message() {
 fn long_function_goes_to_the_only_node_with_a_free_slot() {
     let (mut network, zone) = create_serving_zone(true);
     report_delays(&mut network, &zone, &[40_000, 40_000, 10, 40_000]);
-    network.advance_ms(100);
+    network.advance_ms(200);
     let counts = count_jobs(&mut network, &zone, Call::new_long);
     assert!(counts[2] >= CALL_COUNT - 10, "{counts:?}");
 }
@@ -107,7 +107,7 @@ fn node_that_cannot_serve_gets_nothing_and_then_ramps_up() {
     report_delays(&mut network, &zone, &[CANNOT_SERVE]);
     assert_eq!(count_jobs(&mut network, &zone, Call::new)[0], 0);
     report_delays(&mut network, &zone, &[10]);
-    for (delay_ms, expected_counts) in [(0, 0..20), (900, 30..70), (1000, 75..125)] {
+    for (delay_ms, expected_counts) in [(0, 0..30), (700, 30..70), (1000, 75..125)] {
         network.advance_ms(delay_ms);
         let counts = count_jobs(&mut network, &zone, Call::new);
         assert!(expected_counts.contains(&counts[0]), "{counts:?}");
@@ -152,7 +152,7 @@ fn edge_router_is_ready_while_half_of_its_zone_can_serve() {
         report_delays(&mut network, &zone, &[CANNOT_SERVE; 2]);
         assert!(is_ready(&mut network, device));
         network.disconnect_node(zone.computes[3]);
-        network.advance_ms(100);
+        network.advance_ms(200);
         assert!(!is_ready(&mut network, device));
         report_delays(&mut network, &zone, &[10]);
         assert!(is_ready(&mut network, device));

@@ -108,18 +108,22 @@ impl Load {
 
 #[test]
 fn overload_keeps_the_capacity_in_use_and_the_backlog_short() {
-    for (capacity, rates) in [
-        (1000, vec![1500]),
-        (1000, vec![3000]),
-        (1000, vec![30; 100]),
-        (14, vec![2; 10]),
+    for (capacity, rates, min_percent) in [
+        (1000, vec![1500], 95),
+        (1000, vec![3000], 95),
+        (1000, vec![30; 100], 95),
+        // The target delay is less than two service times.
+        (14, vec![2; 10], 85),
     ] {
         let mut load = Load::new(rates.len(), capacity);
         load.run_seconds(1, &[5]);
         load.run_seconds(4, &rates);
         let outcome = load.run_seconds(6, &rates);
         let result_count: u64 = outcome.result_counts.iter().sum();
-        assert!(result_count >= 6 * capacity * 95 / 100, "{outcome:?}");
+        assert!(
+            result_count >= 6 * capacity * min_percent / 100,
+            "{outcome:?}"
+        );
         assert!(outcome.max_backlog <= 12 + capacity / 4, "{outcome:?}");
     }
 }
@@ -161,7 +165,7 @@ fn path_that_becomes_slow_stops_counting_as_a_backlog() {
     let mut load = Load::new(10, 1000);
     load.run_seconds(1, &[10; 10]);
     load.latency = Duration::from_millis(400);
-    load.run_seconds(6, &[10; 10]);
+    load.run_seconds(9, &[10; 10]);
     assert_eq!(load.run_seconds(3, &[10; 10]).failure_counts, [0; 10]);
 }
 
