@@ -163,12 +163,12 @@ impl LoadRun {
 /// Each rate gets a new cluster. The highest is the one, to within 3%, at which 99.9% of the requests
 /// have a result and the p99 is under a quarter of the deadline.
 fn overload_cpu(options: LoadOptions) -> Vec<PhaseReport> {
-    let measure_load = |name, seconds, load| {
+    let measure_load = |load, phases: &[(&str, u32)]| {
         let mut run = LoadRun::start(options, EVEN_ZONES);
         run.share_processor(&SERVER_ROLES, 0.15);
         run.send_requests(WARM_UP_PERIOD, 0.2);
         run.send_requests(2 * WARM_UP_PERIOD, load);
-        run.run_phase(name, seconds, load);
+        (phases.iter()).for_each(|&(name, seconds)| run.run_phase(name, seconds, load));
         run.finish()
     };
     let is_served = |phase: &PhaseReport| {
@@ -176,13 +176,19 @@ fn overload_cpu(options: LoadOptions) -> Vec<PhaseReport> {
     };
     let (mut highest_load, mut step, mut phases) = (0.3, 0.2, Vec::new());
     for _ in 0..5 {
-        let candidate = measure_load("highest rate", 2, highest_load + step);
+        let candidate = measure_load(highest_load + step, &[("highest rate", 2)]);
         if candidate.iter().all(is_served) {
             (highest_load, phases) = (highest_load + step, candidate);
         }
         step /= 2.0;
     }
-    phases.extend(measure_load("1.5 times", 4, 1.5 * highest_load));
-    phases.extend(measure_load("3 times", 4, 3.0 * highest_load));
+    phases.extend(measure_load(
+        1.5 * highest_load,
+        &[("1.5x 1-6 s", 5), ("1.5x 6-16 s", 10)],
+    ));
+    phases.extend(measure_load(
+        3.0 * highest_load,
+        &[("3x 1-6 s", 5), ("3x 6-16 s", 10)],
+    ));
     phases
 }
