@@ -289,6 +289,10 @@ impl Device {
                     "no progress was reported for 3 s",
                 ),
             };
+            // An overloaded edge router's refusal may be as late as its result.
+            if code == ErrorCode::DeadlineExceeded {
+                self.uploads.record_overload();
+            }
             if call.has_sent_attachments
                 && call.last_progress == call.get_submit_time()
                 && call.last_progress + PROGRESS_TIMEOUT <= horizon

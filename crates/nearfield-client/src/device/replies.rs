@@ -142,8 +142,10 @@ impl Device {
         failure: Failure,
         out: &mut impl Outbox,
     ) {
+        if matches!(failure.code, ErrorCode::Busy | ErrorCode::DeadlineExceeded) {
+            self.uploads.record_overload();
+        }
         if failure.code == ErrorCode::Busy {
-            self.uploads.record_busy();
             self.links.record_busy(now);
         }
         if failure.code == ErrorCode::MissingBlob

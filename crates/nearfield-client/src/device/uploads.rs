@@ -14,8 +14,8 @@ use crate::Request;
 
 /// The edge router probably still has this many of the device's latest blobs.
 const RECENT_BLOB_COUNT: usize = 64;
-/// After a busy reply this many calls only offer their inputs, so that a refusal precedes the upload.
-const OFFERS_AFTER_BUSY: u32 = 8;
+/// After a busy reply or a missed deadline this many calls only offer their inputs, so that a refusal precedes the upload.
+const OFFERS_AFTER_OVERLOAD: u32 = 8;
 /// After a call with attachments has timed out, inputs are left to be pulled for this long. A pull
 /// reports progress, so it also succeeds on an uplink too slow to send the inputs in 3 s.
 const PULL_PERIOD: Duration = Duration::from_secs(30);
@@ -63,8 +63,8 @@ impl Uploads {
         inputs
     }
 
-    pub fn record_busy(&mut self) {
-        self.remaining_offer_count = OFFERS_AFTER_BUSY;
+    pub fn record_overload(&mut self) {
+        self.remaining_offer_count = OFFERS_AFTER_OVERLOAD;
     }
 
     pub fn record_upload_timeout(&mut self, now: Time) {

@@ -170,6 +170,11 @@ fn small_blobs_are_attached_once_and_offered_after_that_or_after_busy() {
     assert_eq!(list_lengths(&submit_blob(&mut harness, 4, 2000)), [0]);
 
     let (mut harness, face) = Harness::start();
+    let late = submit_blob(&mut harness, 1, 1000);
+    harness.send_nack(face, &late, ErrorCode::DeadlineExceeded);
+    assert_eq!(list_lengths(&submit_blob(&mut harness, 2, 2000)), [0]);
+
+    let (mut harness, face) = Harness::start();
     let request = build_request()
         .with_blob(Blob::new("image").unwrap())
         .unwrap();
