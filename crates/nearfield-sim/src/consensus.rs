@@ -77,7 +77,8 @@ impl Simulation {
             self.consensus.pending_requests.extend(requests);
             let round_trip =
                 2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
-            let delay = self.timeline.draw_duration(0.000_1..=round_trip);
+            let delay = self.scenario.extra_commit_delay
+                + self.timeline.draw_duration(0.000_1..=round_trip);
             self.timeline.schedule_callback(delay, Self::replicate_log);
         }
     }

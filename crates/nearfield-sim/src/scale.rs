@@ -77,8 +77,11 @@ pub fn measure_cluster(compute_count: usize, zone_count: usize) -> ScaleReport {
     late_hosts
         .clone()
         .for_each(|host| simulation.hosts[host].outage_count = 1);
+    // Every node indexes every map, so fewer maps make a large cluster start much sooner.
+    simulation.scenario.extra_commit_delay = Duration::from_millis(200);
     simulation.start_cluster();
     simulation.wait_until("the cluster starts", Simulation::check_membership);
+    simulation.scenario.extra_commit_delay = Duration::ZERO;
     late_hosts.for_each(|host| simulation.end_outage(host));
     simulation.wait_for_recovery();
     let idle_rates = simulation.measure_frame_rates(IDLE_PERIOD);

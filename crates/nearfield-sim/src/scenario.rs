@@ -32,6 +32,8 @@ pub struct Scenario {
     pub topology: Topology,
     pub network: NetworkModel,
     pub max_sync_seconds: f64,
+    /// Added to each commit of the controllers' log, which then batches more changes.
+    pub extra_commit_delay: Duration,
     /// The longest time from an event to the batch that handles it.
     pub max_wake_up_seconds: f64,
     pub compute: ComputeSettings,
@@ -77,6 +79,7 @@ impl Scenario {
             topology,
             network: NetworkModel::default(),
             max_sync_seconds: 0.002,
+            extra_commit_delay: Duration::ZERO,
             max_wake_up_seconds: 0.000_3,
             compute: ComputeSettings::default(),
             control: ControlSettings::default(),

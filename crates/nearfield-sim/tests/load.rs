@@ -80,3 +80,17 @@ fn devices_leave_a_slow_edge_router_within_10_s() {
         "{situation}"
     );
 }
+
+#[test]
+fn most_devices_leave_an_edge_router_that_is_short_of_cpu() {
+    let (steady, phases) = measure_phases(Situation::SlowEdgeCpu, 3);
+    assert_near_steady(&phases[2], &steady, 1.0);
+}
+
+/// Release 0.4.0 served under 1%. Refusals take CPU time too: see `journal/simulated-load.md`.
+#[test]
+fn cpu_overload_does_not_collapse() {
+    let (highest, phases) = measure_phases(Situation::CpuOverload, 3);
+    assert!(phases[1].result_rate >= highest.result_rate / 2.0);
+    assert!(phases[3].result_rate >= highest.result_rate / 5.0);
+}

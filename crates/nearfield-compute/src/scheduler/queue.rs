@@ -266,3 +266,28 @@ impl FairQueue {
             .partition_point(|(queued, _)| queued.get_order() < ticket.get_order())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_of_a_light_caller_is_expedited_beside_a_dominant_one() {
+        let mut queue = FairQueue::default();
+        let enqueue_job = |queue: &mut FairQueue, caller| {
+            let rank = Rank {
+                is_child: false,
+                priority: Priority::Normal,
+            };
+            let ticket = queue.issue_ticket(Flow { rank, caller }, usize::MAX);
+            queue.insert_job(Time::ZERO, ticket, Key([0; 32]));
+            ticket
+        };
+        let flood = Vec::from_iter((0..60).map(|_| enqueue_job(&mut queue, 1)));
+        flood[..10]
+            .iter()
+            .for_each(|ticket| queue.remove_job(ticket));
+        assert!((0..3).all(|_| enqueue_job(&mut queue, 2).is_expedited));
+        assert!(!enqueue_job(&mut queue, 1).is_expedited);
+    }
+}

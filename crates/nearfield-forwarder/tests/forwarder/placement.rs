@@ -1,5 +1,7 @@
 //! Where a request goes, within and across zones.
 
+use std::collections::BTreeMap;
+
 use nearfield_wire::{ErrorCode, InterestFlags};
 
 use crate::network::{Network, NodeId};
@@ -22,6 +24,26 @@ fn requests_spread_over_zone_routers_and_reach_the_in_zone_replica() {
     }
     for &router in &zone.routers {
         assert!((240..360).contains(&network.get_statistics(router).requests));
+    }
+}
+
+#[test]
+fn zone_without_a_replica_sends_each_shard_to_one_node() {
+    let (mut network, zone) = create_zone(1, 5);
+    for &node in &zone.computes {
+        network.send_announcement(node, create_announcement("1", 1));
+    }
+    let (mut executors, mut repeat_count) = (BTreeMap::new(), 0);
+    for id in 0..900 {
+        let job = network.start_job(&zone, &Call::new(id));
+        if let Some(previous) = executors.insert(job.identity.compute_key().get_shard(), job.node) {
+            assert_eq!(previous, job.node);
+            repeat_count += 1;
+        }
+    }
+    assert!(repeat_count > 50);
+    for node in zone.computes {
+        assert!(executors.values().filter(|other| **other == node).count() > 120);
     }
 }
 
