@@ -1,0 +1,37 @@
+# Counting a deadline from its request's arrival
+
+## Problem
+
+A node added a request's time in its socket to the deadline. After a 300 ms pause of an edge router, the reply came 252 ms late,
+and after a 3 s pause 48 of 50 expired requests ran.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| `SO_TIMESTAMPNS` on every socket | Built. Replies precede the deadline by 48 ms after any of those pauses, and none of the 50 runs. |
+| The time of the event loop's previous poll | Not built: an idle loop cannot tell when its pause began, and would refuse fresh requests. |
+| The sender's clock in each Interest | Not built. It would also cover the sender's queue, but no stock client sends it. |
+
+TCP merges waiting segments and keeps the latest timestamp. So requests that wait together on one connection get the time of the
+last bytes, which may be a probe. The delay is therefore a lower bound, and no request is refused early.
+
+A frame that spans reads counts from its first bytes. At first the edge window's latency did too. It then took a slow uplink for a
+backlog, and shed requests for seconds after the uplink had recovered. Latency now counts from the last bytes.
+
+## Long turns of the event loop
+
+Timestamps alone left replies late while an edge router read 80 uploads of 3 MiB. Each stream yielded after 128 KiB, but a turn
+visited all of them, and a reply needs several turns against a margin of 25 ms. Late replies of 500, on a shared host:
+
+| Code | Late |
+|---|---|
+| 0.4.0 | 395, 264 |
+| Timestamps | 140, 168; at a raised priority 91, 110 |
+| Four streams continue per turn | At a raised priority 20, 37; on an idle machine 4 to 18, by at most 66 ms |
+
+## The late reply of a draining edge router
+
+The audit once read a reply 32 ms after its deadline. A draining edge router closes the connection with each reply, and the audit
+recorded no read delay after a close. A TLS server that replies and closes while the client is blocked for 35 ms reproduces that:
+the audit recorded 0 ms, and now records 36. That matches the original record, in which the client was blocked for 35 ms.
