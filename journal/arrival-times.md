@@ -29,6 +29,10 @@ visited all of them, and a reply needs several turns against a margin of 25 ms. 
 | 0.4.0 | 395, 264 |
 | Timestamps | 140, 168; at a raised priority 91, 110 |
 | Four streams continue per turn | At a raised priority 20, 37; on an idle machine 4 to 18, by at most 66 ms |
+| And only 16 KiB for other streams meanwhile | 24, 43, 12 against 27, 52, 3. No gain; reverted. |
+
+The remaining late replies come in groups, behind single stalls of up to 100 ms. The event loop's profile then shows copies, page
+faults and unmapping, but the stall's cause is not established.
 
 ## The late reply of a draining edge router
 
