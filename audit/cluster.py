@@ -22,6 +22,8 @@ from audit.worker import Process
 
 RECOVERY_TIMEOUT = 60
 PROCESS_COUNT = 2
+# In the order of a rolling restart.
+ROLES = ("controller", "compute", "zone-router", "edge")
 # The workers of all six nodes start at once, on as few as two cores.
 WORKER_CONCURRENCY = 2
 
@@ -90,7 +92,7 @@ class LocalCluster:
             list(pool.map(subprocess.check_output, ([*command, node] for node in nodes)))
 
     def restart_gracefully(self, name: str) -> None:
-        [pid] = [node["pid"] for node in self.list_nodes("compute") if node["name"] == name]
+        [pid] = [node["pid"] for node in self.list_nodes(*ROLES) if node["name"] == name]
         supervisor = Process(pid)
         os.kill(pid, signal.SIGTERM)
         deadline = time.monotonic() + RECOVERY_TIMEOUT
