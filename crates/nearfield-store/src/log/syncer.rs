@@ -14,6 +14,8 @@ use crate::error::{PathContext, Result, is_out_of_space};
 use crate::threads::NO_PANIC;
 
 const PAGE_BYTES: u64 = 4096;
+/// A batch's buffer is kept for the next batch unless it has grown beyond this.
+const MAX_SPARE_BYTES: usize = 64 << 10;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type SyncCallback = Box<dyn Fn(Result<SyncId>) + Send + Sync>;
@@ -29,6 +31,8 @@ struct Batch {
 #[derive(Default)]
 struct State {
     batches: VecDeque<Batch>,
+    /// An empty buffer for the next batch, so that a sync allocates nothing.
+    spare_buffer: Vec<u8>,
     synced_position: LogPosition,
     /// Whether the thread sleeps until it is notified.
     is_idle: bool,
@@ -74,11 +78,15 @@ impl Syncer {
                 batch.frames.extend_from_slice(frames);
                 batch.sync = sync.or(batch.sync);
             }
-            _ => state.batches.push_back(Batch {
-                position,
-                frames: frames.to_vec(),
-                sync,
-            }),
+            _ => {
+                let mut buffer = std::mem::take(&mut state.spare_buffer);
+                buffer.extend_from_slice(frames);
+                state.batches.push_back(Batch {
+                    position,
+                    frames: buffer,
+                    sync,
+                });
+            }
         }
         self.wake_thread(state);
     }
@@ -121,10 +129,16 @@ impl Syncer {
                 }
             }
             self.is_blocked.store(false, Ordering::Relaxed);
-            self.lock_state().synced_position = LogPosition {
+            let mut state = self.lock_state();
+            state.synced_position = LogPosition {
                 offset: end,
                 ..batch.position
             };
+            if batch.frames.capacity() <= MAX_SPARE_BYTES {
+                batch.frames.clear();
+                state.spare_buffer = batch.frames;
+            }
+            drop(state);
             if let Some(id) = batch.sync {
                 (self.on_synced)(Ok(id));
             }
