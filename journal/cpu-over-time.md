@@ -24,3 +24,29 @@ into it. Both had six compute nodes of release 0.3.0 on tmpfs, under `nearfield 
 
 So the guess was mostly wrong. A 20 s run has not reached the workload's steady state. What does keep growing is compaction,
 from 17 µs of store CPU per result and replica at one million results to 23 µs at ten million.
+
+## At the port's size
+
+The figures above scale six nodes to 150, and that was wrong for the plans: the workload starts one a second whatever its size. So the whole
+port ran for 125 s on one 32-core host, once with plans and once without, and each thread of the compute nodes was sampled every 10 s. The
+host was saturated in both runs, so the event loops could not show a small trend.
+
+| Cores in all compute nodes | First 10 s | After 40 s | Last 10 s |
+|---|---|---|---|
+| `store-read`, with plans; without | 0.00; 0.09 | 0.50; 0.63 | 0.72; 0.80 |
+| Its context switches per second | 30; 3,500 | 20,000; 28,000 | 31,000; 34,000 |
+| `store-flush` | 1.43; 1.00 | 1.24; 0.80 | 1.10; 0.83 |
+| `store-compact` | 0.01 | 0.01 | 0.04 |
+
+So half of the 1.5 cores is the reader threads, with or without plans. A young node has all its outcomes in its write buffers. Later a repeated
+request needs a read, which also parks it and wakes the event loop again; we assume that this is most of the other half, and did not measure it.
+
+Part of it was waste. After each read, the channel's receiver yielded four times before it slept. The readers now wait on a condition variable.
+Two clusters of six nodes ran at once on a crowded host, with three samples of 5 s and about 750 reads each:
+
+| Reader threads | Channel | Condition variable |
+|---|---|---|
+| Context switches | 2,778, 2,610, 3,193 | 1,085, 1,078, 986 |
+| CPU, ms | 180, 148, 187 | 140, 131, 130 |
+
+The binaries also differed by an hour of unrelated commits. The rest is the price of keeping the event loop off the disk.

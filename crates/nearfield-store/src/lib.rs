@@ -19,6 +19,7 @@ mod salvage;
 mod space;
 mod threads;
 mod tree;
+mod work_queue;
 mod write_buffer;
 
 pub use disk_storage::DiskStorage;

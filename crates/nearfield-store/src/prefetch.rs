@@ -6,14 +6,15 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender, unbounded};
 use hashbrown::{HashMap, HashSet};
 
 use crate::error::Result;
 use crate::threads::Threads;
 use crate::tree::{Batch, Entry, Tree};
+use crate::work_queue::WorkQueue;
 
 const READER_COUNT: usize = 4;
 /// The cache has two generations of values, each of this size, and as much again of ranges.
@@ -55,7 +56,7 @@ pub(crate) struct Prefetcher {
     /// Counts the calls of `clear_cache`. A response to an earlier epoch is dropped.
     epoch: u64,
     /// Its length is bounded by the number of operations that the caller has waiting.
-    requests: Sender<(u64, Request)>,
+    requests: WorkQueue<(u64, Request)>,
     responses: Receiver<(u64, Request, Response)>,
     pending_requests: HashSet<Request>,
     /// The newer generation comes first.
@@ -73,12 +74,12 @@ impl Prefetcher {
     pub fn new(tree: Arc<Tree>, on_prefetched: impl Fn() + Send + Sync + 'static) -> Result<Self> {
         // Declared before the channels, so that an early return closes them before it joins.
         let mut threads = Threads::default();
-        let (requests, request_receiver) = unbounded::<(u64, Request)>();
-        let (response_sender, responses) = unbounded();
+        let requests = WorkQueue::<(u64, Request)>::new();
+        let (response_sender, responses) = mpsc::channel();
         let on_prefetched = Arc::new(on_prefetched);
         for _ in 0..READER_COUNT {
             let (tree, on_prefetched) = (tree.clone(), on_prefetched.clone());
-            let (requests, responses) = (request_receiver.clone(), response_sender.clone());
+            let (requests, responses) = (requests.create_consumer(), response_sender.clone());
             threads.spawn("store-read", move || {
                 for (epoch, request) in requests {
                     let response = match &request {
@@ -231,7 +232,7 @@ impl Prefetcher {
 
     fn send_request(&mut self, request: Request) {
         if self.pending_requests.insert(request.clone()) {
-            (self.requests.send((self.epoch, request))).expect("the readers outlive their sender");
+            self.requests.push((self.epoch, request));
         }
     }
 
