@@ -93,4 +93,4 @@ moved in proportion. Our guess is that such a sync ends before the loop has gone
 135 µs per request, and 315 µs in one run on a real disk.
 
 `io_uring` could remove the other hand-off, but a buffered synchronous write goes to a kernel worker thread, and some container
-runtimes forbid it. We did not try it.
+runtimes forbid it. `sync-cost.md` tries it.
