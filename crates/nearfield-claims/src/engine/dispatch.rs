@@ -98,7 +98,8 @@ impl<S: Storage> Engine<S> {
                 {
                     reply.vote = Vote::Abstained;
                 }
-                coordinator.handle_reply(shared, sender, key, reply)
+                coordinator.handle_reply(shared, sender, key, reply);
+                self.acceptor.require_syncs(key);
             }
             ClaimMessage::ThirdCopy(request) => {
                 _ = replica.handle_request(&shared.topology, key, &request)?

@@ -8,7 +8,7 @@ mod allocation;
 mod frame;
 mod recovery;
 mod salvage;
-mod syncer;
+pub(crate) mod syncer;
 mod writer;
 
 use std::fs::File;
