@@ -38,7 +38,6 @@ pub(crate) struct Driver {
 
 impl Driver {
     fn poll_completed_sync(&mut self, now: Time) {
-        nearfield_store::poll_ring();
         if let Some(executor) = self.node.get_executor_mut()
             && let Some(id) = self.syncs.take_new_sync()
         {

@@ -208,15 +208,6 @@ fn convert_ending(ending: ExecutionResult) -> nearfield_compute::ExecutionResult
 }
 
 async fn forward_syncs(context: Rc<NodeContext>, reactor: Reactor<Driver>, syncs: Arc<SyncStatus>) {
-    if let Some(descriptor) = nearfield_store::get_ring_descriptor() {
-        nearfield_server::spawn_task(async move {
-            let ring = tokio::io::unix::AsyncFd::with_interest(descriptor, tokio::io::Interest::READABLE).unwrap();
-            loop {
-                ring.readable().await.unwrap().clear_ready();
-                nearfield_store::poll_ring();
-            }
-        });
-    }
     loop {
         let result = syncs.wait_for_sync().await;
         let id = result.unwrap_or_else(|error| exit_process(&error.into(), &context.directory));

@@ -86,7 +86,6 @@ impl DiskStorage {
             ControlFlow::Continue(())
         })?;
         storage.metadata = metadata;
-        crate::log::syncer::start_ring(syncer.clone(), directory);
         (storage.threads).spawn("store-sync", move || syncer.run_thread(&files))?;
         maintenance.spawn_threads(&mut storage.threads)?;
         Ok(storage)

@@ -25,4 +25,3 @@ mod write_buffer;
 pub use disk_storage::DiskStorage;
 pub use salvage::{quarantine_store, salvage_stores};
 pub use space::DiskUsage;
-pub use log::syncer::{get_ring_descriptor, poll_ring};

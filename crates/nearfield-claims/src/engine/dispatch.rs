@@ -98,8 +98,7 @@ impl<S: Storage> Engine<S> {
                 {
                     reply.vote = Vote::Abstained;
                 }
-                coordinator.handle_reply(shared, sender, key, reply);
-                self.acceptor.require_syncs(key);
+                coordinator.handle_reply(shared, sender, key, reply)
             }
             ClaimMessage::ThirdCopy(request) => {
                 _ = replica.handle_request(&shared.topology, key, &request)?

@@ -8,7 +8,7 @@ mod allocation;
 mod frame;
 mod recovery;
 mod salvage;
-pub(crate) mod syncer;
+mod syncer;
 mod writer;
 
 use std::fs::File;

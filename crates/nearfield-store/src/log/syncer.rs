@@ -13,9 +13,6 @@ use super::{LogFiles, LogPosition};
 use crate::error::{PathContext, Result, is_out_of_space};
 use crate::threads::NO_PANIC;
 
-static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("NF_SYNC").unwrap_or_default());
-static TID: std::sync::atomic::AtomicI32 = std::sync::atomic::AtomicI32::new(0);
-static CPU: std::sync::atomic::AtomicI32 = std::sync::atomic::AtomicI32::new(-1);
 const PAGE_BYTES: u64 = 4096;
 /// A batch's buffer is kept for the next batch unless it has grown beyond this.
 const MAX_SPARE_BYTES: usize = 64 << 10;
@@ -75,17 +72,6 @@ impl Syncer {
 
     /// Queues `frames` for `position`, where the previous ones ended. `sync` completes after them.
     pub fn submit_frames(&self, position: LogPosition, frames: &[u8], sync: Option<SyncId>) {
-        if MODE.starts_with("follow") {
-            let cpu = unsafe { nix::libc::sched_getcpu() };
-            let tid = TID.load(Ordering::Relaxed);
-            if tid != 0 && CPU.swap(cpu, Ordering::Relaxed) != cpu {
-                unsafe {
-                    let mut set: nix::libc::cpu_set_t = std::mem::zeroed();
-                    nix::libc::CPU_SET(cpu as usize, &mut set);
-                    nix::libc::sched_setaffinity(tid, 128, &set);
-                }
-            }
-        }
         let mut state = self.lock_state();
         match state.batches.back_mut() {
             Some(batch) if batch.position.segment == position.segment => {
@@ -101,10 +87,6 @@ impl Syncer {
                     sync,
                 });
             }
-        }
-        if RING.with_borrow(|ring| ring.is_some()) {
-            drop(state);
-            return poll_ring();
         }
         self.wake_thread(state);
     }
@@ -128,14 +110,6 @@ impl Syncer {
 
     /// Serves requests until [`stop`](Self::stop), or until a failure, which the callback receives.
     pub fn run_thread(&self, files: &LogFiles) {
-        if MODE.ends_with("slice") { unsafe {
-            use nix::libc;
-            let mut a: libc::sched_attr = std::mem::zeroed();
-            libc::syscall(libc::SYS_sched_getattr, 0, &raw mut a, size_of::<libc::sched_attr>(), 0);
-            a.sched_runtime = 100_000;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const a, 0);
-        } }
-        TID.store(unsafe { nix::libc::gettid() }, Ordering::Relaxed);
         if let Err(error) = self.write_batches(files) {
             self.report_failure(error);
         }
@@ -174,7 +148,7 @@ impl Syncer {
 
     fn wait_for_batch(&self) -> Option<Batch> {
         let must_wait = |state: &mut State| {
-            state.is_idle = !state.is_stopped && (state.batches.is_empty() || state.is_paused || MODE.starts_with("uring"));
+            state.is_idle = !state.is_stopped && (state.batches.is_empty() || state.is_paused);
             state.is_idle
         };
         let mut state =
@@ -222,54 +196,4 @@ fn try_write_batch(
         Err(error) if is_out_of_space(&error) => Ok(false),
         result => result.map(|()| true).with_path(path),
     }
-}
-
-// An experiment only: it ignores full disks, and overwrites the start of the first block.
-#[repr(align(4096))]
-struct Aligned([u8; 1 << 22]);
-struct Ring {
-    ring: io_uring::IoUring,
-    syncer: std::sync::Arc<Syncer>,
-    files: Vec<std::fs::File>,
-    buffer: Box<Aligned>,
-    pending: Option<(LogPosition, Option<SyncId>, usize)>,
-}
-thread_local!(static RING: std::cell::RefCell<Option<Ring>> = const { std::cell::RefCell::new(None) });
-
-pub(crate) fn start_ring(syncer: std::sync::Arc<Syncer>, directory: &std::path::Path) {
-    use std::os::unix::fs::OpenOptionsExt;
-    if !MODE.starts_with("uring") { return; }
-    let flags = nix::libc::O_DSYNC | if MODE.ends_with("direct") { nix::libc::O_DIRECT } else { 0 };
-    let files = (0..2).map(|index| std::fs::File::options().write(true).custom_flags(flags).open(directory.join(format!("log-{index}"))).unwrap()).collect();
-    let ring = io_uring::IoUring::builder().setup_coop_taskrun().build(8).unwrap();
-    RING.set(Some(Ring { ring, syncer, files, buffer: unsafe { Box::new_zeroed().assume_init() }, pending: None }));
-}
-
-pub fn get_ring_descriptor() -> Option<i32> {
-    RING.with_borrow(|ring| Some(std::os::fd::AsRawFd::as_raw_fd(&ring.as_ref()?.ring)))
-}
-
-pub fn poll_ring() {
-    RING.with_borrow_mut(|ring| {
-        let Some(Ring { ring, syncer, files, buffer, pending }) = ring else { return };
-        if let Some(completion) = ring.completion().next() {
-            assert!(completion.result() >= 0, "{completion:?}");
-            let (end, sync, length) = pending.take().unwrap();
-            buffer.0.copy_within(length / 4096 * 4096..length, 0);
-            syncer.lock_state().synced_position = end;
-            if let Some(id) = sync { (syncer.on_synced)(Ok(id)); }
-        }
-        if pending.is_none() && let Some(batch) = { let batch = syncer.lock_state().batches.pop_front(); batch } {
-            let head = batch.position.offset as usize % 4096;
-            let length = head + batch.frames.len();
-            buffer.0[head..length].copy_from_slice(&batch.frames);
-            let padded = length.next_multiple_of(4096).max(4096);
-            buffer.0[length..padded].fill(0);
-            let file = io_uring::types::Fd(std::os::fd::AsRawFd::as_raw_fd(&files[batch.position.segment as usize % 2]));
-            let write = io_uring::opcode::Write::new(file, buffer.0.as_ptr(), padded as u32).offset(batch.position.offset - head as u64);
-            unsafe { ring.submission().push(&write.build()).unwrap() };
-            ring.submit().unwrap();
-            *pending = Some((LogPosition { offset: batch.position.offset + batch.frames.len() as u64, ..batch.position }, batch.sync, length));
-        }
-    })
 }

@@ -21,7 +21,6 @@ use crate::replica::Replica;
 use crate::rule::Rule;
 use crate::{Storage, SyncId};
 
-static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("NF_SYNC").unwrap_or_default());
 pub(super) struct Acceptor<S> {
     pub replica: Replica<S>,
     pub gap_reports: Reports,
@@ -121,21 +120,8 @@ impl<S: Storage> Acceptor<S> {
             };
             shared.links.send(sender, create_message(abstention));
         }
-        let is_deferred = match MODE.as_str() { "defer" => true, "defer-store" => request.is_store(), _ => false };
-        if is_deferred && sender == shared.topology.local.node && reply.vote == Vote::Accepted && !self.replica.database.is_synced(sync) {
-            self.unsynced_messages.push((sync, sender, create_message(reply)));
-            return Ok(None);
-        }
         self.send_after_sync(shared, sync, sender, create_message(reply));
         Ok(None)
-    }
-
-    pub fn require_syncs(&mut self, key: Key) {
-        for (sync, _, message) in &self.unsynced_messages {
-            if matches!(message, Message::Claim(other, _) if *other == key) {
-                self.replica.database.require_sync(*sync);
-            }
-        }
     }
 
     pub fn handle_reassertions(
