@@ -43,6 +43,13 @@ only until it is about 58% busy.
 With real processes, 400 devices and an emulated uplink, 3.9% of the requests failed in the 3 s after the trigger, and none later.
 After 3 s without CPU time on the compute nodes' core, 1% to 3% failed in the next 2 s and none later, in three runs.
 
+On 48 compute machines, one run: the 15 s from 2 s after a cut had p99 73 ms against 63, and 2 failures in 270,614 requests. The
+second that began 0.8 s after the cut had p99 157, since the heartbeat finds the silence only at 1.2 s. With one edge machine 50 ms
+slower, p99 was 84 from the tenth second, beside a bare floor of 76.
+
+An edge machine with 64 busy loops on 4 cores failed 334 requests over 6 s. Leaving took five slow probes, and late ones are a second
+apart. Now one late probe decides, if another edge router has answered meanwhile. That change was tested only in virtual time.
+
 ## The heartbeat
 
 With two requests a second, 13.5% of the devices send none in the first second of a cut (calculated). A probe after 1 s without a

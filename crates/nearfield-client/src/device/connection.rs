@@ -151,23 +151,26 @@ impl Connection {
         self.redial_time = Time::MAX;
     }
 
-    /// `other_round_trip` is the best one to another edge router. Returns whether this one was slow.
+    /// `other_sample` is the fastest one of another edge router. Returns whether this one was slow.
     pub fn record_probe_reply(
         &mut self,
         now: Time,
         sent_at: Time,
         round_trip: Duration,
-        other_round_trip: Option<Duration>,
+        other_sample: Option<(Time, Duration)>,
     ) -> bool {
+        let (other_answered_at, other_round_trip) = other_sample.unwrap_or_default();
         self.record_reply(now, sent_at);
         self.silence.record_probe_reply(now, sent_at);
         self.is_ready = !std::mem::take(&mut self.has_not_ready_notice);
         self.last_sample = Some((now, round_trip));
         // A probe behind an upload measures the device's own uplink.
-        let is_slow = self.backlog_bytes <= MAX_URGENT_BYTES
-            && is_slower(round_trip, other_round_trip.unwrap_or_default());
-        let max_slowness = MAX_SLOWNESS - u8::from(other_round_trip.is_none());
+        let is_slow =
+            self.backlog_bytes <= MAX_URGENT_BYTES && is_slower(round_trip, other_round_trip);
+        let max_slowness = MAX_SLOWNESS - u8::from(other_sample.is_none());
         self.slowness = match is_slow {
+            // Late probes are a second apart, so one decides if the other has answered meanwhile.
+            true if !self.was_prompt() && other_answered_at > sent_at => max_slowness,
             true => (self.slowness + SLOW_PROBE_WEIGHT).min(max_slowness),
             false => self.slowness.saturating_sub(1),
         };

@@ -80,15 +80,15 @@ impl Links {
         input_delay: Duration,
     ) {
         let round_trip = now - input_delay - sent_at;
-        let other_round_trip = (self.pool.iter_connections())
+        let other_sample = (self.pool.iter_connections())
             .filter(|&(other, _)| other != edge)
-            .filter_map(|(_, open)| Some(open.get_sample()?.1))
-            .min();
+            .filter_map(|(_, open)| open.get_sample())
+            .min_by_key(|&(_, round_trip)| round_trip);
         let Some(open) = &mut self.pool.connections[edge] else {
             return;
         };
-        let is_slow = open.record_probe_reply(now, sent_at, round_trip, other_round_trip);
-        if now < self.overloaded_until && other_round_trip.is_none() {
+        let is_slow = open.record_probe_reply(now, sent_at, round_trip, other_sample);
+        if now < self.overloaded_until && other_sample.is_none() {
             open.slowness = 0;
         }
         if is_slow || !open.is_ready {

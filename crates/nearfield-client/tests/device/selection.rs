@@ -33,6 +33,16 @@ fn leaves_an_edge_that_is_50_ms_slower_without_resending() {
 }
 
 #[test]
+fn leaves_a_starved_edge_after_one_late_probe_that_another_has_outpaced() {
+    let (mut harness, first) = Harness::start();
+    harness.complete_call();
+    harness.advance_with_delays(&[(first, 400)], 1_399);
+    let second = harness.open_face("b");
+    harness.advance_with_delays(&[(first, 400), (second, 2)], 1_600);
+    assert_eq!(harness.complete_call(), second);
+}
+
+#[test]
 fn one_slow_probe_causes_no_dial() {
     let (mut harness, first) = Harness::start();
     harness.complete_call();
