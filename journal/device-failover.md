@@ -85,4 +85,5 @@ Other mistakes:
 
 - Devices returned to a slow edge router after 4 to 16 s and overloaded it again, since it looks healthy when empty. It is now 20 to 80 s.
 - Spacing probes by ten round trips halved the samples of an edge router that was 50 ms slower. Only probes above 100 ms are spaced.
+- A device with one edge router redialed early only after 10 s without a call, where 0.4.0 did after 2 s. Any probe between calls now counts.
 - With fewer probes, `bench` blamed a healthy edge router for replies that congestion had delayed. An overdue call now probes first.

@@ -9,12 +9,12 @@ use super::pool::Pool;
 /// A device that is in use probes after this long without a reply, so that it has usually left a
 /// silent zone before its next call.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A probe precedes a call, in the same write, if none has been sent for this long.
+/// A probe precedes a call, in the same write, if no probe or no call has been sent for this long.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
 /// A device is in use for this long after its last call. A spare connection stays open this long
 /// after its last cause, which bounds the rate of dials.
 pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(10);
-/// A device with one edge router redials it if the probe after an idle period is unanswered for this
+/// A device with one edge router redials it if a probe between calls is unanswered for this
 /// many probe timeouts. A NAT or firewall may have dropped the connection's state.
 const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
 
@@ -45,7 +45,7 @@ impl Prober {
         out: &mut impl Outbox,
     ) {
         let was_idle = self.in_use_until.replace(now + RETENTION_PERIOD).is_none();
-        self.last_activity = now;
+        let last_use = std::mem::replace(&mut self.last_activity, now);
         for open in pool.connections.iter_mut().flatten() {
             if was_idle || !(has_calls || open.is_probed) {
                 open.silence.start_waiting(now);
@@ -55,26 +55,23 @@ impl Prober {
             Some(open) if open.slowness > 0 => self.probe_timeout,
             _ => MAX_SAMPLE_AGE,
         };
-        if now < self.last_probe + max_sample_age
+        if now < self.last_probe.min(last_use) + max_sample_age
             || pool
                 .get_active()
                 .is_some_and(|open| now < open.get_earliest_probe())
         {
             return;
         }
-        self.send_probes(now, pool, out);
+        self.send_probes(now, pool, has_calls, out);
         if was_idle && let Some(open) = &mut pool.connections[pool.active] {
             // An old notice is no reason to dial. The probe renews it.
             open.is_ready = true;
-            if pool.edges.len() == 1 {
-                open.redial_time = now + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
-            }
         }
     }
 
     /// Probes edge routers at once, so that their round trips are comparable. A spare is probed rarely
     /// unless the active one has been slower.
-    fn send_probes(&mut self, now: Time, pool: &mut Pool, out: &mut impl Outbox) {
+    fn send_probes(&mut self, now: Time, pool: &mut Pool, has_calls: bool, out: &mut impl Outbox) {
         self.last_probe = now;
         let (active, is_comparing) = (
             pool.active,
@@ -90,6 +87,9 @@ impl Prober {
             {
                 open.silence.start_waiting(now);
                 open.send_probe(now, out);
+                if !has_calls && pool.edges.len() == 1 {
+                    open.redial_time = now + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
+                }
             }
         }
     }
@@ -106,7 +106,7 @@ impl Prober {
             return;
         }
         if get_heartbeat_time(pool) <= now {
-            self.send_probes(now, pool, out);
+            self.send_probes(now, pool, has_calls, out);
         }
         for edge in [pool.active].into_iter().chain(0..pool.connections.len()) {
             let is_waiting = self.get_earliest_probe(pool, edge, has_calls) <= now;

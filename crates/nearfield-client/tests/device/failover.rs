@@ -217,6 +217,26 @@ fn redials_its_only_edge_1_s_after_an_idle_connection_gives_no_answer() {
 }
 
 #[test]
+fn redials_its_only_edge_1_s_after_an_unanswered_heartbeat() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.complete_call();
+    harness.advance_to(1_999);
+    assert_eq!(harness.out.closed, []);
+    harness.advance_to(2_000);
+    assert_eq!(harness.out.closed, [face]);
+}
+
+#[test]
+fn redials_its_only_edge_if_the_connection_dies_between_two_heartbeats() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.complete_call();
+    harness.advance_responsively_to(face, 2_500);
+    harness.submit(1, build_request());
+    harness.advance_to(3_500);
+    assert_eq!(harness.out.closed, [face]);
+}
+
+#[test]
 fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe() {
     let (mut harness, face) = Harness::start_with_edges(&["a"]);
     harness.advance_to(3_000);
