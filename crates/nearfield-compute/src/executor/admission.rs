@@ -87,7 +87,13 @@ impl<S: Storage> Executor<S> {
                 return;
             }
             None if self.jobs.count_jobs() >= self.max_job_count => Refusal::TooManyJobs.into(),
-            None if waiter.is_shed() && !self.engine.has_local_outcome(key) => Refusal::Shed.into(),
+            // Only a replica's own disk shows that no outcome is saved. Other nodes look it up.
+            None if waiter.is_shed()
+                && self.engine.is_replica(key)
+                && !self.engine.has_local_outcome(key) =>
+            {
+                Refusal::Shed.into()
+            }
             None => {
                 let is_call = waiter.is_call() && !waiter.is_shed();
                 (self.jobs).insert_job(now, key, identity.to_identity());

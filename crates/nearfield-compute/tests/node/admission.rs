@@ -130,6 +130,27 @@ fn call_that_an_edge_router_sheds_gets_saved_or_running_work_and_starts_none() {
 }
 
 #[test]
+fn shed_call_gets_a_saved_result_from_a_node_that_is_not_a_replica() {
+    let mut cluster = Cluster::with_absent_node();
+    let call = Call::new().with_flags(InterestFlags::NO_NEW_WORK);
+    // Node 0 is not a replica of a quarter of the identities.
+    for identity in (0..20).map(create_plain_identity) {
+        let token = cluster.send_call(0, &identity, call);
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_reply(token), BUSY);
+        cluster.send_interest(1, &identity);
+        cluster.advance_time(1000);
+        cluster.finish_execution(1, Ok(b"saved"));
+        cluster.advance_time(1000);
+        let token = cluster.send_call(0, &identity, call);
+        cluster.advance_time(1000);
+        let expected = Some(Reply::Result(b"saved".into()));
+        assert_eq!(cluster.get_reply(token), expected);
+    }
+    assert_eq!(cluster.count_executions(), 20);
+}
+
+#[test]
 fn function_error_is_saved() {
     let mut cluster = Cluster::new();
     let identity = create_plain_identity(1);

@@ -158,17 +158,27 @@ impl Cluster {
         })
     }
 
+    /// The map has a fourth node, which never starts. So no node is a replica of every shard.
+    pub fn with_absent_node() -> Self {
+        Self::start_nodes(ComputeSettings::default(), Some("absent".into()))
+    }
+
     fn with_settings(settings: ComputeSettings) -> Self {
-        let descriptors =
-            Vec::from_iter((0..NODE_COUNT).map(get_name).map(|name| NodeDescriptor {
-                zone: name.clone(),
-                address: name.clone(),
-                name,
-            }));
+        Self::start_nodes(settings, None)
+    }
+
+    fn start_nodes(settings: ComputeSettings, absent_node: Option<String>) -> Self {
+        let names = (0..NODE_COUNT).map(get_name).chain(absent_node);
+        let descriptors = Vec::from_iter(names.map(|name| NodeDescriptor {
+            zone: name.clone(),
+            address: name.clone(),
+            name,
+        }));
         let map = Arc::new(create_map(descriptors.clone()));
         let now = Time::from_millis(100_000);
         let hosts = descriptors
             .into_iter()
+            .take(NODE_COUNT)
             .map(|descriptor| Host::new(now, descriptor, &map, settings.clone()))
             .collect();
         let mut cluster = Self {
