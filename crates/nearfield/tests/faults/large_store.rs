@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use nearfield_client::{Client, ClientConfig, Failure, Request};
+use nearfield_client::{CallResult, Client, ClientConfig, ErrorCode, Failure, Request};
 use nearfield_local::FaultAction;
 use nearfield_local::harness::{LocalCluster, compute_params_sha256};
 use nearfield_wire::Role;
@@ -16,6 +16,25 @@ use crate::measurement::{read_unix_us, record_time, select_scale};
 
 const PENDING_REQUEST_COUNT: usize = 512;
 const MAX_RETRY_COUNT: usize = 5;
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Filling saturates the host, so the edge routers refuse some requests. Repeats those after their
+/// `retry_after_ms`, as a device does.
+async fn call_until_admitted(client: &Client, request: &Request) -> Result<CallResult, Failure> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        match client.call(request.clone()).await {
+            Err(Failure {
+                code: ErrorCode::Busy,
+                retry_after_ms: Some(delay_ms),
+                ..
+            }) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(delay_ms.into())).await;
+            }
+            reply => return reply,
+        }
+    }
+}
 
 /// Requests one instant execution for each of `numbers`, spread over the zones, and checks it.
 fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>) -> Result<()> {
@@ -33,7 +52,7 @@ fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>)
                 let params = format!(r#"{{"number": {number}}}"#);
                 let request = Request::new("/test/fault", &params)?;
                 let client = &clients[number % clients.len()];
-                let mut reply = client.call(request.clone()).await;
+                let mut reply = call_until_admitted(client, &request).await;
                 // Filling saturates the host, which can stall a node past the progress timeout.
                 for _ in 0..MAX_RETRY_COUNT {
                     let Err(
@@ -45,7 +64,7 @@ fn request_results(cluster: &LocalCluster, numbers: impl Iterator<Item = usize>)
                         break;
                     };
                     println!("retrying {params}: {failure}");
-                    reply = client.call(request.clone()).await;
+                    reply = call_until_admitted(client, &request).await;
                 }
                 let answer: serde_json::Value = serde_json::from_slice(&reply?.content)?;
                 assert_eq!(answer["params_sha256"], compute_params_sha256(&params)?);
