@@ -88,6 +88,7 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
         cost: Some(0),
         retention: None,
         other_versions: Vec::new(),
+        calls: Default::default(),
     };
     let mut frame = Vec::new();
     LinkMessage::Announcement(Announcement {
