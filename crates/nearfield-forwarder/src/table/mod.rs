@@ -12,6 +12,7 @@ mod lists;
 pub mod next_hop;
 pub mod pit;
 mod prefetch;
+mod request_counts;
 mod route;
 pub mod shares;
 mod slots;

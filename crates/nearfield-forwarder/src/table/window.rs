@@ -13,6 +13,7 @@ use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Priority, Time};
 
 use super::adaptive_limit::AdaptiveLimit;
+use super::request_counts::RequestCounts;
 
 /// The backlog that a limited window maintains.
 pub const TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -29,6 +30,9 @@ const REFUSAL_WEIGHT: u32 = 4;
 /// A caller's own entries count this many more times against it. The callers with the most entries
 /// are therefore refused first, and leave room for the others.
 const OWN_ENTRY_WEIGHT: usize = 2;
+/// A light caller gets this many times the limit. A flood's refused requests can by themselves keep
+/// results late and the limit at its minimum.
+const LIGHT_CALLER_MULTIPLIER: f32 = 32.0;
 /// The baseline is not raised above this, since other routers' backlogs could raise it for ever.
 const MAX_RAISED_BASELINE: Duration = Duration::from_millis(500);
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,6 +44,8 @@ pub type Flow = (u64, Priority);
 pub struct Window {
     pending_count: usize,
     pending_by_caller: HashMap<u64, usize, FixedState>,
+    /// The requests since the samples began to show an overload.
+    request_counts: RequestCounts,
     /// The expiries of admitted requests whose devices have yet to send the offered inputs.
     reservations: VecDeque<Time>,
     /// The lowest overhead, which is the cost of the disks and links without a backlog.
@@ -58,13 +64,16 @@ impl Window {
     pub fn admit_request(&mut self, now: Time, flow: Flow, timeout: Duration) -> bool {
         if self.backlog_limit.is_expired(now) && self.refusal_limit.is_expired(now) {
             self.reservations.clear();
+            self.request_counts.clear();
             return true;
         }
         while (self.reservations.pop_front_if(|expiry| *expiry <= now)).is_some() {}
         let (caller, priority) = flow;
         let own_count = self.pending_by_caller.get(&caller).unwrap_or(&0);
+        let is_light = self.request_counts.record_request(caller);
         let count = (self.count_used() + OWN_ENTRY_WEIGHT * own_count) as f32
             * match priority {
+                Priority::Normal | Priority::High if is_light => 1.0 / LIGHT_CALLER_MULTIPLIER,
                 Priority::High => 0.5,
                 Priority::Normal => 1.0,
                 Priority::Low => 4.0,

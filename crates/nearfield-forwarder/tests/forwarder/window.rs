@@ -136,6 +136,16 @@ fn flooding_device_is_the_only_one_refused() {
 }
 
 #[test]
+fn light_device_is_served_while_a_flood_keeps_every_result_late() {
+    let mut load = Load::new(2, 1000);
+    load.run_seconds(1, &[0, 20]);
+    load.latency = Duration::from_millis(400);
+    let outcome = load.run_seconds(6, &[3000, 20]);
+    assert!(outcome.failure_counts[0] > 10_000, "{outcome:?}");
+    assert_eq!(outcome.failure_counts[1], 0);
+}
+
+#[test]
 fn low_priority_is_refused_first() {
     let (mut load, rates) = (Load::new(2, 1000), [700, 700]);
     load.customize_call = |index, call| {
