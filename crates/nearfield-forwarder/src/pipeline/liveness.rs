@@ -6,6 +6,7 @@ use nearfield_wire::{Outbox, Role, SilenceEvent, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
+use crate::table::window::TARGET_DELAY;
 use crate::timing::{LEASE_RENEWAL_INTERVAL, MIN_SILENCE_TIMEOUT};
 
 impl<O: Observer> Forwarder<O> {
@@ -25,7 +26,10 @@ impl<O: Observer> Forwarder<O> {
 
     #[inline]
     fn record_round_trip(&mut self, now: Time, index: HopIndex, sent_at: Time) {
-        let hop = self.fib.get_hop(index);
+        let hop = self.fib.get_hop_mut(index);
+        if now - sent_at <= TARGET_DELAY {
+            hop.prompt_reply_at = now;
+        }
         if hop.silence.get_unanswered_probe().is_some() {
             self.next_liveness_check = self.next_liveness_check.min(now + MIN_SILENCE_TIMEOUT);
             self.has_new_alternative |= self.awaits_alternative;

@@ -105,12 +105,17 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
+    /// An entry whose next hop answers promptly, or that has none, waits for something other than a
+    /// backlog, such as an unavailable shard. Refusing other requests would not help it.
     pub(super) fn check_overdue_entry(&mut self, now: Time, id: EntryId) {
+        if now < get_overdue_time(self.pit.get(id)) {
+            return;
+        }
+        let hop = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop));
+        let has_backlog = hop.is_some_and(|hop| hop.prompt_reply_at + OVERDUE_AGE / 2 < now);
         let entry = self.pit.get_mut(id);
-        if get_overdue_time(entry) <= now
-            && let Some(window) = self.fib.get_window(&entry.target)
-        {
-            entry.window_state = WindowState::Overdue;
+        entry.window_state = WindowState::Overdue;
+        if let Some(window) = self.fib.get_window(&entry.target).filter(|_| has_backlog) {
             window.record_overdue_entry(now);
         }
     }

@@ -40,7 +40,7 @@ pub enum Scope {
 pub enum WindowState {
     Exempt,
     Counted,
-    /// It is counted, and its lack of progress has been a sample.
+    /// It is counted, and its lack of progress has been checked.
     Overdue,
 }
 

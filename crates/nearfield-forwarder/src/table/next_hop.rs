@@ -1,7 +1,7 @@
 //! A neighbour that Interests can be forwarded to: its announcement, load and liveness.
 
 use nearfield_wire::link::{Announcement, ZoneLoad};
-use nearfield_wire::{Capabilities, FaceId, Peer, SilenceDetector, compute_sha256};
+use nearfield_wire::{Capabilities, FaceId, Peer, SilenceDetector, Time, compute_sha256};
 
 use super::shares::NodeLoad;
 use crate::timing::MIN_SILENCE_TIMEOUT;
@@ -41,6 +41,8 @@ pub struct NextHop {
     pub name_hash: u64,
     pub announcement: Announcement,
     pub silence: SilenceDetector,
+    /// When it last completed a round trip too soon for a backlog.
+    pub prompt_reply_at: Time,
     /// Whether the load header of its replies is an expected delay.
     pub reports_load: bool,
     /// A compute node's last report.
@@ -62,6 +64,7 @@ impl NextHop {
             name_hash: compute_name_hash(&peer.name),
             announcement: Announcement::default(),
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
+            prompt_reply_at: Time::ZERO,
             reports_load: peer.capabilities.contains(Capabilities::LOAD_REPORTS),
             loads: Vec::new(),
             zone_load: None,

@@ -180,6 +180,16 @@ fn path_that_becomes_slow_stops_counting_as_a_backlog() {
 }
 
 #[test]
+fn requests_that_a_responsive_node_cannot_finish_do_not_close_the_window() {
+    let (mut network, zone) = create_direct_zone(1, |_| {});
+    for id in 0..300 {
+        network.advance_ms(20);
+        let job = network.start_job(&zone, &Call::new(id));
+        assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
+    }
+}
+
+#[test]
 fn window_closes_while_results_stop_and_opens_afterwards() {
     let (mut load, rates) = (Load::new(10, 100), [2; 10]);
     load.run_seconds(1, &rates);
