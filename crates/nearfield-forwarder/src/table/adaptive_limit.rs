@@ -6,7 +6,7 @@ use nearfield_wire::Time;
 
 /// The limit begins once the samples have shown an overload for this long.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(250);
-/// It ends after this long without an overloaded sample or a rejection.
+/// It ends after this long without an overloaded sample or a rejection, or with only prompt samples.
 const MEMORY_DURATION: Duration = Duration::from_secs(1);
 /// It rises only this soon after one, since a limit that is not reached is not tested.
 const GROWTH_DURATION: Duration = Duration::from_millis(100);
@@ -30,6 +30,8 @@ pub struct AdaptiveLimit {
     overloaded_since: Time,
     /// The last overloaded sample or rejection.
     overloaded_at: Time,
+    /// The last sample that was overloaded or had waited.
+    waited_at: Time,
     /// When `value` was last above its minimum.
     exhausted_since: Time,
 }
@@ -69,7 +71,7 @@ impl AdaptiveLimit {
             self.overloaded_since = now;
         }
         self.score = MAX_SCORE.min(self.score + weight);
-        self.overloaded_at = now;
+        (self.overloaded_at, self.waited_at) = (now, now);
         if self.value != Some(MIN_LIMIT) {
             self.exhausted_since = now;
         }
@@ -82,6 +84,11 @@ impl AdaptiveLimit {
     #[inline]
     pub fn record_success(&mut self, now: Time, has_waited: bool, pending_count: usize) {
         self.score = self.score.saturating_sub(1);
+        if has_waited {
+            self.waited_at = now;
+        } else if now > self.waited_at + MEMORY_DURATION {
+            self.value = None;
+        }
         if now <= self.overloaded_at + GROWTH_DURATION {
             let step = if has_waited { SMALL_STEP } else { LARGE_STEP };
             self.adjust_value(step, pending_count);
