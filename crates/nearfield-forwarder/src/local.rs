@@ -113,5 +113,7 @@ pub enum LocalEvent {
         token: u64,
         state: RequestState,
         fraction: Option<f32>,
+        /// The version whose work it is.
+        version: String,
     },
 }

@@ -7,9 +7,9 @@ use super::Engine;
 use super::downloads::{Consumer, Download, DownloadId};
 use crate::database::StorageResult;
 use crate::message::Request;
-use crate::operation::{Conclusion, LocatedOutcome, Operation};
+use crate::operation::{Conclusion, Goal, LocatedOutcome, Operation};
 use crate::outcome::{Body, OutcomeHeader};
-use crate::{Event, FailureReason, Outcome, Storage};
+use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
 
 impl<S: Storage> Engine<S> {
     pub(super) fn handle_conclusion(&mut self, key: Key, conclusion: Conclusion) -> StorageResult {
@@ -20,14 +20,26 @@ impl<S: Storage> Engine<S> {
                 if reason == FailureReason::Exhausted
                     && let Some(operation) = self.coordinator.get_operation(key)
                 {
-                    let exhaustion = (
-                        operation.get_identity().clone(),
-                        replica.lifetimes.get_unix_seconds(),
-                    );
-                    replica.database.add_failure(key, Some(exhaustion))?;
+                    let identity = operation.get_identity().clone();
+                    let stamp = replica.lifetimes.create_stamp(None);
+                    (replica.database)
+                        .add_failure(key, Some((identity.clone(), stamp.saved_at)))?;
+                    let header = replica.database.read_outcome_header(key)?;
+                    if header.is_none_or(|header| header.attempt < MAX_ATTEMPTS) {
+                        self.coordinator.remove_operation(key);
+                        return self.start_or_park(
+                            key,
+                            identity,
+                            Goal::RecordExhaustion(Box::new(stamp)),
+                        );
+                    }
                 }
                 Event::Failed { key, reason }
             }
+            Conclusion::ExhaustionRecorded => Event::Failed {
+                key,
+                reason: FailureReason::Exhausted,
+            },
             Conclusion::Reset(result) => {
                 if !replica
                     .database

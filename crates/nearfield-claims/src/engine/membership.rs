@@ -59,6 +59,7 @@ impl<S: Storage> Engine<S> {
     /// Repeats every request that `node` may have missed while it had no working face.
     fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
         self.coordinator.handle_reconnection(&mut self.shared, node);
+        self.acceptor.query_holder(&mut self.shared, node);
         self.downloads.retransmit_downloads(&mut self.shared, node);
         self.run_repair(|repair, context| repair.handle_reconnection(context, node));
         Ok(())

@@ -213,6 +213,20 @@ impl Operation {
                     source: local,
                 })
             }
+            Goal::RecordExhaustion(stamp) if highest.is_none() => {
+                // No deletion that precedes the refusal may clear it.
+                let map_version = stamp.map_version.max(self.latest_deletion_number);
+                let stamp = Stamp {
+                    map_version,
+                    ..**stamp
+                };
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+                let record = OutcomeRecord::new(header, self.identity.clone(), &Bytes::new());
+                Some(LocatedOutcome {
+                    record: Arc::new(record),
+                    source: local,
+                })
+            }
             _ => highest,
         };
         let Some(LocatedOutcome {
@@ -269,6 +283,9 @@ impl Operation {
                 })
             }
             (Goal::Claim { .. }, true) => return self.start_round(context),
+            (Goal::RecordExhaustion(_), true) if outcome.record.header.attempt >= MAX_ATTEMPTS => {
+                Conclusion::ExhaustionRecorded
+            }
             (_, true) => Conclusion::NotFound,
             (goal, false) => Conclusion::Saved {
                 is_own: matches!(goal, Goal::Save(own) if own.body == outcome.record.body),

@@ -112,6 +112,10 @@ impl Operation {
         if matches!(self.goal, Goal::Reset { .. }) {
             return self.emit_conclusion(context, Conclusion::Reset(ResetResult::Running));
         }
+        if matches!(self.goal, Goal::RecordExhaustion(_)) {
+            // A reset has allowed that run.
+            self.goal = Goal::Lookup;
+        }
         self.downgrade_to_lookup(context);
         self.phase = Phase::Attached {
             holder,

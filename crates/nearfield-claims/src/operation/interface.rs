@@ -7,7 +7,7 @@ use nearfield_control::{Incarnation, NodeId};
 use super::LocatedOutcome;
 use crate::ballot::BallotClock;
 use crate::message::ClaimMessage;
-use crate::outcome::{OutcomeHeader, OutcomeRecord};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::topology::Topology;
 use crate::{Ballot, FailureReason, ResetResult};
 
@@ -27,6 +27,9 @@ pub(crate) enum Goal {
         /// Set once a tombstone is sent. A retry must not clear the runs that it has allowed.
         store: Option<Box<ResetStore>>,
     },
+    /// Replaces the grants of the crashed nodes that have exhausted the identity with a tombstone.
+    /// Unlike a grant it has this stamp, so that deletions and retention apply to it.
+    RecordExhaustion(Box<Stamp>),
 }
 
 impl Goal {
@@ -65,6 +68,8 @@ pub(crate) enum Timer {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Conclusion {
+    /// Two replicas have synced a tombstone that leaves no attempt.
+    ExhaustionRecorded,
     /// `is_own` tells whether this operation's execution produced the content.
     Saved {
         outcome: LocatedOutcome,

@@ -163,7 +163,9 @@ impl Operation {
                 attempt,
                 is_tracked: is_long || attempt > 1 || may_have_run,
             },
-            Goal::Save(_) | Goal::Reset { .. } => self.create_prepare(ballot),
+            Goal::Save(_) | Goal::Reset { .. } | Goal::RecordExhaustion(_) => {
+                self.create_prepare(ballot)
+            }
         };
         self.broadcast_request(context, request);
     }

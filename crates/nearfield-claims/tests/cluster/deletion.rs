@@ -237,3 +237,20 @@ pub fn late_store_of_an_expired_result_keeps_the_attempts_made_since() {
     cluster.set_retention(cluster.function.retention);
     store_late(cluster, |cluster, _| cluster.run_for_millis(2000));
 }
+
+#[test]
+fn deletion_clears_the_attempts_of_crashed_nodes() {
+    let mut cluster = Cluster::start(3);
+    for _ in 0..2 {
+        cluster.start_execution(0, 1, 60);
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+    }
+    // The second refusal comes from the tombstone.
+    for node in [2, 1] {
+        cluster.expect_failure(node, 1, nearfield_claims::FailureReason::Exhausted);
+    }
+    delete_outcomes(&mut cluster, select_all());
+    cluster.history.forget_request(1);
+    cluster.expect_outcome(Call::Claim, 2, 1);
+}

@@ -231,3 +231,20 @@ pub fn saved_result_ends_a_transient_error_that_one_replica_still_repeats() {
     cluster.network.blocked_links.extend(links);
     assert_eq!(cluster.expect_outcome(Call::Lookup, executor, 0), outcome);
 }
+
+#[test]
+fn replica_that_missed_a_withdrawal_releases_the_grant_when_it_reconnects() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 1, 60);
+    cluster.run_for_millis(200);
+    cluster.set_isolated(2, true);
+    let now = cluster.now;
+    cluster.get_engine(0).cancel_operation(now, compute_key(1));
+    cluster.run_for_millis(10);
+    cluster.network.close_connections(2);
+    assert_eq!(cluster.get_engine(2).get_statistics().live_grants, 1);
+    cluster.set_isolated(2, false);
+    cluster.wait_until(1, |cluster| {
+        cluster.get_engine(2).get_statistics().live_grants == 0
+    });
+}

@@ -8,13 +8,13 @@ use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Ti
 use super::Forwarder;
 use super::invalidation::compute_cache_expiry;
 use super::lookup::Arrival;
+use super::version_selection::Continuation;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
 use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
-use crate::table::waiter::Requester;
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -235,12 +235,9 @@ impl<O: Observer> Forwarder<O> {
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
-            if let Some(target) =
-                &self
-                    .fib
-                    .find_successor(&entry.target, &entry.params, waiter.arrived_at)
-                && waiter.requester == Requester::Device
-            {
+            let mut waiter = waiter;
+            let continuation = self.select_continuation(&mut waiter, request, reply);
+            if let Continuation::Repeat(target) = &continuation {
                 let arrival = Arrival {
                     waiter,
                     scope: entry.scope,
@@ -254,6 +251,8 @@ impl<O: Observer> Forwarder<O> {
                     },
                 };
                 self.look_up_request(now, arrival, Request { target, ..request }, out);
+            } else if let Continuation::Fail(failure) = &continuation {
+                (self.replier).send_reply(now, waiter, request, Reply::Failure(failure), out);
             } else {
                 self.replier.send_reply(now, waiter, request, reply, out);
             }

@@ -18,7 +18,7 @@ use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE, WindowState};
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
-use crate::table::waiter::{MAX_WAITERS, Waiter};
+use crate::table::waiter::{MAX_WAITERS, Requester, Waiter};
 
 /// What a request brings besides its identity.
 pub struct Arrival<'a> {
@@ -71,6 +71,7 @@ impl<O: Observer> Forwarder<O> {
         if scope != Scope::Crossed
             && self.fib.has_version_lease(now)
             && waiter.method != Method::Cancel
+            && waiter.requester != Requester::DeviceInSearch
             && let Some((content, node, expiry)) =
                 self.content_store.find(now, short_hash, identity)
         {

@@ -226,6 +226,7 @@ impl<O: Observer> Replier<O> {
                         token,
                         state,
                         fraction,
+                        version: request.target.version.to_string(),
                     }),
                 };
             }

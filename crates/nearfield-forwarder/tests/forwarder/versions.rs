@@ -1,9 +1,12 @@
 //! Announcements and version switches.
 
-use nearfield_wire::link::{Announcement, FunctionClass, VERSION_LEASE, VersionRoute};
-use nearfield_wire::{ErrorCode, compute_sha256};
+use nearfield_wire::link::{
+    Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_LEASE,
+    VersionRoute,
+};
+use nearfield_wire::{ErrorCode, Method, compute_sha256};
 
-use crate::network::Network;
+use crate::network::{Network, parse_link_message};
 use crate::peers::*;
 
 /// Runs request 1 on a compute node, and returns the version that the routers asked for.
@@ -202,4 +205,53 @@ fn a_named_version_survives_a_switch_that_the_edge_missed() {
     network.send_result(&job);
     network.assert_result(zone.devices[0], 1);
     network.assert_tables_empty();
+}
+
+#[test]
+fn request_whose_retired_version_no_node_runs_continues_under_the_active_one() {
+    let (mut network, zone) = create_zone(1, 1);
+    let old_job = network.start_job(&zone, &Call::new(1));
+    network.send_announcement(zone.computes[0], create_announcement("2", 2));
+    network.send_failure(&old_job, ErrorCode::UnknownFunction);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert_eq!(job.identity.as_ref().version, b"2");
+    network.send_result(&job);
+    network.assert_result(zone.devices[0], 1);
+}
+
+#[test]
+fn lookup_without_a_version_finds_pending_work_of_another_but_never_its_result() {
+    for is_pending in [true, false] {
+        let (mut network, zone) = create_zone(1, 1);
+        let mut announcement = announce_canary(0, 2, "1");
+        announcement.functions[0].other_versions[0].cost = Some(0);
+        network.send_announcement(zone.computes[0], announcement);
+        let mut lookup = Call::new(1);
+        lookup.options.method = Method::Lookup;
+        let job = network.start_job(&zone, &lookup);
+        network.send_failure(&job, ErrorCode::NotFound);
+        let job = expect_one(network.take_jobs(&zone.computes));
+        assert_eq!(job.identity.as_ref().version, b"2");
+        if is_pending {
+            let (token, state) = (job.token, RequestState::Running);
+            let status = LinkMessage::Status(StatusReply {
+                token,
+                state,
+                fraction: None,
+            });
+            network.send_frame(job.face, |buffer| status.encode(buffer));
+            let states =
+                network.take_frames(zone.devices[0], |_, frame| {
+                    match parse_link_message(frame)? {
+                        LinkMessage::Status(status) => Some(status.state),
+                        _ => None,
+                    }
+                });
+            assert_eq!(states, [state]);
+        } else {
+            network.send_result(&job);
+            network.assert_failure(zone.devices[0], ErrorCode::NotFound);
+        }
+        network.assert_tables_empty();
+    }
 }

@@ -158,8 +158,11 @@ async fn respond(
         match call.receive_event().await {
             LocalEvent::Progress { .. } => {}
             LocalEvent::Status {
-                state, fraction, ..
-            } => return Ok(create_status_response(state, fraction)),
+                state,
+                fraction,
+                version,
+                ..
+            } => return Ok(create_status_response(state, fraction, version)),
             LocalEvent::Reply { reply, .. } => {
                 let mut result = reply?;
                 let download = exchange.start_download(&mut result)?;

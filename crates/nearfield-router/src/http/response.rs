@@ -83,15 +83,27 @@ fn format_server_timing(trace: &LocalTrace, elapsed: Duration) -> String {
     text
 }
 
-pub(super) fn create_status_response(state: RequestState, fraction: Option<f32>) -> Response {
+pub(super) fn create_status_response(
+    state: RequestState,
+    fraction: Option<f32>,
+    version: String,
+) -> Response {
     #[derive(Serialize)]
     struct StatusBody {
         state: RequestState,
         fraction: Option<f32>,
+        version: String,
     }
     let status = match state {
         RequestState::Cancelled => StatusCode::OK,
         RequestState::Queued | RequestState::Running => StatusCode::ACCEPTED,
     };
-    create_json_response(status, &StatusBody { state, fraction })
+    create_json_response(
+        status,
+        &StatusBody {
+            state,
+            fraction,
+            version,
+        },
+    )
 }

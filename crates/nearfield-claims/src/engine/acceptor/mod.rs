@@ -5,7 +5,8 @@ mod notices;
 use std::sync::Arc;
 
 use nearfield_control::{NodeId, Step};
-use nearfield_wire::{Key, Time};
+use nearfield_wire::limits::SHARD_COUNT;
+use nearfield_wire::{Key, Shard, Time};
 
 use self::notices::TransientErrors;
 use super::coordinator::LocalAnswer;
@@ -189,6 +190,18 @@ impl<S: Storage> Acceptor<S> {
                 ballot.owner.node,
                 Message::Claim(key, ClaimMessage::QueryHolder(ballot)),
             );
+        }
+    }
+
+    /// Asks `node` about its grants. Their withdrawals may have been lost while it had no link, and
+    /// they would count as attempts if it restarted before the next periodic query.
+    pub fn query_holder(&self, shared: &mut Shared, node: NodeId) {
+        for (key, record) in self.replica.iter_records(&(0..SHARD_COUNT as Shard)) {
+            let grants = record.iter_live_grants(&shared.topology.map);
+            for ballot in grants.filter(|ballot| ballot.owner.node == node) {
+                let message = Message::Claim(key, ClaimMessage::QueryHolder(ballot));
+                shared.links.send(node, message);
+            }
         }
     }
 
