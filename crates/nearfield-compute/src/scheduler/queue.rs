@@ -94,7 +94,10 @@ pub(super) struct Position {
 #[derive(Clone, Copy, Debug, Default)]
 struct RankState {
     round: u64,
+    /// The jobs served in this round. One caller's consecutive jobs count once, since they are
+    /// short ones that share its turn.
     served_count: usize,
+    last_caller: u64,
     /// The number of jobs that a round has recently had.
     round_size: f64,
     /// This rank's share of the recently served jobs.
@@ -219,7 +222,9 @@ impl FairQueue {
             state.round_size = size.max((3.0 * state.round_size + size) / 4.0);
             state.round = ticket.round;
         }
-        state.served_count += 1;
+        let last_caller = std::mem::replace(&mut state.last_caller, ticket.flow.caller);
+        state.served_count +=
+            usize::from(state.served_count == 0 || last_caller != ticket.flow.caller);
     }
 
     /// Returns the ticket of the flow's next job, and the flow's round after it.

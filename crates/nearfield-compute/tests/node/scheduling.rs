@@ -317,3 +317,19 @@ fn job_that_a_slow_first_call_makes_seem_late_claims_once() {
     cluster.finish_execution(0, Ok(b""));
     assert_eq!(cluster.count_executions(), 3);
 }
+
+#[test]
+fn sole_caller_is_not_refused_while_its_queue_has_space() {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.delivers_executor_messages = false;
+    let send_call = |cluster: &mut Cluster, number| {
+        cluster.send_call(0, &create_plain_identity(number), Call::new())
+    };
+    (0..5).for_each(|number| _ = send_call(&mut cluster, number));
+    for number in 5..200 {
+        cluster.advance_time(if number % 25 == 0 { 2000 } else { 20 });
+        cluster.finish_execution(0, Ok(b""));
+        send_call(&mut cluster, number);
+    }
+    assert_eq!(cluster.hosts[0].get_statistics().counters.busy, 0);
+}
