@@ -27,3 +27,21 @@ If the named jobs have moved by the second round, the cancellation starts again.
 A batch member's cancellation is refused. Succeeding at once would need the nodes that follow the run to tell earlier waiters from later ones.
 
 A delayed copy of a *call* can still restart cancelled work. That needs a record of the cancellation at the replicas, and was not built.
+
+On one host a lookup of an unknown request costs the compute nodes 0.6 to 1.1 ms with 6 nodes and 1.2 to 1.6 ms with 48, in three runs.
+Release 0.4.0 took 1.3 and 7.0 ms in one run.
+
+## Other versions
+
+The edge router repeats a lookup or a cancellation that names no version under each other deployed version, one after another, and discards their outcomes.
+A PIT entry has no spare byte, so the position in that list is derived from the version just asked. A version that calls other functions is asked under its
+callees' present versions only.
+
+## Attempts
+
+A replica that was down during a withdrawal kept the grant, and asked its holder only after 3 s. By then a rolling restart had ended the holder, and the grant
+counted. It now asks on every reconnection.
+
+Dead holders' grants carry no time or identity, so no deletion could match them. The node that finds an identity exhausted now stores a tombstone over them, by the
+same prepare and store as a reset. My first version recognized the end of that operation by its goal, which a conclusion resets, and so a non-replica looped. The
+simulator covers this goal; the model check does not.

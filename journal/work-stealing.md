@@ -88,6 +88,28 @@ One slow run made an idle cluster refuse. A single sample cannot tell a 5 s mode
 `concurrency` runs do not justify a refusal if one exceeds 100 ms. Later, the slowest of the 16 samples counts as at most four times the next. Clamping it to the
 next itself hid the real cost of a larger batch.
 
+After a slow run, a sole caller's flow is many rounds ahead, and its own short jobs made those rounds look as if others would fill them. One caller's consecutive
+jobs now count once in a round's size.
+
+## On separate machines
+
+48 two-core compute machines with images, one run each. The steady p99 was 63 ms beside a floor of 34.
+
+| Workers busy | Failures | First-seen p99 | Floor's p99 | Mean queue; claim | Hand-offs per execution |
+|---|---|---|---|---|---|
+| 80% | 0 | 102 | 80 | 3 ms; 5 ms | 0.02 |
+| 90% | 0 | 148 | 66 | 8 ms; 9.5 ms | 0.12 |
+| 97% | 1.6% busy | | 76 | 60 ms; 12 ms | 0.15 |
+
+So the goal of 30 ms above steady is missed at 90%, also after allowing for the floor. Claims and stores took over twice their steady 4 ms, with the
+machines near CPU saturation. I could not separate that from the queueing.
+
+## The event loop's cost
+
+In the simulator, without images or storage, the compute and claims crates allocate about 28 times per request, and timers cause 0.2 wake-ups per request, nearly all from the
+25 ms tick of hedged rounds. The allocator is about 5% of a real loop's profile. So I changed neither. Not starting a lookup for a job that claims at once was the one saving:
+it is part of the fall from 24 to 18 frames per request at 90%.
+
 ## Load reports
 
 A node reports twice its mean claim time, since a claim crosses its event loop, its links and a disk. Routers then avoid it, so it has no more
