@@ -3,4 +3,5 @@
 mod bindings;
 mod failures;
 mod lineage;
+mod scheduling;
 mod support;
