@@ -56,6 +56,33 @@ fn an_unused_version_stops_its_workers_until_it_is_called_deployed_or_activated(
 }
 
 #[test]
+fn an_activation_waits_for_the_workers_that_a_call_has_started() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let (delay_path, starts_path) = (project.get_path("delay"), project.get_path("starts"));
+    project.write_file(
+        "worker.sh",
+        format!("[ -e {delay_path:?} ] && echo >> {starts_path:?} && sleep 4\n{script}"),
+    )?;
+    for version in ["1", "2", "3", "4", "5"] {
+        project.deploy_model(&cluster, version, version)?;
+    }
+    wait_for_worker_counts(&cluster, [3, 0, 0, 0, 3])?;
+    project.write_file("delay", "")?;
+    let address = cluster.get_node("edge-0")?.http_address;
+    let path = format!("/v1/call{FUNCTION}?version=2&deadline_ms=200");
+    let mut indexes = 0..;
+    wait_until("every node starts a worker", TIMEOUT, || {
+        let params = format!(r#"{{"call":{}}}"#, indexes.next().unwrap());
+        send_post(&address, &path, params.as_bytes())?;
+        Ok(std::fs::read_to_string(&starts_path).is_ok_and(|text| text.lines().count() == 3))
+    })?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 0..3, "2", "2");
+    Ok(())
+}
+
+#[test]
 fn of_concurrent_activations_the_last_wins_and_the_others_end() -> Result<()> {
     let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
     let versions = ["0", "1", "2", "3", "4"];

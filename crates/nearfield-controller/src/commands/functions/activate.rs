@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use nearfield_config::{FunctionConfig, NodeConfig};
 use nearfield_control::{Canary, ClusterMap, FunctionChange, VersionState};
-use nearfield_monitor::functions::{FunctionsStatus, START_WORKERS_PATH};
+use nearfield_monitor::functions::{FunctionsStatus, START_WORKERS_PATH, VersionPhase};
 use nearfield_wire::FunctionName;
 
 use super::traffic::Traffic;
@@ -31,7 +31,7 @@ impl ControllerClient {
             let config = FunctionConfig::from_declaration(&pinned.declaration)?;
             self.wait_for_stopped_workers(&map, &function, version)
                 .await?;
-            self.check_ready_workers(&map, &config, version, share_ppm)
+            self.wait_for_ready_workers(&map, &config, version, share_ppm)
                 .await?;
         }
         let canary = map.get_functions()[&function].canary.as_ref();
@@ -96,18 +96,10 @@ impl ControllerClient {
             .start_stopped_workers(&statuses, function, version)
             .await;
         while !nodes.is_empty() {
-            self.report_and_wait(format!("starting the workers on {} nodes", nodes.len()))
-                .await;
+            self.report_starting_nodes(nodes.len()).await;
             let statuses = self.poll_functions(map).await?;
             let loading = statuses.iter().filter(|(node, status)| {
-                nodes.contains(node)
-                    && status
-                        .find_version(function, version)
-                        .is_some_and(|status| {
-                            status.ready_workers < status.expected_workers
-                                && status.error.is_none()
-                                && !status.is_stopped
-                        })
+                nodes.contains(node) && has_starting_workers(status, function, version)
             });
             nodes = loading.map(|(node, _)| *node).collect();
         }
@@ -161,8 +153,9 @@ impl ControllerClient {
         }
     }
 
-    /// Each node that should run the version counts with the fraction of its workers that is ready.
-    async fn check_ready_workers(
+    /// Returns once enough workers of `version` are ready for `share_ppm`, or fails once no more are
+    /// starting. A call by name or an interrupted activation may have started them.
+    async fn wait_for_ready_workers(
         &self,
         map: &ClusterMap,
         config: &FunctionConfig,
@@ -170,9 +163,46 @@ impl ControllerClient {
         share_ppm: u32,
     ) -> anyhow::Result<()> {
         let function = config.name.to_string();
-        let (mut node_count, mut ready_nodes, mut cause) = (0, 0.0, None);
-        for (node, status) in self.poll_functions(map).await? {
-            let problem = match status.find_version(&function, version) {
+        loop {
+            let statuses = self.poll_functions(map).await?;
+            let starting_count = (statuses.iter())
+                .filter(|(_, status)| has_starting_workers(status, &function, version))
+                .count();
+            match check_ready_workers(statuses, config, version, share_ppm) {
+                Err(_) if starting_count > 0 => self.report_starting_nodes(starting_count).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn report_starting_nodes(&self, node_count: usize) {
+        self.report_and_wait(format!("starting the workers on {node_count} nodes"))
+            .await
+    }
+}
+
+fn has_starting_workers(status: &FunctionsStatus, function: &str, version: &str) -> bool {
+    status
+        .find_version(function, version)
+        .is_some_and(|status| {
+            status.phase == VersionPhase::Running
+                && status.ready_workers < status.expected_workers
+                && status.error.is_none()
+                && !status.is_stopped
+        })
+}
+
+/// Each node that should run the version counts with the fraction of its workers that is ready.
+fn check_ready_workers(
+    statuses: Vec<(&NodeConfig, FunctionsStatus)>,
+    config: &FunctionConfig,
+    version: &str,
+    share_ppm: u32,
+) -> anyhow::Result<()> {
+    let function = config.name.to_string();
+    let (mut node_count, mut ready_nodes, mut cause) = (0, 0.0, None);
+    for (node, status) in statuses {
+        let problem = match status.find_version(&function, version) {
                 Some(status) => {
                     ready_nodes += f64::from(status.ready_workers) / f64::from(status.expected_workers);
                     (status.ready_workers < status.expected_workers)
@@ -183,21 +213,19 @@ impl ControllerClient {
                 })),
                 None => continue,
             };
-            node_count += 1;
-            cause = cause.or(problem.map(|problem| format!("{}: {problem}", node.name)));
-        }
-        let ready_fraction = ready_nodes / f64::from(node_count.max(1));
-        let required_fraction =
-            MIN_READY_FRACTION * f64::from(share_ppm) / f64::from(FULL_SHARE_PPM);
-        ensure!(
-            ready_fraction >= required_fraction,
-            "only {:.0}% of the workers of version {version:?} of {function} are ready, and it needs {:.0}%; --force overrides this\n{}",
-            (100.0 * ready_fraction).floor(),
-            (100.0 * required_fraction).ceil(),
-            cause
-                .as_deref()
-                .unwrap_or("no running compute node satisfies its `nodes`, `labels` and `gpus`")
-        );
-        Ok(())
+        node_count += 1;
+        cause = cause.or(problem.map(|problem| format!("{}: {problem}", node.name)));
     }
+    let ready_fraction = ready_nodes / f64::from(node_count.max(1));
+    let required_fraction = MIN_READY_FRACTION * f64::from(share_ppm) / f64::from(FULL_SHARE_PPM);
+    ensure!(
+        ready_fraction >= required_fraction,
+        "only {:.0}% of the workers of version {version:?} of {function} are ready, and it needs {:.0}%; --force overrides this\n{}",
+        (100.0 * ready_fraction).floor(),
+        (100.0 * required_fraction).ceil(),
+        cause
+            .as_deref()
+            .unwrap_or("no running compute node satisfies its `nodes`, `labels` and `gpus`")
+    );
+    Ok(())
 }
