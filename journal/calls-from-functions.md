@@ -64,6 +64,19 @@ every other caller when the first one declared its `calls`. So a new declaration
 The first trial with the 0.4.0 binary showed that a deployment with `calls` in a mixed cluster was published, and then timed
 out with a misleading message. `function deploy` now refuses it, and names the old nodes.
 
+## A function with a waiting child always has one slot
+
+Children may use as many slots again as the pool has. Two deadlocks remained, and each lasted until the parents' `max_runtime`.
+
+- Three levels. Eight parents and their eight children filled all 16 slots, and no grandchild started: 8 of 8 requests failed.
+- A direct call of a higher priority at the head of the callee's queue could not use a child's slot, and the children waited
+  behind it. The slots of a stalled pool were meant for this, but long functions and nodes with under four slots have none.
+  A mixed load on one-slot nodes showed it as a `function retire` that took two minutes.
+
+Letting a child overtake the blocked head was rejected without a trial: low-priority parents could then keep the callee's
+workers busy for ever. Instead a function that has a waiting child and no run may start one job, in the queue's order. This
+adds at most one run for each function, and the deepest function of any acyclic call graph can always run.
+
 ## Results
 
 | | 0.4.0, as reported | Now |

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind};
-use nearfield_wire::{Key, Time};
+use nearfield_wire::{Key, Priority, Time};
 use smallvec::SmallVec;
 
-use super::queue::{FairQueue, Precedence};
+use super::queue::{FairQueue, Precedence, Rank};
 use super::runtime::{Runtime, RuntimeEstimator};
 use super::successors::Successor;
 use super::{MAX_GRANT_WAIT, RunId};
@@ -141,6 +141,16 @@ impl FunctionState {
 
     pub fn count_waiting_jobs(&self) -> usize {
         self.queue.count_jobs() + self.claims.len() + self.grants.len() + self.count_successors()
+    }
+
+    /// Returns whether a queued, claiming or granted job is a call that a function has made.
+    pub fn has_waiting_child(&self) -> bool {
+        let count_above =
+            |priority, is_child| self.queue.count_jobs_above(Rank { priority, is_child });
+        let grants = self.grants.iter().map(|grant| &grant.precedence);
+        (grants.chain(&self.claims)).any(|precedence| precedence.rank.is_child)
+            || (Priority::ALL.into_iter())
+                .any(|priority| count_above(priority, false) > count_above(priority, true))
     }
 
     fn count_successors(&self) -> usize {

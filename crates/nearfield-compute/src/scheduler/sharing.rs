@@ -72,6 +72,12 @@ impl<'a> Share<'a> {
                     own_count == 0 && used_count < self.get_first_slot_limit(),
                 )),
         };
+        // The runs that fill the pool may all be waiting for a child of this function, which may in
+        // turn be queued behind a higher priority. So a function with a child always has one slot.
+        let needs_first_slot = pool_count == 0
+            && own_count == 0
+            && (rank.is_child || self.function.has_waiting_child());
+        let pool_count = pool_count + usize::from(needs_first_slot);
         pool_count.min(self.function.get_slot_limit().saturating_sub(own_count))
     }
 

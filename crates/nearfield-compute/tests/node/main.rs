@@ -2,6 +2,7 @@
 
 mod admission;
 mod attachments;
+mod children;
 mod cluster;
 mod deletion;
 mod endings;

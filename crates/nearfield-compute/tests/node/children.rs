@@ -1,0 +1,56 @@
+//! Parents that fill a node's slots never keep the children that they wait for from running.
+
+use nearfield_wire::{Identity, InterestFlags, Priority};
+
+use crate::cluster::*;
+
+/// Returns a cluster without handoffs, whose node 0 has one slot and runs a parent in it.
+fn create_cluster_with_parent() -> Cluster {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.delivers_executor_messages = false;
+    cluster.send_call(0, &create_json_identity(WITH_BLOBS, "{}"), Call::new());
+    cluster
+}
+
+fn send_child_call(cluster: &mut Cluster, identity: &Identity) -> u64 {
+    cluster.send_call(0, identity, Call::new().with_flags(InterestFlags::CHILD))
+}
+
+/// Asserts that `identity` is node 0's latest execution, and that its result answers `token`.
+fn finish_latest_execution(cluster: &mut Cluster, identity: &Identity, token: u64) {
+    cluster.advance_time(10);
+    let execution = cluster.hosts[0].executions.last().unwrap();
+    assert_eq!(&execution.identity, identity);
+    cluster.end_execution(0, identity, ExecutionResult::Result("done".into()));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"done".into()))
+    );
+}
+
+#[test]
+fn grandchild_runs_although_its_ancestors_hold_every_child_slot() {
+    let mut cluster = create_cluster_with_parent();
+    send_child_call(&mut cluster, &create_json_identity(RESTRICTED, "{}"));
+    let grandchildren = [1, 2].map(create_plain_identity);
+    let tokens = (grandchildren.each_ref()).map(|identity| send_child_call(&mut cluster, identity));
+    for (identity, token) in grandchildren.iter().zip(tokens) {
+        finish_latest_execution(&mut cluster, identity, token);
+    }
+}
+
+#[test]
+fn child_runs_after_a_direct_call_of_higher_priority_that_has_no_slot() {
+    let mut cluster = create_cluster_with_parent();
+    let [direct, child] = [1, 2].map(create_plain_identity);
+    let call = Call {
+        priority: Priority::High,
+        ..Call::new()
+    };
+    let direct_token = cluster.send_call(0, &direct, call);
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_executions(), 1);
+    let child_token = send_child_call(&mut cluster, &child);
+    finish_latest_execution(&mut cluster, &direct, direct_token);
+    finish_latest_execution(&mut cluster, &child, child_token);
+}
