@@ -1,5 +1,5 @@
 #!/bin/sh
-# Installs this host's configuration, credentials and units, and the binary if it is in this
+# Installs this host's configuration, credentials, sysctls and units, and the binary if it is in this
 # directory. Starts the nodes that are not running. It restarts and removes nothing.
 set -eu
 cd "$(dirname "$0")"
@@ -23,6 +23,13 @@ install -d -m 750 -o nearfield -g nearfield @DATA_DIRECTORY@
 (cd etc && find . -type f) | while read -r file; do
     install -D -m 640 -g nearfield "etc/$file" "/etc/nearfield/$file"
 done
+
+# Links are idle between images. Restarting slow start would cost each image two round trips per link.
+install -d /etc/sysctl.d
+echo "net.ipv4.tcp_slow_start_after_idle = 0" >/etc/sysctl.d/60-nearfield.conf
+sysctl --quiet --load /etc/sysctl.d/60-nearfield.conf ||
+    echo "cannot apply /etc/sysctl.d/60-nearfield.conf; images on idle links will be slower" >&2
+
 install -m 644 nearfield-*.service /etc/systemd/system/
 systemctl daemon-reload
 systemctl --quiet enable --now nearfield-*.service

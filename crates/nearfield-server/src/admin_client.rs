@@ -16,7 +16,7 @@ use nearfield_wire::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream};
 use crate::tls::ClientTls;
 use crate::{BoxedStream, NodeContext, spawn_task};
 
@@ -123,13 +123,8 @@ impl AdminClient {
         body: Vec<u8>,
     ) -> Result<(StatusCode, Bytes), AdminError> {
         let exchange = async {
-            let stream = connect_stream(
-                &node.http_address,
-                None,
-                self.timeout,
-                DEVICE_SILENCE_TIMEOUT,
-            )
-            .await?;
+            let stream =
+                connect_stream(&node.http_address, None, self.timeout, DEVICE_TCP_SETTINGS).await?;
             let stream: BoxedStream = match &self.tls {
                 None => Box::new(stream),
                 Some(tls) => {

@@ -17,7 +17,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 pub(crate) use self::device::accept_device;
 pub use self::device::{DeviceCredentials, connect_device, connect_device_http};
 pub use self::loopback::{LoopbackListener, LoopbackTls, is_same_token};
-pub(crate) use self::node::{NodeConnection, accept_node, connect_node, dial_node};
+pub(crate) use self::node::{
+    NodeConnection, accept_node, connect_node, create_node_hello, dial_node,
+};
 use crate::Stream;
 
 /// The time that a peer has for TLS and its Hello.
@@ -27,6 +29,7 @@ const MAX_HELLO_BYTES: usize = 16 << 10;
 /// A message on the Hello channel. On the wire it follows the sender's wire version.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
+    /// After the handshake it is a keepalive, which the receiver ignores.
     Node {
         name: String,
         role: Role,

@@ -28,7 +28,7 @@ pub use body::{
 pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
-use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream};
+use crate::socket::{DEVICE_TCP_SETTINGS, accept_stream};
 use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, NodeContext, spawn_task};
 
@@ -65,7 +65,7 @@ where
     let (context, handler) = (context.clone(), Rc::new(handler));
     spawn_task(async move {
         loop {
-            let (stream, address) = accept_stream(&listener, DEVICE_SILENCE_TIMEOUT).await;
+            let (stream, address) = accept_stream(&listener, DEVICE_TCP_SETTINGS).await;
             let connection = Connection::new(context.clone(), address, refusal_observer.clone());
             let handler = handler.clone();
             spawn_task(async move {

@@ -69,6 +69,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         })));
         spawn_task(reactor.clone().deliver_timeouts());
         spawn_task(reactor.clone().announce_revocations());
+        spawn_task(reactor.clone().send_keepalives());
         reactor
     }
 

@@ -19,11 +19,35 @@ use tower_service::Service;
 pub use self::stream::{BoxedStream, LastArrival, Socket, Stream};
 use crate::connection_table::register_connection;
 
-/// A link between nodes closes after this long without a TCP acknowledgement. Dialing again
-/// recovers from a partition sooner than TCP's exponential backoff, which could outlast a lease.
-pub(crate) const NODE_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same limit for devices, which may be on a lossy radio link.
-pub(crate) const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+#[derive(Clone, Copy)]
+pub(crate) struct TcpSettings {
+    /// `TCP_USER_TIMEOUT`: the connection closes after this long without an acknowledgement.
+    silence_timeout: Duration,
+    /// `TCP_KEEPIDLE`: the kernel probes after this long without input. It repeats a lost probe only
+    /// until `silence_timeout` has passed since that input.
+    keepalive_delay: Duration,
+    /// `None` keeps the host's default.
+    congestion_control: Option<&'static str>,
+}
+
+/// Dialing again recovers from a partition sooner than TCP's exponential backoff, which could outlast
+/// a lease. That leaves no time for a second probe, so the dialer sends keepalives as data, which TCP
+/// retransmits. The kernel probes only when those have stopped.
+pub(crate) const NODE_TCP_SETTINGS: TcpSettings = TcpSettings {
+    silence_timeout: Duration::from_secs(2),
+    keepalive_delay: Duration::from_secs(3),
+    // BBR can stall a burst for tens of milliseconds. Reno is the only algorithm that every kernel
+    // lets an unprivileged process choose. See `journal/idle-links.md`.
+    congestion_control: Some("reno"),
+};
+/// A device may be on a lossy radio link, so it gets ten probes.
+pub(crate) const DEVICE_TCP_SETTINGS: TcpSettings = TcpSettings {
+    silence_timeout: Duration::from_secs(60),
+    keepalive_delay: Duration::from_secs(50),
+    // A device may restart slow start after idleness, in which case Reno is slower than BBR.
+    congestion_control: None,
+};
+const KEEPALIVE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel accepts no more than this beyond what it has sent. Further segments stay in the face's
 /// queue, where small packets overtake them.
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
@@ -46,17 +70,20 @@ fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-fn configure_stream(stream: TcpStream, silence_timeout: Duration) -> io::Result<Socket> {
+fn configure_stream(stream: TcpStream, settings: TcpSettings) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
+    if let Some(algorithm) = settings.congestion_control {
+        socket.set_tcp_congestion(algorithm.as_bytes())?;
+    }
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     grow_receive_buffer(&stream)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new()
-            .with_time(silence_timeout)
-            .with_interval(silence_timeout / 2),
+            .with_time(settings.keepalive_delay)
+            .with_interval(KEEPALIVE_PROBE_INTERVAL),
     )?;
-    socket.set_tcp_user_timeout(Some(silence_timeout))?;
+    socket.set_tcp_user_timeout(Some(settings.silence_timeout))?;
     setsockopt(&stream, sockopt::ReceiveTimestampns, &true)?;
     Ok(Socket::new(stream))
 }
@@ -77,17 +104,17 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// Returns the next connection, outlasting errors such as a full descriptor table.
 pub(crate) async fn accept_stream(
     listener: &TcpListener,
-    silence_timeout: Duration,
+    settings: TcpSettings,
 ) -> (BoxedStream, SocketAddr) {
-    let (socket, address) = accept_socket(listener, silence_timeout).await;
+    let (socket, address) = accept_socket(listener, settings).await;
     (register_connection(socket, address.ip()).await, address)
 }
 
-async fn accept_socket(listener: &TcpListener, silence_timeout: Duration) -> (Socket, SocketAddr) {
+async fn accept_socket(listener: &TcpListener, settings: TcpSettings) -> (Socket, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
-                if let Ok(socket) = configure_stream(stream, silence_timeout) {
+                if let Ok(socket) = configure_stream(stream, settings) {
                     return (socket, address);
                 }
             }
@@ -105,7 +132,7 @@ pub(crate) async fn connect_stream(
     address: &str,
     source_ip: Option<IpAddr>,
     connect_timeout: Duration,
-    silence_timeout: Duration,
+    settings: TcpSettings,
 ) -> io::Result<Socket> {
     let mut connector = HttpConnector::new();
     connector.set_local_address(source_ip);
@@ -122,7 +149,7 @@ pub(crate) async fn connect_stream(
             None => io::Error::other(error),
         }
     })?;
-    configure_stream(stream.into_inner(), silence_timeout)
+    configure_stream(stream.into_inner(), settings)
 }
 
 #[cfg(test)]
@@ -131,21 +158,49 @@ mod tests {
 
     use super::*;
 
+    const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+    async fn connect_pair(settings: TcpSettings) -> anyhow::Result<[Socket; 2]> {
+        let listener = bind_listener("127.0.0.1:0".parse()?)?;
+        let address = listener.local_addr()?.to_string();
+        let dialer = connect_stream(&address, None, TEST_TIMEOUT, settings).await?;
+        Ok([dialer, accept_socket(&listener, settings).await.0])
+    }
+
+    #[tokio::test]
+    async fn node_link_uses_reno() -> anyhow::Result<()> {
+        for socket in connect_pair(NODE_TCP_SETTINGS).await? {
+            let algorithm = SockRef::from(&socket.stream).tcp_congestion()?;
+            assert!(algorithm.starts_with(b"reno"));
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn device_connection_repeats_keepalive_probes() -> anyhow::Result<()> {
+        for socket in connect_pair(DEVICE_TCP_SETTINGS).await? {
+            let socket = SockRef::from(&socket.stream);
+            let fifth_probe_time =
+                socket.tcp_keepalive_time()? + 4 * socket.tcp_keepalive_interval()?;
+            assert!(Some(fifth_probe_time) < socket.tcp_user_timeout()?);
+        }
+        Ok(())
+    }
+
     #[test]
     fn receive_buffer_is_large_and_one_byte_wakes_its_reader() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
             let listener = bind_listener("127.0.0.1:0".parse()?)?;
             let address = listener.local_addr()?.to_string();
             let mut writer =
-                connect_stream(&address, None, DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT)
-                    .await?;
-            let (mut reader, _) = accept_socket(&listener, NODE_SILENCE_TIMEOUT).await;
+                connect_stream(&address, None, TEST_TIMEOUT, NODE_TCP_SETTINGS).await?;
+            let (mut reader, _) = accept_socket(&listener, NODE_TCP_SETTINGS).await;
             for socket in [&reader, &writer] {
                 let buffer_bytes = SockRef::from(&socket.stream).recv_buffer_size()?;
                 assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
             }
             writer.write_u8(7).await?;
-            let byte = tokio::time::timeout(DEVICE_SILENCE_TIMEOUT, reader.read_u8()).await??;
+            let byte = tokio::time::timeout(TEST_TIMEOUT, reader.read_u8()).await??;
             assert_eq!(byte, 7);
             Ok(())
         })
@@ -154,17 +209,18 @@ mod tests {
     #[test]
     fn arrival_precedes_a_late_read() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
-            let (timeout, pause) = (DEVICE_SILENCE_TIMEOUT, Duration::from_millis(200));
+            let pause = Duration::from_millis(200);
             let listener = bind_listener("127.0.0.1:0".parse()?)?;
             let address = listener.local_addr()?.to_string();
-            let mut writer = connect_stream(&address, None, timeout, timeout).await?;
+            let mut writer =
+                connect_stream(&address, None, TEST_TIMEOUT, DEVICE_TCP_SETTINGS).await?;
             // The kernel starts its timestamps shortly after the first socket asks for them.
             tokio::time::sleep(pause).await;
             let sent_at = crate::read_clock();
             writer.write_u8(7).await?;
             tokio::time::sleep(pause).await;
             let accepted_at = crate::read_clock();
-            let (mut reader, _) = accept_stream(&listener, timeout).await;
+            let (mut reader, _) = accept_stream(&listener, DEVICE_TCP_SETTINGS).await;
             reader.read_u8().await?;
             let arrival = reader.get_socket().unwrap().last_arrival.get_time();
             assert!((sent_at..accepted_at - pause / 2).contains(&arrival));

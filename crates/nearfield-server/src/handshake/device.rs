@@ -10,7 +10,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
-use crate::socket::{DEVICE_SILENCE_TIMEOUT, connect_stream};
+use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream};
 use crate::tls::{ClientTls, accept_tls};
 use crate::{BoxedStream, Caller, NodeContext};
 
@@ -88,7 +88,7 @@ pub async fn connect_device_http(
     address: &str,
     credentials: Option<&DeviceCredentials>,
 ) -> io::Result<BoxedStream> {
-    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_SILENCE_TIMEOUT).await?;
+    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_TCP_SETTINGS).await?;
     Ok(match credentials {
         None => Box::new(stream),
         Some(DeviceCredentials { tls, .. }) => {
@@ -104,7 +104,7 @@ pub async fn connect_device(
     address: &str,
     credentials: Option<&DeviceCredentials>,
 ) -> io::Result<BoxedStream> {
-    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_SILENCE_TIMEOUT).await?;
+    let stream = connect_stream(address, None, HANDSHAKE_TIMEOUT, DEVICE_TCP_SETTINGS).await?;
     let connect = async {
         let Some(credentials) = credentials else {
             return Ok(Box::new(stream) as BoxedStream);

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
 use crate::BoxedStream;
-use crate::socket::{DEVICE_SILENCE_TIMEOUT, accept_stream, bind_listener};
+use crate::socket::{DEVICE_TCP_SETTINGS, accept_stream, bind_listener};
 use crate::tls::accept_tls;
 
 /// Listens on a port that the kernel chooses.
@@ -27,7 +27,7 @@ impl LoopbackListener {
     }
 
     pub async fn accept(&self) -> BoxedStream {
-        accept_stream(&self.0, DEVICE_SILENCE_TIMEOUT).await.0
+        accept_stream(&self.0, DEVICE_TCP_SETTINGS).await.0
     }
 }
 

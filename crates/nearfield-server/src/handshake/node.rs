@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::Hello;
 use crate::authenticator::Authenticator;
-use crate::socket::{NODE_SILENCE_TIMEOUT, connect_stream};
+use crate::socket::{NODE_TCP_SETTINGS, connect_stream};
 use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
 use crate::{BoxedStream, NodeContext, Socket, Stream};
 
@@ -39,7 +39,7 @@ pub(crate) async fn dial_node(
             address,
             context.node.source_ip,
             NODE_CONNECT_TIMEOUT,
-            NODE_SILENCE_TIMEOUT,
+            NODE_TCP_SETTINGS,
         )
         .await
     };
@@ -128,10 +128,7 @@ async fn exchange_tls_hellos(
     })
 }
 
-async fn exchange_hellos(
-    context: &NodeContext,
-    stream: &mut impl Stream,
-) -> io::Result<(Peer, Sha256Digest)> {
+pub(crate) fn create_node_hello(context: &NodeContext) -> Hello {
     let Peer {
         name, role, zone, ..
     } = context.node.to_peer();
@@ -147,8 +144,13 @@ async fn exchange_hellos(
         revocations_digest,
         capabilities: Capabilities::SUPPORTED,
     }
-    .write(stream)
-    .await?;
+}
+
+async fn exchange_hellos(
+    context: &NodeContext,
+    stream: &mut impl Stream,
+) -> io::Result<(Peer, Sha256Digest)> {
+    create_node_hello(context).write(stream).await?;
     match Hello::read(stream).await? {
         Hello::Node {
             name,

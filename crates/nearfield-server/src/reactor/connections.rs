@@ -3,19 +3,24 @@
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use nearfield_config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::redial::RedialBackoff;
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
-use crate::socket::{DEVICE_SILENCE_TIMEOUT, NODE_SILENCE_TIMEOUT, accept_stream};
+use crate::socket::{DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, accept_stream};
 use crate::{
     BoxedStream, DeviceCredentials, NodeContext, connect_device, spawn_scoped_task, spawn_task,
 };
+
+/// A dialed link sends a keepalive after one to two of these periods without output, which is before
+/// the kernel at the other end probes. See [`NODE_TCP_SETTINGS`].
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Returns the credentials for the name given to [`Outbox::connect`].
 type CredentialsLookup = Box<dyn Fn(&str) -> Option<DeviceCredentials>>;
@@ -35,14 +40,14 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let listener = context.bind_listener(Listener::Ndn)?;
         let reactor = Self::new(endpoint, Dialer::Node(context.clone()));
         let (acceptor, context) = (reactor.clone(), context.clone());
-        let silence_timeout = if context.node.role == Role::Edge {
-            DEVICE_SILENCE_TIMEOUT
+        let settings = if context.node.role == Role::Edge {
+            DEVICE_TCP_SETTINGS
         } else {
-            NODE_SILENCE_TIMEOUT
+            NODE_TCP_SETTINGS
         };
         spawn_task(async move {
             loop {
-                let (stream, address) = accept_stream(&listener, silence_timeout).await;
+                let (stream, address) = accept_stream(&listener, settings).await;
                 let (reactor, context) = (acceptor.clone(), context.clone());
                 spawn_task(async move {
                     if let Err(error) = reactor.serve_accepted(&context, stream, address).await {
@@ -73,14 +78,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 () = self.open_face(stream, &caller.peer, None).read_until_closed() => {}
             }
         } else {
-            self.serve_node(
-                Box::pin(timeout(
-                    HANDSHAKE_TIMEOUT,
-                    handshake::accept_node(context, stream),
-                ))
-                .await??,
-            )
-            .await;
+            let handshake = handshake::accept_node(context, stream);
+            let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
+            self.serve_node(connection, false).await;
         }
         Ok(())
     }
@@ -101,7 +101,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 let handshake = handshake::connect_node(context, name, address, Box::new(stream));
                 let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
                 *known_address = Some(peer_address);
-                self.serve_node(connection).await;
+                self.serve_node(connection, true).await;
             }
             Dialer::Device(get_credentials) => {
                 let stream =
@@ -114,7 +114,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         Ok(())
     }
 
-    async fn serve_node(&self, connection: NodeConnection) {
+    async fn serve_node(&self, connection: NodeConnection, is_dialer: bool) {
         // Revocations precede the endpoint's first frame, so an edge has them before any route.
         let mut preamble = Vec::new();
         if let Some(authenticator) = &self.0.authenticator {
@@ -134,6 +134,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
             }
         };
         let face = self.open_face(connection.stream, &connection.peer, Some(preamble));
+        if is_dialer {
+            self.with(|_, _, links| links.enable_keepalives(face.input.face));
+        }
         tokio::select! {
             biased;
             error = revocation => tracing::warn!(%error, "closed a link"),
@@ -160,6 +163,18 @@ impl<E: Endpoint + 'static> Reactor<E> {
         loop {
             let outcome = self.serve_dialed(&name, &address, &mut known_address).await;
             backoff.wait_after_dial(&name, &address, outcome).await;
+        }
+    }
+
+    pub(super) async fn send_keepalives(self) {
+        let Dialer::Node(context) = &self.0.dialer else {
+            return;
+        };
+        let mut frame = Vec::new();
+        handshake::create_node_hello(context).encode(&mut frame);
+        loop {
+            sleep(KEEPALIVE_PERIOD).await;
+            self.with(|_, _, links| links.send_keepalives(&frame));
         }
     }
 

@@ -24,7 +24,7 @@ pub(super) struct Core<E> {
 
 /// The reading side of one face.
 pub(super) struct FaceInput {
-    face: FaceId,
+    pub face: FaceId,
     is_node: bool,
     framer: Framer,
     pub last_arrival: Option<LastArrival>,

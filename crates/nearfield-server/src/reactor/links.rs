@@ -90,6 +90,10 @@ struct Link {
     state: LinkState,
     is_dirty: bool,
     is_blocked: bool,
+    /// This end dialed another node.
+    sends_keepalives: bool,
+    /// Nothing was written since the last [`Links::send_keepalives`].
+    is_idle: bool,
 }
 
 impl Link {
@@ -181,6 +185,8 @@ impl Links {
             state: LinkState::Open,
             is_dirty: false,
             is_blocked: false,
+            sends_keepalives: false,
+            is_idle: false,
         });
         if is_node {
             self.node_faces.insert(face);
@@ -203,6 +209,20 @@ impl Links {
 
     pub(super) fn list_node_faces(&self) -> Vec<FaceId> {
         self.node_faces.iter().copied().collect()
+    }
+
+    pub(super) fn enable_keepalives(&mut self, face: FaceId) {
+        self.links[face].sends_keepalives = true;
+    }
+
+    /// Sends `frame` on each face with keepalives that has written nothing since the last call.
+    pub(super) fn send_keepalives(&mut self, frame: &[u8]) {
+        for face in self.list_node_faces() {
+            let link = &mut self.links[face];
+            if link.sends_keepalives && std::mem::replace(&mut link.is_idle, true) {
+                self.send(face, |buffer| buffer.extend_from_slice(frame));
+            }
+        }
     }
 
     pub(super) fn remove_after_flush(&mut self, face: FaceId) {
@@ -232,6 +252,7 @@ impl Links {
                 return false;
             };
             let outcome = link.poll_write();
+            link.is_idle = false;
             if link.state == LinkState::Closed {
                 // TLS sends its close_notify here, if the socket accepts it at once.
                 let _ = Pin::new(&mut link.stream)
