@@ -1,7 +1,9 @@
 //! Checks the replies of next hops, and ends entries.
 
+use std::time::Duration;
+
 use nearfield_transfer::send_to;
-use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{CANNOT_SERVE, StatusReply, decode_token};
 use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace};
 
@@ -15,6 +17,10 @@ use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
 use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::pit::EntryId;
+
+/// A next hop's progress timeout is relayed if this router's own is at most this far away. Both count
+/// from the same report, and differ only by its transit time.
+const MAX_NOTICE_LEAD: Duration = Duration::from_millis(100);
 
 impl<O: Observer> Forwarder<O> {
     #[inline]
@@ -100,7 +106,7 @@ impl<O: Observer> Forwarder<O> {
         }
         let is_current_hop = self.pit.get_hop(id) == Some(hop);
         let has_recent_progress =
-            entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - PROGRESS_INTERVAL;
+            entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - MAX_NOTICE_LEAD;
         let is_stale = entry.is_stale(now);
         match failure.code {
             // The node dropped abandoned work before it heard of a new waiter.

@@ -117,6 +117,19 @@ fn suspected_node_still_supplies_progress_and_the_result() {
 }
 
 #[test]
+fn progress_timeout_of_a_stalled_path_is_not_relayed_early() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.advance_ms(500);
+    network.send_progress(&job, 0);
+    network.advance_ms(2790);
+    network.send_failure(&job, ErrorCode::ProgressTimeout);
+    let retry = expect_one(network.take_jobs(&zone.computes));
+    network.send_result(&retry);
+    network.assert_result(zone.devices[0], 1);
+}
+
+#[test]
 fn failover_does_not_reset_the_progress_timeout() {
     let (mut network, zone) = create_zone(1, 2);
     fail_over_compute(&mut network, &zone);
