@@ -44,3 +44,10 @@ after the change; I did not confirm it. Setting it before `connect` needs anothe
 
 But the table shows that Reno would slow a BBR device that lacks the sysctl, and `install.sh` never runs on devices. So device connections
 keep their host's algorithm, and a busy BBR device can still stall.
+
+## Result
+
+With the sysctl, the dev profile and one run each: 4.6 round trips at 20 requests/s and 5.0 at 2 on a BBR host, and 4.5 at 2 on a Reno
+host. In three runs at 1,000 requests/s, the longest wait with unsent data was none, 4 and 40 ms. The host's load average was about 100,
+and I did not identify the socket that waited 40 ms, so the stall is not shown to be gone. An edge router of this version kept its four
+links to a 0.4.0 cluster through 12 s of idleness.
