@@ -79,3 +79,41 @@ Every connection now starts with a buffer of at least 1 MiB. In two clusters sid
 40 s, stalled plans fell from 9 to 0, and the slowest OCR request from 175 to 43 ms. On an idle machine with plans of up to 30 s,
 neither build stalled in 630 plans, so that comparison confirms nothing.
 In one 120 s run at port load afterwards, no plan was over 68 ms late and the slowest OCR request took 66 ms.
+
+## After 0.4.0
+
+A 125 s run on main had saturated the host with a p50 of 0.7 s ([cpu-over-time.md](cpu-over-time.md)), so we compared 0.4.0 with
+b8098da on one idle 32-core host. Every request got a result. At port load, in runs of 12 s with 2 s of profiling:
+
+| Build | p50, ms | p99, ms | Compute cores | Edge cores | Load cores |
+|---|---|---|---|---|---|
+| 0.4.0 | 25, 36 | 47, 152 | 20.1, 20.0 | 6.5, 7.0 | 2.2, 2.2 |
+| b8098da | 41, 41 | 153, 192 | 19.6, 19.3 | 7.8, 7.8 | 2.5, 2.4 |
+| Without heartbeats or probes ahead of calls | 30 | 137 | 19.8 | 7.4 | 2.3 |
+| Without the claim time in load reports | 109 | 530 | 19.4 | 8.1 | 2.4 |
+
+Both versions are at this host's limit, where single runs say little. So the rest ran at two thirds of the port's size, with the
+same load on each node: `benchmarks/port.py --edge-routers 267 --compute-nodes 100 --devices 20000 --rate 40000 --duration 8
+--bench='--longest-plan 100ms'`. The variants alternated, and each removed one thing with a temporary switch.
+
+| Build | p99, ms | p99.9, ms | Compute cores | Edge cores | Load cores |
+|---|---|---|---|---|---|
+| 0.4.0 | 26.3, 25.9, 25.6, 25.7 | 28 to 29 | 16.0 to 17.0 | 5.48, 5.35, 5.27, 5.30 | 1.95 to 2.00 |
+| b8098da | 40.7, 35.9, 39.3 | 50 to 71 | 15.8 to 16.7 | 6.27, 6.10, 6.01 | 2.24 to 2.27 |
+| Without heartbeats | 37.0, 40.2, 35.9 | 53 to 72 | 16.5 to 16.7 | 6.01, 5.97, 5.93 | 2.11 to 2.12 |
+| Without heartbeats or probes ahead of calls | 34.4, 33.5, 35.9 | 42 to 57 | 16.1 to 16.5 | 5.83, 5.68, 5.77 | 2.04 to 2.06 |
+| Without the result log | 30.8, 30.5, 30.3 | 34 to 35 | 16.1 to 16.5 | 6.05, 5.96, 5.94 | 2.27 to 2.29 |
+
+The p50 was 23.2 to 23.9 ms throughout. The regression is real, and has two parts.
+
+- **CPU.** Edge routers use 15% more, or 19 µs per request, and the load generator 15% more. Heartbeats and probes are about half
+  of the first and most of the second. The result log is a fifth of the first. We did not attribute the rest: the profile is flat.
+  Compute nodes and context switches did not rise, so the guess that load reports and work stealing were the cause was wrong.
+- **The tail.** The result log causes two thirds of the rise at p99, with only 0.14 cores. Our reading is that all edge routers get
+  their first record when the load starts, so they all compress a batch at the same moment every 2 s, on the same 32 cores.
+  The remaining 4.5 ms may be the keepalives of idle links, which are periodic too: TCP segments per second now alternate between
+  345,000 and 366,000. Neither explanation was tested.
+
+Nothing was changed. The probes are what lets a device leave a silent or slow edge router ([device-failover.md](device-failover.md)).
+A random phase for the batches and keepalives would remove no work, and would help only where many nodes share a host.
+`router.result_log_bytes = 0` turns the result log off. Runs of 12 s did not reproduce the p50 of 0.7 s, and we did not compare long runs.
