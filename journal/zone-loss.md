@@ -93,3 +93,36 @@ before. These were other machines, so the gain is not established, and the goal 
 
 Three of the twenty load machines still collapsed under steady load, with four processes each. So the longer probe timeout did not cure
 the starved device.
+
+## Latency when a zone returns
+
+On 48 compute machines at 19,200 requests/s, a zone returned after 17 s. No request failed, but p99 went from 70 ms to 304 and 210 ms
+for two seconds. The goal is steady p99 plus 30 ms. The same layout was run seven more times on other machines, with temporary switches
+and timers around the engine's inputs. Each row is one run, and no request failed after any heal. No variant met the goal, so none was kept.
+
+| Variant | p99 in the 5 s before the heal, ms | p99 of each second from the heal, ms |
+|---|---|---|
+| Unchanged | 54 to 64 | 132, 91, 61 |
+| Unchanged, again | 63 to 86 | 108, 121, 62 |
+| Fetches of 48 keys, 4,000 keys/s per receiver | 67 to 117 | 190, 119, 97, 164, 67 |
+| Fetches of 48 keys, 10,000 keys/s per receiver | 59 to 65 | 133, 92, 105, 81, 87, 82, 51 |
+| A returned replica counts as slow for 5 s | 63 to 80 | 119, 139, 62 |
+| A parked catch-up message resumes at its first missing key | 68 to 78 | 130, 155, 75 |
+| Catch-up starts 4 s late, as a diagnostic | 51 to 57 | 108, 63, 58, 63, 85, 116, 63 |
+
+The last row separates two causes of similar size.
+
+- **The heal itself.** With catch-up delayed, the first second still reached 108 ms. The zone's nodes reconnect and rejoin then. The latency
+  probe that bypasses Nearfield also rose, from a p99 of 23 to 42 ms, so part of it is the test network or its machines. Handshakes were not timed.
+- **Catch-up and reconfiguration on the sources.** The returned nodes have restarted, so they vote only after they have copied. In the
+  busiest half second, a source's engine took about 140 ms against 22 ms before: 44 ms after completed reads and syncs (mostly, it seems,
+  on parked catch-up messages), 26 ms on listings, 25 ms at the ends of batches, 15 ms on 32 map versions and 13 ms on fetches. The sources'
+  acknowledgements to each other went from 2.2 to 4.4 ms.
+
+| Wrong guess | Finding |
+|---|---|
+| A busy returned replica delays the first quorum | It acknowledged in 3.7 to 3.9 ms, no slower than the sources. Bypassing it only added gap reports. |
+| Pacing the fetches removes the delay | It lowered the sources' peak load, but the copy took 2 to 3.5 s instead of about 1 s, and p99 stayed high for longer. |
+| Checking a parked message's keys again on each retry dominates | The time after completed reads and syncs did not fall: 76 ms in 2 s, against 60 ms without the change. |
+
+Not tried: fewer map versions per return (about 60 a second now), and spreading the reconnections over a longer time.
