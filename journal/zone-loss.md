@@ -102,7 +102,7 @@ and timers around the engine's inputs. Each row is one run, and no request faile
 
 | Variant | p99 in the 5 s before the heal, ms | p99 of each second from the heal, ms |
 |---|---|---|
-| Unchanged | 54 to 64 | 132, 91, 61 |
+| Unchanged | 54 to 62 | 132, 91, 61 |
 | Unchanged, again | 63 to 86 | 108, 121, 62 |
 | Fetches of 48 keys, 4,000 keys/s per receiver | 67 to 117 | 190, 119, 97, 164, 67 |
 | Fetches of 48 keys, 10,000 keys/s per receiver | 59 to 65 | 133, 92, 105, 81, 87, 82, 51 |
