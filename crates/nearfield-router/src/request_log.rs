@@ -20,7 +20,7 @@ use segments::{SegmentSet, SegmentWriter};
 const DIRECTORY_NAME: &str = "request-logs";
 const FORMAT_1_SEGMENT_COUNT: usize = 4;
 const FAILURE_LOG_BYTES: u64 = 32 << 20;
-/// How long records accumulate, which is also what a crash can lose.
+/// The longest time that records accumulate, which is also what a crash can lose.
 const FAILURE_BATCH_DELAY: Duration = Duration::from_millis(10);
 const RESULT_BATCH_DELAY: Duration = Duration::from_secs(2);
 /// A batch of this size is written without further delay.
@@ -125,10 +125,12 @@ impl RequestLog {
 
     fn write_batches(&self) {
         loop {
+            // Without jitter, the edge routers of one machine would all compress at the same time.
+            let delay = self.batch_delay.mul_f64(rand::random_range(0.25..=1.0));
             let (changed, queue) = (&self.queue_changed, self.queue.lock().expect(POISONED));
             let queue = changed.wait_while(queue, |queue| queue.is_empty());
             drop(
-                changed.wait_timeout_while(queue.expect(POISONED), self.batch_delay, |queue| {
+                changed.wait_timeout_while(queue.expect(POISONED), delay, |queue| {
                     queue.len() < FULL_BATCH_SIZE
                 }),
             );
