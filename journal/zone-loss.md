@@ -126,3 +126,18 @@ The last row separates two causes of similar size.
 | Checking a parked message's keys again on each retry dominates | The time after completed reads and syncs did not fall: 76 ms in 2 s, against 60 ms without the change. |
 
 Not tried: fewer map versions per return (about 60 a second now), and spreading the reconnections over a longer time.
+
+## Old against new on 48 machines
+
+One cluster ran 0.4.0 and a build of the new load mechanisms, once each, at 19,200 requests/s with a 17 s partition.
+
+| | 0.4.0 | New |
+|---|---|---|
+| Steady p99, ms | 58 | 63 |
+| Without a result, from 2 s after the cut | 4.3% | 2 of 270,614, at a p99 of 73 |
+| In the 18 s after the return | 3.9% | None |
+| Interests at compute nodes during the cut, against steady | 3.1 | 1.11 |
+| Without a result at 1.62 times the load | 12.3% | None |
+
+A full-disk test later showed that `busy` relayed by a zone router carries no delay, so the edge window took full disks for a backlog, and
+refused a request after space had returned. An edge router with direct links now ignores those replies.
