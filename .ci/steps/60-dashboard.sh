@@ -2,7 +2,7 @@
 # Lints and type-checks the dashboard, then tests it in headless Chromium against a real cluster.
 set -euo pipefail
 
-cd crates/nearfield-monitor/dashboard
+cd crates/nearfield-daemon/dashboard
 npm ci --silent
 npm run --silent check
 npm test --silent

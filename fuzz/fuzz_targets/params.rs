@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use nearfield_canonical::{Error, Reason, canonicalize, is_canonical, to_json};
+use nearfield_wire::canonical::{Error, Reason, canonicalize, is_canonical, to_json};
 use serde_json::Value;
 
 /// Compares numbers as floats, which is all that serde_json preserves of `1.0` or `1e18`.

@@ -18,15 +18,13 @@
 //! depends on no router or compute code.
 
 mod client;
-mod command;
 mod device;
 mod edge;
 mod request;
 
 pub use client::{Call, Client, ClientConfig, Query, Update};
-pub use command::{Command, RequestArguments};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
-pub use nearfield_server::DeviceCredentials;
+pub use nearfield_transport::DeviceCredentials;
 pub use nearfield_wire::{ErrorCode, Failure, Priority};
 pub use request::{Blob, CallResult, Progress, Request, RequestStatus, canonicalize_params};

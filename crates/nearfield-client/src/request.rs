@@ -53,10 +53,10 @@ fn check_blob_size(size: usize) -> Result<(), Failure> {
 
 /// Converts JSON or CBOR to canonical CBOR. Fails with `invalid-params` or `too-large`.
 pub fn canonicalize_params(params: &[u8]) -> Result<Vec<u8>, Failure> {
-    let params = nearfield_canonical::canonicalize(params).map_err(|error| {
+    let params = nearfield_wire::canonical::canonicalize(params).map_err(|error| {
         let code = match error {
-            nearfield_canonical::Error::TooLarge { .. } => ErrorCode::TooLarge,
-            nearfield_canonical::Error::Invalid { .. } => ErrorCode::InvalidParams,
+            nearfield_wire::canonical::Error::TooLarge { .. } => ErrorCode::TooLarge,
+            nearfield_wire::canonical::Error::Invalid { .. } => ErrorCode::InvalidParams,
         };
         Failure::new(code, error.to_string())
     })?;

@@ -1,7 +1,7 @@
 //! The settings of one forwarder.
 
-use nearfield_transfer::WorkSpawner;
 use nearfield_wire::Role;
+use nearfield_wire::transfer::WorkSpawner;
 use serde::{Deserialize, Serialize};
 
 /// See [`ForwarderConfig::max_direct_links`] and `journal/direct-forwarding.md`.

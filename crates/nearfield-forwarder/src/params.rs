@@ -59,9 +59,13 @@ pub fn verify_digest<'a>(interest: &Interest<'a>) -> Result<&'a Sha256Digest, Re
 
 #[inline]
 pub fn canonicalize(input: &[u8]) -> Result<Cow<'_, [u8]>, Refusal> {
-    nearfield_canonical::canonicalize(input).map_err(|error| match error {
-        nearfield_canonical::Error::Invalid { .. } => (ErrorCode::InvalidParams, error.to_string()),
-        nearfield_canonical::Error::TooLarge { .. } => (ErrorCode::TooLarge, error.to_string()),
+    nearfield_wire::canonical::canonicalize(input).map_err(|error| match error {
+        nearfield_wire::canonical::Error::Invalid { .. } => {
+            (ErrorCode::InvalidParams, error.to_string())
+        }
+        nearfield_wire::canonical::Error::TooLarge { .. } => {
+            (ErrorCode::TooLarge, error.to_string())
+        }
     })
 }
 
@@ -76,7 +80,7 @@ pub fn validate_reference(reference: BlobReference) -> Result<(), Refusal> {
     } else if length > MAX_PARAMS_BYTES {
         Err((
             ErrorCode::TooLarge,
-            nearfield_canonical::Error::TooLarge { size: length }.to_string(),
+            nearfield_wire::canonical::Error::TooLarge { size: length }.to_string(),
         ))
     } else {
         Ok(())

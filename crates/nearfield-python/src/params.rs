@@ -3,8 +3,8 @@
 //! Going through `json.dumps` would lose `bytes` values, and would merge the keys `1` and `"1"`.
 
 use bytes::Bytes;
-use nearfield_canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
 use nearfield_client::{ErrorCode, Failure};
+use nearfield_wire::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::sync::PyOnceLock;
@@ -190,7 +190,7 @@ impl Encoder {
     /// The depth limit also ends the recursion into a container that holds itself.
     fn begin_container(&mut self, start: u8, depth: usize) -> Result<(), EncodeError> {
         if depth > MAX_DEPTH {
-            return Err(EncodeError::new(nearfield_canonical::Reason::TooDeep));
+            return Err(EncodeError::new(nearfield_wire::canonical::Reason::TooDeep));
         }
         self.buffer.push(start);
         Ok(())
@@ -202,7 +202,7 @@ impl Encoder {
             Ok(value) => (UNSIGNED, value as u64),
             Err(_) => {
                 let out_of_range =
-                    |_| EncodeError::new(nearfield_canonical::Reason::IntegerOutOfRange);
+                    |_| EncodeError::new(nearfield_wire::canonical::Reason::IntegerOutOfRange);
                 (UNSIGNED, integer.extract::<u64>().map_err(out_of_range)?)
             }
         };
@@ -222,7 +222,7 @@ impl Encoder {
     }
 
     fn write_json_number(&mut self, text: &str) -> Result<(), EncodeError> {
-        let encoded = nearfield_canonical::canonicalize_json_number(text)
+        let encoded = nearfield_wire::canonical::canonicalize_json_number(text)
             .map_err(|error| EncodeError::new(format!("{text:.40}: {error}")))?;
         self.buffer.extend(encoded);
         Ok(())

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use nearfield_client::{CallResult, Request};
-use nearfield_control::{ActivationStatus, ActivationTracker, Operation, VersionReport};
+use nearfield_membership::{ActivationStatus, ActivationTracker, Operation, VersionReport};
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 

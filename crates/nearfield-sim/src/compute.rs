@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_claims::{ResetResult, StorageError, SyncId};
-use nearfield_compute::{Action, ComputeConfig, ComputeNode, ExecutionResult, ExitReason};
+use nearfield_executor::{Action, ComputeConfig, ComputeNode, ExecutionResult, ExitReason};
+use nearfield_replication::{ResetResult, StorageError, SyncId};
 use nearfield_wire::{Identity, Outbox, Time};
 use rand::Rng;
 
@@ -21,7 +21,7 @@ const MAX_CANCELLATION_SECONDS: f64 = 0.2;
 
 pub struct ComputeProcess {
     pub node: ComputeNode<Disk>,
-    /// Keyed by [`Execution::id`](nearfield_compute::Execution::id).
+    /// Keyed by [`Execution::id`](nearfield_executor::Execution::id).
     pub functions: BTreeMap<u64, RunningFunction>,
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_control::{ClusterId, ClusterMap, Command, Recovery};
+use nearfield_membership::{ClusterId, ClusterMap, Command, Recovery};
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;

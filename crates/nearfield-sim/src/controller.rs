@@ -1,6 +1,6 @@
 //! Connects a controller's endpoint to the consensus model.
 
-use nearfield_control::{Command, ControllerEndpoint, ReplicatedLog};
+use nearfield_membership::{Command, ControllerEndpoint, ReplicatedLog};
 use nearfield_wire::{FaceId, PacketError, Time};
 
 use crate::host::ConsensusInput;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_control::{NodeState, Operation};
+use nearfield_membership::{NodeState, Operation};
 use nearfield_wire::{Key, Role, Shard};
 
 use crate::host::{HostId, Process};

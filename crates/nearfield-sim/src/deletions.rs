@@ -1,6 +1,6 @@
 //! Deletes outcomes during faults. Each deletion allows one more outcome, and none may return.
 
-use nearfield_control::Operation;
+use nearfield_membership::Operation;
 use nearfield_wire::Selector;
 use rand::Rng;
 

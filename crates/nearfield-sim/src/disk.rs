@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_claims::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
+use nearfield_replication::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
 use nearfield_wire::Key;
 use rand::Rng;
 use rand::rngs::SmallRng;

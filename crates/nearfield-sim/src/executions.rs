@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_checker::{ExecutionRecord, ProcessExit, ProcessId};
-use nearfield_compute::{Execution, ExecutionResult};
+use nearfield_executor::{Execution, ExecutionResult};
 use nearfield_wire::{Key, Time};
 use rand::Rng;
 

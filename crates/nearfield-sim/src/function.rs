@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_canonical::Value;
 use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
 use nearfield_client::{Blob, Request};
-use nearfield_compute::{Execution, ExecutionResult};
-use nearfield_config::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
+use nearfield_executor::{Execution, ExecutionResult};
+use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
+use nearfield_wire::canonical::Value;
 use nearfield_wire::{Key, compute_sha256};
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use nearfield_claims::SyncId;
 use nearfield_client::{Device, Request};
-use nearfield_control::{Command, HostLockId, Operation};
 use nearfield_forwarder::Forwarder;
+use nearfield_membership::{Command, HostLockId, Operation};
+use nearfield_replication::SyncId;
 use nearfield_wire::{Capabilities, FaceId, Identity, Peer, Role, Time};
 
 use crate::clock::Clock;
@@ -68,7 +68,7 @@ pub enum Input {
     Reset(Identity),
     SyncCompleted(SyncId),
     AdvanceExecution(u64),
-    TaskFinished(nearfield_compute::TaskOutput),
+    TaskFinished(nearfield_executor::TaskOutput),
     Consensus(ConsensusInput),
 }
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use nearfield_checker::{ProcessExit, ProcessId};
 use nearfield_client::{Device, DeviceConfig, Edge, EdgeLocation, select_spread_edges};
-use nearfield_compute::ComputeConfig;
-use nearfield_control::{Launch, NodeDescriptor};
+use nearfield_executor::ComputeConfig;
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
+use nearfield_membership::{Launch, NodeDescriptor};
 use nearfield_wire::{Outbox, Peer, Role};
 use rand::Rng;
 

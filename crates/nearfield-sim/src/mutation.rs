@@ -10,8 +10,8 @@ use crate::report::{Suite, run_mutated_seed};
 /// A defect that a run must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    ClaimRule(nearfield_claims::Rule),
-    ControlRule(nearfield_control::Rule),
+    ClaimRule(nearfield_replication::Rule),
+    ControlRule(nearfield_membership::Rule),
     /// Edge routers drop one reply in twenty.
     DropReplies,
 }
@@ -26,8 +26,8 @@ pub struct Detection {
 
 impl Mutation {
     pub fn list_all() -> Vec<Self> {
-        let claim_rules = nearfield_claims::Rule::VARIANTS.iter().copied();
-        let control_rules = nearfield_control::Rule::VARIANTS.iter().copied();
+        let claim_rules = nearfield_replication::Rule::VARIANTS.iter().copied();
+        let control_rules = nearfield_membership::Rule::VARIANTS.iter().copied();
         claim_rules
             .map(Self::ClaimRule)
             .chain(control_rules.map(Self::ControlRule))
@@ -69,11 +69,11 @@ pub(crate) fn with_removed_rule<T>(mutation: Option<Mutation>, run: impl FnOnce(
         Some(Mutation::DropReplies) | None => (None, None),
     };
     // While the checkers of one run wait for other threads, rayon may start another run on this one.
-    let outer_claim_rule = nearfield_claims::REMOVED_RULE.replace(claim_rule);
-    let outer_control_rule = nearfield_control::REMOVED_RULE.replace(control_rule);
+    let outer_claim_rule = nearfield_replication::REMOVED_RULE.replace(claim_rule);
+    let outer_control_rule = nearfield_membership::REMOVED_RULE.replace(control_rule);
     let output = run();
-    nearfield_claims::REMOVED_RULE.set(outer_claim_rule);
-    nearfield_control::REMOVED_RULE.set(outer_control_rule);
+    nearfield_replication::REMOVED_RULE.set(outer_claim_rule);
+    nearfield_membership::REMOVED_RULE.set(outer_control_rule);
     output
 }
 

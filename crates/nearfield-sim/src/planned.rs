@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_control::Operation;
+use nearfield_membership::Operation;
 use nearfield_wire::Role;
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_claims::classify_message;
+use nearfield_replication::classify_message;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Packet, Role};
 use rand::SeedableRng;
@@ -45,7 +45,7 @@ impl PathCost {
             Ok(Packet::Message(Channel::Control, _)) => return,
             Ok(Packet::Message(Channel::Replica, payload)) => match classify_message(payload) {
                 (kind, Some(_)) => format!("{kind:?}"),
-                (nearfield_claims::MessageKind::CatchUp, None) => return,
+                (nearfield_replication::MessageKind::CatchUp, None) => return,
                 _ => "other replica message".into(),
             },
             Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use nearfield_config::ComputeSettings;
-use nearfield_control::ControlSettings;
+use nearfield_executor::ComputeSettings;
 use nearfield_forwarder::Limits;
+use nearfield_membership::ControlSettings;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

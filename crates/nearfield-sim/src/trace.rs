@@ -1,6 +1,6 @@
 //! The event log of a replayed seed.
 
-use nearfield_control::{ClusterMap, ControlMessage, MapDelta};
+use nearfield_membership::{ClusterMap, ControlMessage, MapDelta};
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Packet, decode_message, get_shard};
 
@@ -28,7 +28,10 @@ pub fn describe_frame(frame: &[u8]) -> String {
             format!("Control {:?}", decode_message::<ControlMessage>(payload))
         }
         Ok(Packet::Message(Channel::Replica, payload)) => {
-            format!("Replica {}", nearfield_claims::describe_message(payload))
+            format!(
+                "Replica {}",
+                nearfield_replication::describe_message(payload)
+            )
         }
         Ok(Packet::Interest(interest)) => format!(
             "Interest {} {:?}",

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use nearfield_claims::StorageError;
+use nearfield_replication::StorageError;
 use nix::libc::EIO;
 use walkdir::WalkDir;
 

@@ -8,10 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nearfield_claims::{ScanVisitor, Storage, SyncId, Table};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{ScanVisitor, Storage, SyncId, Table};
 
-use crate::DiskUsage;
 use crate::directory::lock_directory;
 use crate::error::Result;
 use crate::format::open_or_create_files;
@@ -21,6 +19,7 @@ use crate::maintenance::Maintenance;
 use crate::prefetch::Prefetcher;
 use crate::threads::Threads;
 use crate::tree::Entry;
+use crate::{DiskUsage, StoreSettings};
 
 /// A segment grows past its size while the previous one is flushed. At this multiple of its size,
 /// syncs wait for that flush, which bounds the write buffer without blocking the event loop.

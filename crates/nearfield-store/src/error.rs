@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use nearfield_claims::StorageError;
+use nearfield_replication::StorageError;
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 

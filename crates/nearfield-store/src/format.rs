@@ -7,9 +7,9 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use nearfield_claims::StorageError;
-use nearfield_config::StoreSettings;
+use nearfield_replication::StorageError;
 
+use crate::StoreSettings;
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result, build_corruption_error};
 use crate::log::{Checkpoint, LogFiles};

@@ -1,7 +1,7 @@
 //! Stored keys. All tables share one tree, so that a flush is atomic across them.
 
 use arrayvec::ArrayVec;
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 
 const MAX_STORED_KEY_BYTES: usize = 65;
 

@@ -1,4 +1,4 @@
-//! [`DiskStorage`], the durable implementation of [`nearfield_claims::Storage`].
+//! [`DiskStorage`], the durable implementation of [`nearfield_replication::Storage`].
 //!
 //! The event loop works on memory only. A write goes to a write buffer, which a sync thread commits
 //! to a write-ahead log in groups. A flush thread moves full buffers into an LSM tree, a compaction
@@ -16,6 +16,7 @@ mod log;
 mod maintenance;
 mod prefetch;
 mod salvage;
+mod settings;
 mod space;
 mod threads;
 mod tree;
@@ -24,4 +25,5 @@ mod write_buffer;
 
 pub use disk_storage::DiskStorage;
 pub use salvage::{quarantine_store, salvage_stores};
+pub use settings::StoreSettings;
 pub use space::DiskUsage;

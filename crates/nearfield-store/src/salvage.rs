@@ -9,15 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::time::UNIX_EPOCH;
 
-use nearfield_claims::{Storage, SyncId, Table, repair_salvaged_outcomes};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{Storage, SyncId, Table, repair_salvaged_outcomes};
 
-use crate::DiskStorage;
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result};
 use crate::key::{get_prefix, has_table};
 use crate::log::{decode_record, read_intact_payloads};
 use crate::tree::{DamagedTree, iter_intact_records};
+use crate::{DiskStorage, StoreSettings};
 
 const SALVAGED_TABLES: [Table; 2] = [Table::Outcomes, Table::Segments];
 /// Starts the extension of a store's directory until it has been salvaged.

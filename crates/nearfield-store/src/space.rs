@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use nearfield_config::StoreSettings;
 use nix::sys::statvfs::statvfs;
 
+use crate::StoreSettings;
 use crate::directory::sum_file_lengths;
 use crate::error::{PathContext, Result};
 use crate::log::FILE_COUNT;

@@ -2,7 +2,7 @@
 
 use std::thread::{self, JoinHandle};
 
-use nearfield_claims::StorageError;
+use nearfield_replication::StorageError;
 
 use crate::error::Result;
 

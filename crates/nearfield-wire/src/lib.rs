@@ -4,6 +4,8 @@
 //! This crate performs no I/O and depends on no other Nearfield crate.
 
 pub mod binding;
+pub mod canonical;
+pub mod config;
 mod endpoint;
 mod failure;
 mod identity;
@@ -18,6 +20,7 @@ mod selector;
 mod silence;
 mod time;
 pub mod tlv;
+pub mod transfer;
 
 pub use endpoint::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
 pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};

@@ -8,10 +8,13 @@ use std::time::Duration;
 use anstream::{eprintln, print, println};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
-use nearfield_config::{ClusterArguments, ClusterConfig};
-use nearfield_security::{Access, CredentialsDirectory, RevokedNodes, Rights, write_private_file};
-use nearfield_server::http::REVOCATIONS_PATH;
-use nearfield_server::{AdminClient, AdminError, create_runtime, raise_file_limit};
+use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::process::raise_file_limit;
+use nearfield_transport::http::REVOCATIONS_PATH;
+use nearfield_transport::security::{
+    Access, CredentialsDirectory, RevokedNodes, Rights, write_private_file,
+};
+use nearfield_transport::{AdminError, create_runtime};
 use nearfield_wire::FunctionName;
 
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -262,7 +265,9 @@ async fn send_revocations(
     revocations: &[String],
 ) -> anyhow::Result<()> {
     raise_file_limit()?;
-    let client = AdminClient::new(config)?.with_timeout(REVOCATION_TIMEOUT);
+    let client = config
+        .create_admin_client()?
+        .with_timeout(REVOCATION_TIMEOUT);
     let revoked_nodes = RevokedNodes::from_authority_pem(&directory.read_authority()?)?;
     let nodes = config.nodes.iter().filter(|node| {
         let certificate = directory.load_certificate(&node.name);

@@ -1,12 +1,14 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
 mod credentials;
+mod deploy;
+mod requests;
 
 use std::process::ExitCode;
 
 use anstream::eprintln;
 use clap::Parser;
-use nearfield_security::SecurityError;
+use nearfield_transport::security::SecurityError;
 
 // Its `no_thp` feature is on, because in a virtual machine faulting a huge page in can take 10 ms.
 #[global_allocator]
@@ -16,23 +18,23 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version, about)]
 enum Command {
     #[command(flatten)]
-    Client(nearfield_client::Command),
+    Client(requests::Command),
     #[command(flatten)]
-    Local(nearfield_local::Command),
+    Local(nearfield_testkit::local::Command),
     #[command(flatten)]
-    Monitor(nearfield_monitor::Command),
+    Monitor(nearfield_daemon::monitor::Command),
     #[command(flatten)]
-    Bench(nearfield_bench::Command),
+    Bench(nearfield_testkit::bench::Command),
     #[command(flatten)]
-    Node(nearfield_node::Command),
+    Node(nearfield_daemon::node::Command),
     #[command(flatten)]
-    Function(nearfield_function::Command),
+    Function(nearfield_worker::Command),
     #[command(flatten)]
-    Controller(nearfield_controller::Command),
+    Controller(nearfield_daemon::controller::Command),
     #[command(flatten)]
-    Router(nearfield_router::Command),
+    Router(nearfield_daemon::router::Command),
     #[command(flatten)]
-    Deploy(nearfield_deploy::Command),
+    Deploy(crate::deploy::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -44,7 +46,7 @@ fn main() -> ExitCode {
         command,
         Command::Node(_)
             | Command::Router(_)
-            | Command::Controller(nearfield_controller::Command::Controller { .. })
+            | Command::Controller(nearfield_daemon::controller::Command::Controller { .. })
     );
     let outcome = match command {
         Command::Client(command) => command.run(),
@@ -65,7 +67,7 @@ fn main() -> ExitCode {
                 "To use this node again, issue a new certificate with `nearfield init` or \
                  `nearfield credentials create`, install it and start the node."
             );
-            return nearfield_node::REFUSED_EXIT_CODE.into();
+            return nearfield_daemon::node::REFUSED_EXIT_CODE.into();
         }
         ExitCode::FAILURE
     })

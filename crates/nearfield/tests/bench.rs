@@ -4,7 +4,7 @@ use std::fs;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use nearfield_local::harness::{
+use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params,
 };
 use serde_json::{Value, json};

@@ -1,7 +1,9 @@
 //! The output and exit status of `nearfield call`.
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_plan_params};
+use nearfield_testkit::local::harness::{
+    LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_plan_params,
+};
 
 #[test]
 fn call_separates_results_progress_and_failures() -> Result<()> {

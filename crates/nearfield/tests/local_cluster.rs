@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
-use nearfield_local::{Inventory, LocalNode};
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
+use nearfield_testkit::local::{Inventory, LocalNode};
 use nix::unistd::{Pid, getpgid};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_nearfield");

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nearfield_server::{DeviceReactor, connect_device, create_work_spawner};
+use nearfield_transport::{DeviceReactor, connect_device, create_work_spawner};
 use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};

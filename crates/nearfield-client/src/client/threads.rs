@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use nearfield_server::request_short_time_slice;
+use nearfield_transport::request_short_time_slice;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
     LinkMessage, ProgressReport, RequestState, TransferMessage, decode_token,
 };
+use nearfield_wire::transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::{
     Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, SilenceDetector,
     Time,

@@ -10,10 +10,10 @@ use std::time::Duration;
 use nearfield_client::{
     Blob, CallResult, Device, DeviceConfig, Edge, ErrorCode, Event, Failure, ReplyOrigin, Request,
 };
-use nearfield_transfer::{send_to, serve_range};
 use nearfield_wire::link::{
     Announcement, LinkMessage, ProgressReport, RangeRequest, TransferMessage,
 };
+use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{
     BlobReference, Content, Data, Endpoint, FaceId, IdentityRef, Interest, MemoryOutbox, Nack,
     Packet, Peer, Role, Signature, Time, compute_sha256,

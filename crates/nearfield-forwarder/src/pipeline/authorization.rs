@@ -1,5 +1,12 @@
 //! Checks a device's request against its credential, and finds the version that it names.
 
+use std::rc::Rc;
+
+use nearfield_wire::limits::MAX_VERSION_BYTES;
+use nearfield_wire::{
+    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Time, format_name,
+};
+
 use super::Forwarder;
 use super::refusal::{refuse_unknown_function, refuse_without_routes};
 use crate::params::Refusal;
@@ -7,11 +14,6 @@ use crate::table::face::Face;
 use crate::table::target::Target;
 use crate::table::waiter::{Requester, Waiter};
 use crate::{CallOptions, Observer};
-use nearfield_wire::limits::MAX_VERSION_BYTES;
-use nearfield_wire::{
-    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Time, format_name,
-};
-use std::rc::Rc;
 
 impl<O: Observer> Forwarder<O> {
     /// Runs before any lookup, so that a device's prefixes also restrict cache hits and merges.

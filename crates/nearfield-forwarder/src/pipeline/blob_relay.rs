@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use nearfield_transfer::{WINDOW_BYTES, send_to, serve_range};
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
+use nearfield_wire::transfer::{WINDOW_BYTES, send_to, serve_range};
 use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use super::Forwarder;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nearfield_transfer::send_to;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{CANNOT_SERVE, StatusReply, decode_token};
+use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace};
 
 use super::Forwarder;

@@ -29,8 +29,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use foldhash::fast::FixedState;
-use nearfield_transfer::{Fetcher, send_to};
 use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, ZoneLoad};
+use nearfield_wire::transfer::{Fetcher, send_to};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
 
 use self::blob_relay::RelayTable;

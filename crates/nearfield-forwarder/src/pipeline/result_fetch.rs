@@ -3,8 +3,8 @@
 //! Each router verifies the whole result before it answers, and then serves it to all its waiters,
 //! so the result crosses each link once.
 
-use nearfield_transfer::{FetchError, FetchEvent, send_to};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
+use nearfield_wire::transfer::{FetchError, FetchEvent, send_to};
 use nearfield_wire::{BlobReference, ErrorCode, Outbox, Time, Trace};
 
 use super::Forwarder;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use nearfield_transfer::{send_to, serve_range};
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment};
+use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use super::Forwarder;

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_transfer::Offers;
 use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
+use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
     ErrorCode, FaceId, Failure, IdentityRef, Outbox, Source, Time, Trace, format_name,
 };

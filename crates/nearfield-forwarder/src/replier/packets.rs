@@ -1,13 +1,14 @@
 //! Encodes a reply to a connection as Data or a Nack.
 
-use super::{Replier, Request};
-use crate::Observer;
-use crate::table::content_store::ResultContent;
-use crate::table::waiter::Waiter;
 use nearfield_wire::{
     BlobReference, ChunkedData, Content, Data, FaceId, Failure, IdentityRef, Nack, Outbox,
     Signature, Trace, encode_name,
 };
+
+use super::{Replier, Request};
+use crate::Observer;
+use crate::table::content_store::ResultContent;
+use crate::table::waiter::Waiter;
 
 impl<O: Observer> Replier<O> {
     #[inline]

@@ -1,8 +1,10 @@
 //! Blobs pulled along the reverse path.
 
 use bytes::Bytes;
-use nearfield_transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, send_to, serve_range};
 use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage};
+use nearfield_wire::transfer::{
+    FetchError, FetchEvent, Fetcher, WINDOW_BYTES, send_to, serve_range,
+};
 use nearfield_wire::{ErrorCode, FaceId, compute_sha256};
 
 use crate::network::{Network, NodeId, parse_link_message};
@@ -213,7 +215,8 @@ fn device_that_joins_after_a_failed_search_is_asked_before_it_fails() {
 fn edge_serves_the_large_parameters_of_a_stock_client() {
     let (mut network, zone) = create_zone(1, 1);
     let json = format!(r#"{{"manifest": "{}"}}"#, "x".repeat(2_000_000));
-    let canonical = Bytes::from(nearfield_canonical::canonicalize_json(json.as_bytes()).unwrap());
+    let canonical =
+        Bytes::from(nearfield_wire::canonical::canonicalize_json(json.as_bytes()).unwrap());
     let job = network.start_job(&zone, &Call::new_stock(json));
     assert_eq!(network.get_statistics(zone.routers[0]).pending_bytes, 40);
     network.send_call(

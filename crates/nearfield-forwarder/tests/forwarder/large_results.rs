@@ -1,7 +1,7 @@
 //! Results that travel by reference.
 
 use nearfield_forwarder::LocalEvent;
-use nearfield_transfer::{FetchError, WINDOW_BYTES};
+use nearfield_wire::transfer::{FetchError, WINDOW_BYTES};
 use nearfield_wire::{BlobReference, Content, ErrorCode};
 
 use crate::blobs::{Download, create_content};

@@ -23,7 +23,7 @@ pub const PLAN: &str = "/port/plan";
 pub const DETECTION_MS: u64 = 165;
 
 pub fn encode_params(id: usize) -> Vec<u8> {
-    nearfield_canonical::canonicalize_json(format!(r#"{{"id":{id}}}"#).as_bytes()).unwrap()
+    nearfield_wire::canonical::canonicalize_json(format!(r#"{{"id":{id}}}"#).as_bytes()).unwrap()
 }
 
 pub fn create_announcement(version: &str, epoch: u64) -> Announcement {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nearfield_claims::MemoryStorage;
-use nearfield_control::Operation;
+use nearfield_membership::Operation;
+use nearfield_replication::MemoryStorage;
 use nearfield_wire::{Role, Shard};
 use rand::Rng;
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_claims::{MessageKind, classify_message};
+use nearfield_replication::{MessageKind, classify_message};
 use nearfield_wire::{Channel, Key, Packet, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;

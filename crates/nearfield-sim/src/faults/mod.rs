@@ -9,7 +9,7 @@ mod replicas;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_claims::MessageKind;
+use nearfield_replication::MessageKind;
 use nearfield_wire::{Role, Shard};
 use rand::Rng;
 use rand::seq::IteratorRandom;

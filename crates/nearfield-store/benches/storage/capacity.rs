@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use nearfield_claims::{Storage, SyncId, Table};
+use nearfield_replication::{Storage, SyncId, Table};
 use nearfield_store::DiskStorage;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::resource::{UsageWho, getrusage};

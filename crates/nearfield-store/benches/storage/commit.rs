@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use nearfield_claims::{Storage, SyncId};
+use nearfield_replication::{Storage, SyncId};
 
 use crate::measurement::{ResourceSample, format_latencies, run_threads};
 use crate::workload::{Completions, Request, open_store, sample_interval};

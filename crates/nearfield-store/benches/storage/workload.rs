@@ -5,9 +5,8 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_claims::{Storage, StorageError, SyncId, Table};
-use nearfield_config::StoreSettings;
-use nearfield_store::DiskStorage;
+use nearfield_replication::{Storage, StorageError, SyncId, Table};
+use nearfield_store::{DiskStorage, StoreSettings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

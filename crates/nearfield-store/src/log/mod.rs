@@ -17,17 +17,17 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub(crate) use frame::{Record, decode_record};
 use nix::errno::Errno;
 use nix::fcntl::posix_fallocate;
 use nix::libc::O_DSYNC;
-
-use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
-use crate::write_buffer::WriteBuffer;
-pub(crate) use frame::{Record, decode_record};
 pub(crate) use recovery::{RecoveredLog, recover_log};
 pub(crate) use salvage::read_intact_payloads;
 pub(crate) use syncer::Syncer;
 pub(crate) use writer::LogWriter;
+
+use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
+use crate::write_buffer::WriteBuffer;
 
 /// The number of log files, and so of segments that may be missing from the tree.
 pub(crate) const FILE_COUNT: u64 = 2;

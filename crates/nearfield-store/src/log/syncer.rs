@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use nearfield_claims::{StorageError, SyncId};
+use nearfield_replication::{StorageError, SyncId};
 
 use super::allocation::Allocation;
 use super::{LogFiles, LogPosition};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nearfield_claims::SyncId;
+use nearfield_replication::SyncId;
 
 use super::allocation::get_restart_reserve_bytes;
 use super::frame::{FrameHeader, HEADER_LENGTH, encode_record, get_record_length};

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use nearfield_claims::StorageError;
+use nearfield_replication::StorageError;
 
 use super::Maintenance;
 use super::reclamation::Reclamation;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 
 use super::Maintenance;
 use super::compactor::has_compaction_space;

@@ -11,9 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use nearfield_claims::StorageError;
-use nearfield_config::StoreSettings;
+use nearfield_replication::StorageError;
 
+use crate::StoreSettings;
 use crate::error::{JobError, JobResult, Result};
 use crate::log::{SealedSegment, Syncer};
 use crate::space::{Job, SpaceMonitor};

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use lsm_tree::Slice;
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 use zstd::zstd_safe::{
     CParameter, DCtx, DDict, MAGICNUMBER, get_error_name, get_frame_content_size,
 };

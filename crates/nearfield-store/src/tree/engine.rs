@@ -9,10 +9,10 @@ use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, KvSeparationOptions,
     SequenceNumberCounter,
 };
-use nearfield_config::StoreSettings;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::job_control::{CompactionHooks, JobControl};
+use crate::StoreSettings;
 use crate::directory::read_with_diagnosis;
 use crate::error::{
     JobError, JobResult, Result, build_corruption_error, convert_engine_error, is_out_of_space,

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Tree;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lsm_tree::AbstractTree;
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 
 use super::compression::Compressor;
 use super::{CHECKPOINT_KEY, JobKind, NEWEST, Tree};

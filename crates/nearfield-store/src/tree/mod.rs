@@ -13,23 +13,23 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
-use lsm_tree::compaction::Leveled;
-use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
-use nearfield_config::StoreSettings;
-
-use crate::directory::{
-    DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
-};
-use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
-use crate::log::Checkpoint;
-use crate::threads::NO_PANIC;
 use compression::Decompressor;
 use engine::{Engine, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
 pub(crate) use filter::FilterBuild;
 use filter::OutcomeFilter;
 pub(crate) use flush::TreeWriter;
 use job_control::{JobControl, JobKind};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 pub(crate) use salvage::{DamagedTree, iter_intact_records};
+
+use crate::StoreSettings;
+use crate::directory::{
+    DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
+};
+use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
+use crate::log::Checkpoint;
+use crate::threads::NO_PANIC;
 
 pub(crate) const DIRECTORY_NAME: &str = "tree";
 /// Sorts after the keys of every table.
@@ -280,7 +280,7 @@ impl Tree {
     fn with_engine<T>(&self, call: impl FnOnce(&Engine) -> Result<T>) -> Result<T> {
         match &*self.engine.read().expect(NO_PANIC) {
             Some(engine) => call(engine),
-            None => Err(nearfield_claims::StorageError::Io(format!(
+            None => Err(nearfield_replication::StorageError::Io(format!(
                 "{}: the tree failed to reopen",
                 self.path.display()
             ))),

@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SequenceNumberCounter, Slice};
 use memchr::memmem;
-use nearfield_claims::StorageError;
-use nearfield_config::StoreSettings;
+use nearfield_replication::StorageError;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::compression::Decompressor;
 use super::engine::{SEPARATED_VALUE_LENGTH, VALUE_DIRECTORY_NAME, build_config, verify_manifest};
 use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
+use crate::StoreSettings;
 use crate::directory::read_with_diagnosis;
 use crate::error::{Result, convert_engine_error};
 use crate::log::Checkpoint;

@@ -11,14 +11,14 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use itertools::{EitherOrBoth, Itertools};
-use nearfield_claims::Table;
+use nearfield_replication::Table;
+use order::{RecordHandle, SortedRecords, iter_newest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
 use crate::key::get_prefix;
 use crate::log::{Record, decode_record};
 use crate::tree::Entry;
-use order::{RecordHandle, SortedRecords, iter_newest};
 
 #[derive(Default)]
 struct TableRecords {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use nearfield_claims::{Storage, StorageError, Table};
+use nearfield_replication::{Storage, StorageError, Table};
 
 use crate::disk::Disk;
 use crate::fixture::{TestStore, read_table};

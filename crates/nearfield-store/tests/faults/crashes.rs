@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use nearfield_claims::{Storage, StorageError, Table};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{Storage, StorageError, Table};
+use nearfield_store::StoreSettings;
 use nix::errno::Errno;
 use tempfile::TempDir;
 

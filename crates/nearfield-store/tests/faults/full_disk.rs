@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use nearfield_claims::{Storage, StorageError, Table};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{Storage, StorageError, Table};
+use nearfield_store::StoreSettings;
 use nix::errno::Errno;
 
 use crate::disk::{Disk, Fault};

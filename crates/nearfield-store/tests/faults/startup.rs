@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use nearfield_claims::Table;
+use nearfield_replication::Table;
 use nearfield_store::{quarantine_store, salvage_stores};
 use tempfile::TempDir;
 

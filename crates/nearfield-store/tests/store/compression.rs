@@ -3,9 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use nearfield_claims::{Storage, Table};
-use nearfield_config::StoreSettings;
-use nearfield_store::{quarantine_store, salvage_stores};
+use nearfield_replication::{Storage, Table};
+use nearfield_store::{StoreSettings, quarantine_store, salvage_stores};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use nearfield_claims::{Storage, StorageError, SyncId, Table};
+use nearfield_replication::{Storage, StorageError, SyncId, Table};
 use nearfield_store::DiskStorage;
 use tempfile::TempDir;
 use walkdir::WalkDir;

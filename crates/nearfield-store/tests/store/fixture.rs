@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use nearfield_claims::{Storage, StorageError, SyncId, Table};
-use nearfield_config::StoreSettings;
-use nearfield_store::DiskStorage;
+use nearfield_replication::{Storage, StorageError, SyncId, Table};
+use nearfield_store::{DiskStorage, StoreSettings};
 use walkdir::WalkDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,7 +1,7 @@
 //! Compares the store with `MemoryStorage` across flushes, compactions and restarts.
 
-use nearfield_claims::{MemoryStorage, Storage, Table};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{MemoryStorage, Storage, Table};
+use nearfield_store::StoreSettings;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -3,8 +3,8 @@
 use std::fs;
 use std::ops::Range;
 
-use nearfield_claims::{Storage, StorageError, Table};
-use nearfield_config::StoreSettings;
+use nearfield_replication::{Storage, StorageError, Table};
+use nearfield_store::StoreSettings;
 use tempfile::TempDir;
 
 use crate::fixture::{TestStore, build_settings, read_range, wait_until};

@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use nearfield_claims::{Storage, Table, read_disk_label};
+use nearfield_replication::{Storage, Table, read_disk_label};
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 

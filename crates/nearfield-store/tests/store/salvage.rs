@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use nearfield_claims::{StorageError, Table, read_disk_label};
+use nearfield_replication::{StorageError, Table, read_disk_label};
 use nearfield_store::{quarantine_store, salvage_stores};
 
 use crate::damage::{read_files, restore_files};

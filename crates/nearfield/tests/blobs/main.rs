@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use nearfield_client::{Blob, ErrorCode, Request};
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nearfield_wire::Role;
 
 use crate::uplink::{FAULT_OFFSET, Fault, ProxiedDevice};

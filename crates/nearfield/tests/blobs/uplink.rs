@@ -9,7 +9,7 @@ use std::thread;
 
 use anyhow::Result;
 use nearfield_client::{CallResult, Client, ClientConfig, Failure, Request};
-use nearfield_local::harness::LocalCluster;
+use nearfield_testkit::local::harness::LocalCluster;
 use tokio::task::JoinHandle;
 
 /// The number of uploaded bytes after which the fault happens.

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::wait_until;
 
 use crate::support::*;
 
@@ -139,7 +139,7 @@ fn a_run_and_its_rerun_keep_their_binding_across_an_activation() -> Result<()> {
         fs::write(project.get_shared_path("released"), "")?;
         // The restart may outlast the progress timeout.
         let _ = call.join();
-        nearfield_local::harness::wait_for_value("the rerun's result", TIMEOUT, || {
+        nearfield_testkit::local::harness::wait_for_value("the rerun's result", TIMEOUT, || {
             project
                 .get_result("call/parent?version=1,/child@1", "{}")
                 .map(Some)

@@ -3,8 +3,8 @@
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{wait_for_value, wait_until};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{wait_for_value, wait_until};
 use nearfield_wire::Role;
 
 use crate::support::*;

@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::harness::wait_until;
 use nearfield_wire::limits::MAX_CALL_DEPTH;
 
 use crate::support::*;
@@ -65,7 +65,7 @@ fn a_cycle_keeps_one_binding_up_to_the_depth_limit() -> Result<()> {
     let build_params = |count| format!(r#"{{"count":{count}}}"#);
     let reply = project.send_request("call/even", &build_params(MAX_CALL_DEPTH + 1))?;
     assert_failure(&reply, "unavailable", "nested at most 16 deep");
-    let result = nearfield_local::harness::wait_for_value("a result", TIMEOUT, || {
+    let result = nearfield_testkit::local::harness::wait_for_value("a result", TIMEOUT, || {
         project
             .get_result("call/odd", &build_params(MAX_CALL_DEPTH))
             .map(Some)

@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::harness::wait_until;
 
 use crate::support::*;
 

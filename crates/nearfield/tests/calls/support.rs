@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_local::harness::{HttpReply, LocalCluster, send_post, wait_until};
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster, send_post, wait_until};
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);

@@ -5,8 +5,10 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
-use nearfield_local::harness::{LocalCluster, compute_params_sha256, send_post, wait_until};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::harness::{
+    LocalCluster, compute_params_sha256, send_post, wait_until,
+};
 use nearfield_wire::Role;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;

@@ -4,8 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::Restart;
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::FaultAction::Restart;
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 
 use crate::support::*;
 

@@ -1,8 +1,8 @@
 //! Versions that get no requests, and commands that compete for the traffic.
 
 use anyhow::Result;
-use nearfield_local::FaultAction::Restart;
-use nearfield_local::harness::{LocalCluster, send_post, wait_until};
+use nearfield_testkit::local::FaultAction::Restart;
+use nearfield_testkit::local::harness::{LocalCluster, send_post, wait_until};
 
 use crate::support::*;
 

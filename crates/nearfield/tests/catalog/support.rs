@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_local::harness::{LocalCluster, wait_for_value};
+use nearfield_testkit::local::harness::{LocalCluster, wait_for_value};
 use serde_json::Value;
 use tempfile::TempDir;
 

@@ -4,11 +4,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use nearfield_local::harness::{
+use nearfield_daemon::monitor::status::{ComputeStatus, RoleStatus};
+use nearfield_testkit::local::harness::{
     Execution, HttpReply, LocalCluster, PLAN_FUNCTION, build_plan_params, send_post,
     wait_for_value, wait_until,
 };
-use nearfield_monitor::status::{ComputeStatus, RoleStatus};
 use nearfield_wire::Role;
 use serde_json::Value;
 

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use nearfield_wire::ErrorCode;
 
 use crate::cluster::{

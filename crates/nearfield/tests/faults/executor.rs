@@ -4,8 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::wait_until;
 use serde_json::json;
 
 use crate::cluster::{RECOVERY_TIMEOUT, Request, start_cluster, wait_until_idle};

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nearfield_client::{CallResult, Client, ClientConfig, ErrorCode, Failure, Request};
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{LocalCluster, compute_params_sha256};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{LocalCluster, compute_params_sha256};
 use nearfield_wire::Role;
 
 use crate::cluster::{get_compute_status, start_cluster, wait_until_idle};

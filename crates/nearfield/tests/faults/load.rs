@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nearfield_checker::{IdentityId, RequestRecord};
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, wait_until};
 use nearfield_wire::{ErrorCode, Role};
 use serde::Deserialize;
 use tempfile::NamedTempFile;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nearfield_local::harness::{LocalCluster, wait_until};
-use nearfield_monitor::status::ComputeStatus;
+use nearfield_daemon::monitor::status::ComputeStatus;
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nearfield_wire::{ErrorCode, Role};
 
 use crate::cluster::{

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{self, Heal, Isolate, Kill, Pause, Restart, Resume};
+use nearfield_testkit::local::FaultAction::{self, Heal, Isolate, Kill, Pause, Restart, Resume};
 use nearfield_wire::Role;
 use rand::prelude::*;
 

@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
+use nearfield_testkit::local::FaultAction;
 use nearfield_wire::{ErrorCode, Role};
 
 use crate::cluster::{Request, start_cluster, wait_until_idle};

@@ -5,8 +5,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_local::FaultAction;
-use nearfield_local::harness::wait_for_value;
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::wait_for_value;
 use nearfield_wire::Role;
 use serde_json::Value;
 

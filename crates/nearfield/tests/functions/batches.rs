@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nearfield_config::FunctionKind::Worker;
-use nearfield_config::ProgressMode;
+use nearfield_membership::function::FunctionKind::Worker;
+use nearfield_membership::function::ProgressMode;
 
 use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
 

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{HttpReply, LocalCluster, wait_for_value, wait_until};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_for_value, wait_until};
 use nix::sys::ptrace;
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;

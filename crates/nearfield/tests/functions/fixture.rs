@@ -3,11 +3,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nearfield_config::{FunctionConfig, FunctionKind};
-use nearfield_function::{
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_transport::Runtime;
+use nearfield_worker::{
     Event, Execution, ExecutionResult, Runner, RunnerOptions, Sandbox, WorkerStatus,
 };
-use nearfield_server::Runtime;
 use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -92,7 +92,7 @@ impl TestRunner {
             sandbox: Some(sandbox),
         };
         let (sender, events) = unbounded_channel();
-        let runtime = nearfield_server::create_runtime().unwrap();
+        let runtime = nearfield_transport::create_runtime().unwrap();
         let mut runner = Runner::new(options, move |event| _ = sender.send(event)).unwrap();
         (runtime.block_on(async { runner.add_function(0, function) })).unwrap();
         Self {
@@ -141,7 +141,7 @@ impl TestRunner {
 
     fn create_execution(&mut self, params: &str, blobs: Vec<([u8; 32], Bytes)>) -> Execution {
         self.execution_count += 1;
-        let params = nearfield_canonical::canonicalize_json(params.as_bytes()).unwrap();
+        let params = nearfield_wire::canonical::canonicalize_json(params.as_bytes()).unwrap();
         Execution {
             id: self.execution_count,
             params: params.into(),

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use nearfield_config::FunctionKind::{Program, Worker};
-use nearfield_local::harness::LocalCluster;
+use nearfield_membership::function::FunctionKind::{Program, Worker};
+use nearfield_testkit::local::harness::LocalCluster;
 use tempfile::TempDir;
 
 use crate::fixture::{TestRunner, build_worker_script};

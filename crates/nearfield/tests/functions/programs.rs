@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use nearfield_config::{FunctionKind::Program, ProgressMode};
+use nearfield_membership::function::FunctionKind::Program;
+use nearfield_membership::function::ProgressMode;
 
 use crate::fixture::{START_DAEMON, TestRunner, assert_error_contains, is_process_alive};
 

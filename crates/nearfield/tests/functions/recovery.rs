@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_config::FunctionKind::{Program, Worker};
-use nearfield_config::ProgressMode;
+use nearfield_membership::function::FunctionKind::{Program, Worker};
+use nearfield_membership::function::ProgressMode;
 use nix::sys::signal::{Signal, kill};
 
 use crate::fixture::{TestRunner, assert_error_contains, build_worker_script, is_process_alive};

@@ -1,7 +1,7 @@
 //! A function's `retention` on nodes whose stores are full.
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use tempfile::NamedTempFile;
 
 use crate::fixture::TIMEOUT;

@@ -3,9 +3,9 @@
 use std::fs;
 
 use anyhow::Result;
-use nearfield_config::FunctionKind::Program;
-use nearfield_function::{Sandbox, SandboxMechanism};
-use nearfield_local::harness::LocalCluster;
+use nearfield_membership::function::FunctionKind::Program;
+use nearfield_testkit::local::harness::LocalCluster;
+use nearfield_worker::{Sandbox, SandboxMechanism};
 use tempfile::TempDir;
 
 use crate::fixture::TestRunner;
@@ -62,8 +62,9 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
             ..Sandbox::default()
         };
         let script = build_script(&[&allowed_commands[..], &denied_commands].concat());
-        let configure =
-            |function: &mut nearfield_config::FunctionConfig| function.directory = root.into();
+        let configure = |function: &mut nearfield_membership::function::FunctionConfig| {
+            function.directory = root.into()
+        };
         let mut runner = TestRunner::with_sandbox(Program, &script, configure, sandbox);
         let id = runner.start_execution("{}", vec![([0; 32], "blob".into())]);
         let output = runner.wait_for_result(id).unwrap();

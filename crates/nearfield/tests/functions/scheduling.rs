@@ -1,10 +1,9 @@
 //! Batches, nested calls and handoffs on a running cluster whose nodes have one slot each.
 
-use std::fs;
-use std::thread;
+use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, send_post, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_post, wait_until};
 use tempfile::TempDir;
 
 use crate::fixture::{TIMEOUT, build_worker_script};

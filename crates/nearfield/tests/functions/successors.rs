@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use nearfield_config::FunctionConfig;
-use nearfield_config::FunctionKind::Worker;
+use nearfield_membership::function::FunctionConfig;
+use nearfield_membership::function::FunctionKind::Worker;
 
 use crate::fixture::{TIMEOUT, TestRunner, assert_error_contains};
 

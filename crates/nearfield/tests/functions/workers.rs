@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use nearfield_config::FunctionKind::Worker;
-use nearfield_local::harness::wait_until;
+use nearfield_membership::function::FunctionKind::Worker;
+use nearfield_testkit::local::harness::wait_until;
 
 use crate::fixture::{
     START_DAEMON, TIMEOUT, TestRunner, assert_error_contains, build_worker_script, is_process_alive,

@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use anyhow::Result;
-use nearfield_local::harness::{
+use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, build_ocr_params, compute_params_sha256, send_get, wait_until,
 };
 use nearfield_wire::limits::MAX_PARAMS_BYTES;
@@ -20,7 +20,7 @@ fn every_spelling_gets_the_result_of_one_execution_with_its_identity() -> Result
         params["padding"] = "x".repeat(padding_bytes).into();
         let compact = params.to_string();
         let params_sha256 = compute_params_sha256(&compact)?;
-        let cbor = nearfield_canonical::canonicalize(compact.as_bytes())?;
+        let cbor = nearfield_wire::canonical::canonicalize(compact.as_bytes())?;
         for body in [
             compact.as_bytes(),
             format!("\u{feff}{params:#}").as_bytes(),

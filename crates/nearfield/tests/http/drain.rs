@@ -2,7 +2,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, send_get, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 use nearfield_wire::tlv;
 
 use crate::support::*;

@@ -1,7 +1,7 @@
 use std::io::{Read, Write};
 
 use anyhow::Result;
-use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_until};
 use nearfield_wire::compute_sha256;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use rand::{RngCore, SeedableRng};

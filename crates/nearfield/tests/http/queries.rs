@@ -1,7 +1,7 @@
 //! Lookups and cancellations, over HTTP and from the command line.
 
 use anyhow::Result;
-use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_until};
 
 use crate::support::*;
 

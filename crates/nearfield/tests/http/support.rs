@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hyper::header::HeaderName;
-use nearfield_local::harness::{HttpReply, LocalCluster};
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster};
 
 pub const FAULT_FUNCTION: &str = "/test/fault";
 pub const EDGE: &str = "edge-0";

@@ -1,8 +1,8 @@
 use std::net::TcpStream;
 
 use anyhow::{Result, bail};
-use nearfield_local::harness::{LocalCluster, wait_until};
-use nearfield_security::{CredentialsDirectory, create_client_config};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
+use nearfield_transport::security::{CredentialsDirectory, create_client_config};
 use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{
     Content, FunctionName, IdentityRef, InterestFlags, OutgoingInterest, Packet,

@@ -4,9 +4,9 @@ use std::io::Write;
 use std::net::Shutdown;
 
 use anyhow::Result;
-use nearfield_canonical::MAX_PARAMS_BYTES;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{OCR_FUNCTION, build_ocr_params};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{OCR_FUNCTION, build_ocr_params};
+use nearfield_wire::canonical::MAX_PARAMS_BYTES;
 use nearfield_wire::{ErrorCode, Role};
 
 use crate::raw_device::{RawDevice, encode_interest};

@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use nearfield_client::{Client, ClientConfig, Request};
-use nearfield_config::{ClusterConfig, NodeConfig};
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Content, Data, ErrorCode, FunctionName, Packet, Role, Signature};
 
 use crate::raw_device::{RawDevice, read_frame};

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use nearfield_client::{Client, ClientConfig, Request};
-use nearfield_local::harness::{OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params};
+use nearfield_testkit::local::harness::{
+    OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params,
+};
 use nearfield_wire::{ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::{TIMEOUT, start_cluster, wait_for_empty_pits};
@@ -38,7 +40,7 @@ async fn check_retried_plan(
     device_count: usize,
     retry_interval: Duration,
 ) -> Result<()> {
-    nearfield_server::raise_file_limit()?;
+    nearfield_daemon::process::raise_file_limit()?;
     let cluster = start_cluster(&["--edge-routers", "6"])?;
     let config = cluster.load_config()?;
     let params = build_plan_params(1, container_count as usize).to_string();

@@ -11,7 +11,7 @@ mod storage;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 

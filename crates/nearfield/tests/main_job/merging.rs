@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use nearfield_canonical::canonicalize_json;
-use nearfield_local::harness::{
+use nearfield_testkit::local::harness::{
     OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params, compute_params_sha256,
 };
+use nearfield_wire::canonical::canonicalize_json;
 use serde_json::{Value, json};
 
 use crate::raw_device::RawDevice;

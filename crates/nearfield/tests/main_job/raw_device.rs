@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nearfield_local::harness::LocalCluster;
+use nearfield_testkit::local::harness::LocalCluster;
 use nearfield_wire::{
     Content, Failure, FunctionName, IdentityRef, InterestFlags, OutgoingInterest, Packet,
     compute_parameters_digest, tlv,

@@ -6,8 +6,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
 use nearfield_wire::ErrorCode;
 
 use crate::raw_device::{RawDevice, encode_interest_with_lifetime};

@@ -1,7 +1,7 @@
 //! Saved results outlive every process.
 
 use anyhow::Result;
-use nearfield_local::harness::{
+use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params,
 };
 use nearfield_wire::Role;

@@ -5,13 +5,13 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 
 use anyhow::{Result, ensure};
-use nearfield_config::ClusterConfig;
-use nearfield_control::{ClusterMap, FENCING_DELAY};
-use nearfield_controller::ControllerClient;
-use nearfield_local::FaultAction::{Kill, Restart};
-use nearfield_local::harness::{LocalCluster, wait_for_value, wait_until};
-use nearfield_monitor::status::RoleStatus;
-use nearfield_server::create_runtime;
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_daemon::controller::ControllerClient;
+use nearfield_daemon::monitor::status::RoleStatus;
+use nearfield_membership::{ClusterMap, FENCING_DELAY};
+use nearfield_testkit::local::FaultAction::{Kill, Restart};
+use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
+use nearfield_transport::create_runtime;
 use tempfile::TempDir;
 
 use crate::load::run_under_load;

@@ -7,10 +7,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nearfield_control::{ClusterMap, FENCING_DELAY};
-use nearfield_local::FaultAction::{Heal, Isolate, Kill, Pause, Restart, RestartEmpty, Resume};
-use nearfield_local::harness::{LocalCluster, wait_for_value, wait_until};
-use nearfield_monitor::status::{ControllerStatus, RoleStatus};
+use nearfield_daemon::monitor::status::{ControllerStatus, RoleStatus};
+use nearfield_membership::{ClusterMap, FENCING_DELAY};
+use nearfield_testkit::local::FaultAction::{
+    Heal, Isolate, Kill, Pause, Restart, RestartEmpty, Resume,
+};
+use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
 
 use crate::load::run_under_load;
 use crate::support::*;

@@ -1,8 +1,8 @@
 //! Controllers that have all lost their disks, or have only old ones.
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
-use nearfield_local::harness::{LocalCluster, build_ocr_params, wait_until};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::harness::{LocalCluster, build_ocr_params, wait_until};
 
 use crate::load::{call_ocr, run_under_load};
 use crate::support::*;
@@ -45,7 +45,7 @@ fn results_survive_a_restart_on_a_map_that_is_older_than_the_nodes_disks() -> Re
     cluster.apply_fault(Kill, CONTROLLERS[2])?;
     let mut compute_nodes = Vec::from_iter((0..3).map(|index| format!("compute-{index}")));
     for _ in 0..3 {
-        let node = cluster.add_node(nearfield_local::AddedRole::Compute, None)?;
+        let node = cluster.add_node(nearfield_testkit::local::AddedRole::Compute, None)?;
         cluster.wait_until_ready(&node.name)?;
         compute_nodes.push(node.name);
     }

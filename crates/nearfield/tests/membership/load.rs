@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_local::harness::{
+use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params, wait_for_value,
     wait_until,
 };

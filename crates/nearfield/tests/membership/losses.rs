@@ -3,11 +3,11 @@
 use std::ops::ControlFlow;
 
 use anyhow::{Result, bail};
-use nearfield_control::{ClusterMap, Copyset, QUORUM};
-use nearfield_controller::ControllerClient;
-use nearfield_local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
-use nearfield_local::harness::{LocalCluster, wait_until};
-use nearfield_server::create_runtime;
+use nearfield_daemon::controller::ControllerClient;
+use nearfield_membership::{ClusterMap, Copyset, QUORUM};
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
+use nearfield_transport::create_runtime;
 
 use crate::load::{LoadHistory, call_ocr, run_under_load};
 use crate::support::*;
@@ -188,7 +188,7 @@ fn two_disks_of_three_nodes_wait_for_the_command_that_status_names() -> Result<(
         "the check of the two disks fails",
         has_failed_check,
     )?;
-    let params = nearfield_local::harness::build_ocr_params(u64::MAX, 1).to_string();
+    let params = nearfield_testkit::local::harness::build_ocr_params(u64::MAX, 1).to_string();
     assert!(call_ocr(&cluster, &params).is_err());
     let status = String::from_utf8(cluster.build_command(&["status"]).output()?.stdout)?;
     assert!(

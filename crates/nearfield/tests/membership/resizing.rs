@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::AddedRole;
-use nearfield_local::FaultAction::{Restart, RestartEmpty};
+use nearfield_testkit::local::AddedRole;
+use nearfield_testkit::local::FaultAction::{Restart, RestartEmpty};
 
 use crate::load::{run_during_plan, run_under_load};
 use crate::support::*;

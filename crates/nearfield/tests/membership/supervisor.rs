@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nearfield_control::ClusterMap;
-use nearfield_controller::ControllerClient;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{LocalCluster, wait_until};
-use nearfield_server::create_runtime;
+use nearfield_daemon::controller::ControllerClient;
+use nearfield_membership::ClusterMap;
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
+use nearfield_transport::create_runtime;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 

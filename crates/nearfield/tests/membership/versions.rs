@@ -3,8 +3,8 @@
 use std::fs;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Heal, Isolate, Pause, Resume};
-use nearfield_local::harness::LocalCluster;
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Pause, Resume};
+use nearfield_testkit::local::harness::LocalCluster;
 use tempfile::TempDir;
 
 use crate::load::run_under_load;
@@ -98,11 +98,15 @@ fn an_edge_that_missed_the_activation_does_not_serve_its_cache() -> Result<()> {
     cluster.apply_fault(Resume, EDGES[0])?;
     assert_ne!(cluster.call(EDGES[0], FUNCTION, "{}")?.status, 200);
     cluster.apply_fault(Heal, EDGES[0])?;
-    nearfield_local::harness::wait_until("the edge serves the new version", TIMEOUT, || {
-        let text = cluster.call(EDGES[0], FUNCTION, "{}")?.get_text();
-        assert_ne!(text, "old");
-        Ok(text == "new")
-    })
+    nearfield_testkit::local::harness::wait_until(
+        "the edge serves the new version",
+        TIMEOUT,
+        || {
+            let text = cluster.call(EDGES[0], FUNCTION, "{}")?.get_text();
+            assert_ne!(text, "old");
+            Ok(text == "new")
+        },
+    )
 }
 
 #[test]

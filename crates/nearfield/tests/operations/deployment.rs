@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use nearfield_config::ClusterConfig;
-use nearfield_local::harness::{OCR_FUNCTION, build_ocr_params, compute_params_sha256, wait_until};
-use nearfield_node::REFUSED_EXIT_CODE;
-use nearfield_server::{AdminClient, create_runtime};
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_daemon::node::REFUSED_EXIT_CODE;
+use nearfield_testkit::local::harness::{
+    OCR_FUNCTION, build_ocr_params, compute_params_sha256, wait_until,
+};
+use nearfield_transport::create_runtime;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
@@ -138,7 +140,7 @@ fn generated_units_run_a_secured_cluster_that_an_operator_can_observe() -> Resul
 }
 
 fn assert_alert_metrics_are_exported(config: &ClusterConfig) -> Result<()> {
-    let (runtime, client) = (create_runtime()?, AdminClient::new(config)?);
+    let (runtime, client) = (create_runtime()?, config.create_admin_client()?);
     let mut exported = String::new();
     for node in &config.nodes {
         let (_, body) = runtime.block_on(client.send_request(

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use anyhow::Result;
-use nearfield_local::FaultAction::Kill;
-use nearfield_local::harness::{LocalCluster, wait_until};
-use nearfield_node::REFUSED_EXIT_CODE;
+use nearfield_daemon::node::REFUSED_EXIT_CODE;
+use nearfield_testkit::local::FaultAction::Kill;
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 

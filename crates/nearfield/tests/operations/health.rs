@@ -3,8 +3,8 @@
 use std::fs;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart};
-use nearfield_local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
+use nearfield_testkit::local::FaultAction::{Kill, Restart};
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 
 use crate::{BINARY, TIMEOUT};
 

@@ -1,6 +1,6 @@
 use anyhow::Result;
-use nearfield_local::FaultAction;
-use nearfield_local::harness::{
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, PLAN_FUNCTION, build_ocr_params, build_plan_params,
     compute_params_sha256, wait_for_value, wait_until,
 };

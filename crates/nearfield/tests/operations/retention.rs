@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Heal, Isolate, Kill};
-use nearfield_local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use tempfile::NamedTempFile;
 
 use crate::BINARY;

@@ -1,8 +1,8 @@
 //! `delete`, and `reset` and `inspect` without parameters.
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Heal, Isolate, Kill, Restart};
-use nearfield_local::harness::{LocalCluster, compute_params_sha256};
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
+use nearfield_testkit::local::harness::{LocalCluster, compute_params_sha256};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 

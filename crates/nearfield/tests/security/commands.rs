@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use nearfield_security::CredentialsDirectory;
+use nearfield_transport::security::CredentialsDirectory;
 use tempfile::TempDir;
 
 const CREDENTIALS_KEY: &str = "credentials = 'credentials'";

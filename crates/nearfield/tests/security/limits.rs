@@ -4,8 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::Result;
-use nearfield_local::harness::wait_until;
-use nearfield_server::MAX_CONNECTIONS_PER_CREDENTIAL;
+use nearfield_testkit::local::harness::wait_until;
+use nearfield_transport::MAX_CONNECTIONS_PER_CREDENTIAL;
 use nearfield_wire::ErrorCode;
 
 use crate::support::*;

@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 
 use anyhow::Result;
-use nearfield_local::harness::{OCR_FUNCTION, build_ocr_params};
+use nearfield_testkit::local::harness::{OCR_FUNCTION, build_ocr_params};
 use nearfield_wire::ErrorCode;
 
 use crate::raw_device::RawDevice;

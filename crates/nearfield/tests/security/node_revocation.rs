@@ -3,9 +3,9 @@
 use std::io::ErrorKind;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Restart, RestartEmpty};
-use nearfield_local::harness::wait_until;
-use nearfield_server::{DeviceCredentials, connect_device, create_runtime};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::harness::wait_until;
+use nearfield_transport::{DeviceCredentials, connect_device, create_runtime};
 use nearfield_wire::Role;
 
 use crate::support::*;

@@ -2,8 +2,8 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Pause, Restart, RestartEmpty, Resume};
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, RestartEmpty, Resume};
+use nearfield_testkit::local::harness::wait_until;
 use nearfield_wire::limits::WIRE_VERSION;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, ErrorCode, Packet, Role, encode_message};

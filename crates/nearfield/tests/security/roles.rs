@@ -3,8 +3,8 @@
 use std::io::Write;
 
 use anyhow::Result;
-use nearfield_local::LocalNode;
-use nearfield_local::harness::wait_until;
+use nearfield_testkit::local::LocalNode;
+use nearfield_testkit::local::harness::wait_until;
 use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, LinkMessage};
 use nearfield_wire::{Channel, Content, Data, FunctionName, IdentityRef, Packet, Role, Signature};
 

@@ -5,8 +5,8 @@ use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
 
 use anyhow::Result;
-use nearfield_local::FaultAction::{Kill, Pause};
-use nearfield_security::{Access, Rights, create_operator_config, get_role_name};
+use nearfield_testkit::local::FaultAction::{Kill, Pause};
+use nearfield_transport::security::{Access, Rights, create_operator_config, get_role_name};
 use nearfield_wire::Role;
 use tokio_rustls::rustls::{ClientConnection, ServerConnection, StreamOwned};
 

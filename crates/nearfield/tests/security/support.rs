@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use nearfield_local::LocalNode;
-use nearfield_local::harness::{HttpReply, LocalCluster, wait_until};
-use nearfield_security::{Access, CredentialsDirectory, create_client_config};
+use nearfield_testkit::local::LocalNode;
+use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_until};
+use nearfield_transport::security::{Access, CredentialsDirectory, create_client_config};
 use nearfield_wire::limits::{DEVICE_WIRE_VERSION, WIRE_VERSION};
 use nearfield_wire::{Channel, ErrorCode, Failure, Packet, Role, decode_message, encode_message};
 use serde::{Deserialize, Serialize};

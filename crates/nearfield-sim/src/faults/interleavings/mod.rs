@@ -7,7 +7,7 @@ mod scenario;
 
 use std::time::Duration;
 
-use nearfield_claims::MessageKind;
+use nearfield_replication::MessageKind;
 use nearfield_wire::{Key, Role, Shard};
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_claims::MessageKind;
+use nearfield_replication::MessageKind;
 use nearfield_wire::Shard;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -116,7 +116,7 @@ impl Scenario {
         });
         let filtered_kinds = filtered_kinds.collect();
         scenario.interleavings = Some(Interleavings {
-            shard: rng.random_range(0..nearfield_control::SHARD_COUNT as Shard),
+            shard: rng.random_range(0..nearfield_membership::SHARD_COUNT as Shard),
             max_identities_per_round: choose_value(rng, &[1, 2, 4, 12]),
             filtered_kinds,
             catch_up_loss_probability: choose_value(rng, &[0.1, 0.5, 1.0]),

@@ -1,0 +1,372 @@
+//! The sans-IO core of a device. The async client, the load generator and the simulator all run it.
+
+mod call;
+mod connection;
+mod links;
+mod pool;
+mod prober;
+mod replies;
+mod uploads;
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::transfer::{Fetcher, WorkSpawner, send_to};
+use nearfield_wire::{
+    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority, Time,
+};
+
+use self::call::Call;
+use self::connection::Connection;
+use self::links::Links;
+use self::pool::Routes;
+use self::replies::Source;
+use self::uploads::{Uploads, is_backlogged};
+use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
+
+/// Calls expire up to twice this much early, so that one scan serves nearby expiries.
+const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Debug)]
+pub struct DeviceConfig {
+    /// In order of preference. The device connects to a later one only while the earlier ones fail
+    /// or are slow.
+    pub edges: Vec<Edge>,
+    /// Pending calls move to another edge router when theirs is silent this long despite a probe,
+    /// and the other answers. The time grows while probes are slow.
+    pub silence_timeout: Duration,
+    /// If not zero, a call that times out on a healthy edge gets [`Event::Overdue`] and stays pending
+    /// this much longer. A checker sets it to see whether the edge's reply is late or missing.
+    pub deadline_grace: Duration,
+    /// Without it, the device assembles and hashes large content itself.
+    pub work_spawner: Option<WorkSpawner>,
+}
+
+impl DeviceConfig {
+    pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
+
+    pub fn new(edges: Vec<Edge>) -> Self {
+        Self {
+            edges,
+            silence_timeout: Self::DEFAULT_SILENCE_TIMEOUT,
+            deadline_grace: Duration::ZERO,
+            work_spawner: None,
+        }
+    }
+}
+
+/// What happened to the call `id`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    Progress {
+        id: u64,
+        progress: Progress,
+    },
+    /// Every submitted call gets exactly one.
+    Reply {
+        id: u64,
+        reply: Result<CallResult, Failure>,
+        origin: ReplyOrigin,
+    },
+    /// Without [`DeviceConfig::deadline_grace`], the call would have failed now with `code`.
+    Overdue {
+        id: u64,
+        code: ErrorCode,
+    },
+    /// The call was sent again, which allows one [`Event::ExtraReply`].
+    Resent {
+        id: u64,
+    },
+    /// A reply that the device did not await was dropped.
+    ExtraReply {
+        id: u64,
+    },
+    /// A result with another identity was dropped.
+    RejectedResult {
+        id: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplyOrigin {
+    Network,
+    /// The device timed the call out, because it had lost its edge router or found none.
+    EdgeLost,
+    /// The device timed the call out although its edge router was healthy throughout.
+    EdgeOverdue,
+}
+
+/// One device: its pending calls and its connections to edge routers.
+pub struct Device {
+    links: Links,
+    /// Keyed by call ID, which is also the PIT token. The fixed hasher keeps simulations repeatable.
+    calls: HashMap<u64, Call, FixedState>,
+    /// No call expires before this time.
+    next_expiry: Time,
+    /// The routes that the calls follow. `None` if a call may need another Interest.
+    routes: Option<Routes>,
+    deadline_grace: Duration,
+    fetcher: Fetcher<FaceId, u64>,
+    uploads: Uploads,
+    events: VecDeque<Event>,
+    /// The replies to lookups and cancellations that are neither a result nor a failure.
+    statuses: VecDeque<(u64, RequestStatus)>,
+}
+
+impl Device {
+    /// # Panics
+    ///
+    /// Panics unless `config` lists from one to [`MAX_EDGE_COUNT`] edge routers.
+    pub fn new(config: DeviceConfig) -> Self {
+        let edge_count = config.edges.len();
+        assert!(
+            (1..=MAX_EDGE_COUNT).contains(&edge_count),
+            "edge count {edge_count} is out of range"
+        );
+        Self {
+            links: Links::new(config.edges, config.silence_timeout),
+            calls: HashMap::default(),
+            next_expiry: Time::MAX,
+            routes: None,
+            deadline_grace: config.deadline_grace,
+            // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
+            fetcher: Fetcher::new(u64::MAX, config.work_spawner).for_offers(),
+            uploads: Uploads::default(),
+            events: VecDeque::new(),
+            statuses: VecDeque::new(),
+        }
+    }
+
+    /// Dials the preferred edge router. Call it once, before anything else.
+    pub fn start(&mut self, now: Time, out: &mut impl Outbox) {
+        self.links.start(now, out);
+    }
+
+    /// Returns whether the device has a connection to an edge router that is not draining.
+    pub fn is_connected(&self) -> bool {
+        self.links.pool.get_active().is_some()
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Starts a call. The caller chooses `id` and never reuses it.
+    pub fn submit(&mut self, now: Time, id: u64, request: Request, out: &mut impl Outbox) {
+        if self.calls.is_empty() {
+            self.next_expiry = Time::MAX;
+        }
+        (self.links.prober).prepare_call(now, &mut self.links.pool, !self.calls.is_empty(), out);
+        self.route_calls(now, out);
+        let attachments = self.uploads.select_attachments(now, &request);
+        let mut call = Call::new(now, request, attachments);
+        (self.links.retry_budget).record_request(call.count_attached_bytes());
+        call.is_displaced = !self
+            .links
+            .pool
+            .get_active()
+            .is_some_and(Connection::is_responsive);
+        if self.is_connected() && !(self.uploads.is_empty() && self.is_uplink_free(out)) {
+            call.has_met_backlog = true;
+            call.withhold_inputs();
+        }
+        call.send_interest(now, id, &self.links, &mut self.events, out);
+        self.next_expiry = self.next_expiry.min(call.get_expiry());
+        assert!(
+            self.calls.insert(id, call).is_none(),
+            "call ID {id} is already pending"
+        );
+    }
+
+    /// Forgets a call without a reply. An execution that has started continues, and its result is
+    /// saved. Queued work is dropped if no other caller waits for it, unless it is detached.
+    pub fn cancel(&mut self, id: u64, out: &mut impl Outbox) {
+        if let Some(open) =
+            (self.calls.get(&id)).and_then(|call| self.links.pool.get_connection(call.edge))
+        {
+            let update = InterestUpdate {
+                token: id,
+                lifetime_ms: 0,
+                priority: Priority::Low,
+                flags: InterestFlags::ABANDONED,
+            };
+            LinkMessage::Update(update).send(open.face, out);
+        }
+        self.remove_call(id, out);
+    }
+
+    /// Returns the next reply to a lookup or a cancellation that is neither a result nor a failure.
+    pub fn poll_status(&mut self) -> Option<(u64, RequestStatus)> {
+        self.statuses.pop_front()
+    }
+
+    fn remove_call(&mut self, id: u64, out: &mut impl Outbox) {
+        if self
+            .calls
+            .remove(&id)
+            .is_some_and(|call| call.download.is_some())
+        {
+            self.fetcher.cancel(&id, &mut send_to(out));
+        }
+    }
+
+    /// Returns the next event. Drain the events after every other call.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn finish_call(
+        &mut self,
+        id: u64,
+        reply: Result<CallResult, Failure>,
+        origin: ReplyOrigin,
+        out: &mut impl Outbox,
+    ) {
+        self.remove_call(id, out);
+        self.events.push_back(Event::Reply { id, reply, origin });
+    }
+
+    /// Moves the calls whose edge has closed, drains or is lost. Its result is still accepted if it
+    /// comes first. An edge that is merely slow keeps its calls, and gets no new ones.
+    fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
+        let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
+        (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
+        let routes = self.links.pool.get_routes();
+        if self.routes.replace(routes) != Some(routes) {
+            for (&id, call) in &mut self.calls {
+                if routes.responsive_edges & (1 << call.edge) == 0 {
+                    call.is_displaced = true;
+                    self.next_expiry = self.next_expiry.min(call.get_expiry());
+                }
+                if routes.serving_edges & (1 << call.edge) == 0
+                    || !(call.is_asked(call.edge) || call.is_upload_queued)
+                {
+                    if routes
+                        .active_face
+                        .is_some_and(|face| is_backlogged(face, out))
+                    {
+                        call.withhold_inputs();
+                    }
+                    call.send_interest(now, id, &self.links, &mut self.events, out);
+                }
+            }
+        }
+        self.send_uploads(now, out);
+    }
+
+    /// Scans the calls. While replies arrive in time, this runs once per deadline interval.
+    fn expire_calls(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_routed = self
+            .links
+            .pool
+            .get_active()
+            .is_some_and(Connection::is_responsive);
+        let horizon = now + 2 * EXPIRY_MARGIN;
+        let mut expired = Vec::new();
+        self.next_expiry = Time::MAX;
+        for (&id, call) in &self.calls {
+            match call.get_expiry() {
+                expiry if expiry > horizon => self.next_expiry = self.next_expiry.min(expiry),
+                _ => expired.push(id),
+            }
+        }
+        for id in expired {
+            let Some(call) = self.calls.get_mut(&id) else {
+                continue;
+            };
+            let is_past_deadline = call.get_reply_time() <= horizon && call.was_sent;
+            let (code, message) = match (is_routed, is_past_deadline) {
+                (false, false) => (ErrorCode::Unavailable, "no edge router is reachable"),
+                (_, true) => (
+                    ErrorCode::DeadlineExceeded,
+                    "no reply arrived before the deadline",
+                ),
+                (true, false) => (
+                    ErrorCode::ProgressTimeout,
+                    "no progress was reported for 3 s",
+                ),
+            };
+            // An overloaded edge router's refusal may be as late as its result.
+            if code == ErrorCode::DeadlineExceeded {
+                self.uploads.record_overload();
+            }
+            if call.has_sent_attachments
+                && call.last_progress == call.get_submit_time()
+                && call.last_progress + PROGRESS_TIMEOUT <= horizon
+            {
+                self.uploads.record_upload_timeout(now);
+            }
+            let connection = self.links.pool.get_connection_mut(call.edge);
+            let connection = connection.filter(|open| !call.is_displaced && open.was_prompt());
+            let origin = if connection.is_none() {
+                ReplyOrigin::EdgeLost
+            } else if let Some(open) = connection.filter(|_| call.grace < self.deadline_grace) {
+                // The edge router must still be answering when the grace period ends.
+                open.send_probe(now, out);
+                open.silence.record_probe(now);
+                call.grace = self.deadline_grace;
+                self.next_expiry = self.next_expiry.min(call.get_expiry());
+                self.events.push_back(Event::Overdue { id, code });
+                continue;
+            } else {
+                ReplyOrigin::EdgeOverdue
+            };
+            self.finish_call(id, Err(Failure::new(code, message)), origin, out);
+        }
+    }
+}
+
+impl Endpoint for Device {
+    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        self.links.handle_open(now, face, &peer.name, out);
+        self.route_calls(now, out);
+    }
+
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        let Some(edge) = self.links.pool.find_edge(face) else {
+            return;
+        };
+        self.handle_packet(now, Source { edge, face }, frame, out);
+        self.route_calls(now, out);
+    }
+
+    fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        let Some(edge) = self.links.pool.find_edge(face) else {
+            return;
+        };
+        self.links.pool.connections[edge] = None;
+        for (id, call) in &mut self.calls {
+            call.forget_edge(edge);
+            if call.is_downloading_from(edge) {
+                call.download = None;
+                self.fetcher.cancel(id, &mut send_to(out));
+            }
+        }
+        self.route_calls(now, out);
+    }
+
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        (self.links.prober).handle_timeout(now, &mut self.links.pool, !self.calls.is_empty(), out);
+        self.route_calls(now, out);
+        self.fetcher.handle_timeout(now, &mut send_to(out));
+        self.handle_fetch_events(now, out);
+        if self.next_expiry - EXPIRY_MARGIN <= now {
+            self.expire_calls(now, out);
+        }
+    }
+
+    /// From 10 s after its last call, a device has no timer and sends nothing.
+    fn poll_timeout(&self) -> Option<Time> {
+        let has_calls = !self.calls.is_empty();
+        let timeouts = [
+            self.links.poll_timeout(has_calls),
+            self.fetcher.poll_timeout(),
+            self.uploads.poll_timeout(),
+            has_calls.then(|| self.next_expiry - EXPIRY_MARGIN),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

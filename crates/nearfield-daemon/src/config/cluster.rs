@@ -1,0 +1,196 @@
+//! The cluster file.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use nearfield_executor::ComputeSettings;
+use nearfield_membership::function::{FunctionConfig, StandInSettings};
+use nearfield_store::StoreSettings;
+use nearfield_transport::AdminClient;
+use nearfield_transport::security::SecurityError;
+use nearfield_wire::Role;
+use nearfield_wire::config::{InvalidKey, NodeConfig, require};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{ConfigError, ControlSettings, RouterSettings, functions_file, load_document};
+
+/// The version of the cluster file format.
+pub const CONFIG_VERSION: u32 = 1;
+
+/// The one file that every node of a cluster reads. Its relative paths start at its directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub version: u32,
+    /// Holds `nodes/NAME` and `executions/NAME.jsonl`.
+    pub data_directory: PathBuf,
+    /// The directory of certificates and keys. Setting it turns on TLS and authentication.
+    pub credentials: Option<PathBuf>,
+    pub functions_file: Option<PathBuf>,
+    /// The web origins that may call functions, such as `https://tablet.example`, or `*`.
+    pub cors_origins: Vec<String>,
+    /// The stand-in functions exist only when this table does.
+    pub stand_ins: Option<StandInSettings>,
+    pub router: RouterSettings,
+    pub compute: ComputeSettings,
+    pub store: StoreSettings,
+    pub control: ControlSettings,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeConfig>,
+    /// The content of `functions_file`, and the stand-ins. [`load`](Self::load) fills it.
+    #[serde(skip)]
+    pub functions: Vec<FunctionConfig>,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            version: CONFIG_VERSION,
+            data_directory: ".".into(),
+            credentials: None,
+            functions_file: None,
+            cors_origins: Vec::new(),
+            stand_ins: None,
+            router: RouterSettings::default(),
+            compute: ComputeSettings::default(),
+            store: StoreSettings::default(),
+            control: ControlSettings::default(),
+            nodes: Vec::new(),
+            functions: Vec::new(),
+        }
+    }
+}
+
+impl AsRef<[NodeConfig]> for ClusterConfig {
+    fn as_ref(&self) -> &[NodeConfig] {
+        &self.nodes
+    }
+}
+
+impl ClusterConfig {
+    /// Reads and validates the cluster file and its functions file, and makes their paths absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config = load_document(path, Self::validate)?;
+        let mut directory = std::path::absolute(path).map_err(|error| ConfigError::Read {
+            path: path.into(),
+            error,
+        })?;
+        directory.pop();
+        let paths = [
+            Some(&mut config.data_directory),
+            config.credentials.as_mut(),
+            config.functions_file.as_mut(),
+        ];
+        for path in paths.into_iter().flatten() {
+            *path = directory.join(&path).components().collect();
+        }
+        config.functions = functions_file::load_cluster_functions(&config)?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    /// Creates the operator's client.
+    pub fn create_admin_client(&self) -> Result<AdminClient, SecurityError> {
+        AdminClient::new(self.credentials.as_deref())
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = &NodeConfig> + Clone {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// Returns the directory of everything that the node `name` stores.
+    pub fn get_node_directory(&self, name: &str) -> PathBuf {
+        self.data_directory.join("nodes").join(name)
+    }
+
+    /// Returns the directory of the execution logs, which is outside every node's own.
+    pub fn get_executions_directory(&self) -> PathBuf {
+        self.data_directory.join("executions")
+    }
+
+    pub fn validate(&self) -> Result<(), InvalidKey> {
+        require(
+            self.version == CONFIG_VERSION,
+            "version",
+            format_args!(
+                "is {}; this release reads version {CONFIG_VERSION}",
+                self.version
+            ),
+        )?;
+        for (index, origin) in self.cors_origins.iter().enumerate() {
+            let has_origin_form = origin
+                .split_once("://")
+                .is_some_and(|(_, host)| !host.is_empty() && !host.contains('/'));
+            require(
+                has_origin_form || origin == "*",
+                format_args!("cors_origins[{index}]"),
+                format_args!(
+                    "{origin:?} must be SCHEME://HOST[:PORT] without a path or trailing slash, or \"*\""
+                ),
+            )?;
+        }
+        self.router
+            .validate()
+            .map_err(|invalid| invalid.prefix_key("router"))?;
+        self.compute
+            .validate()
+            .map_err(|invalid| invalid.prefix_key("compute"))?;
+        self.store
+            .validate()
+            .map_err(|invalid| invalid.prefix_key("store"))?;
+        self.control
+            .validate()
+            .map_err(|invalid| invalid.prefix_key("control"))?;
+        if let Some(stand_ins) = &self.stand_ins {
+            stand_ins
+                .validate()
+                .map_err(|invalid| invalid.prefix_key("stand_ins"))?;
+        }
+        self.validate_nodes()
+    }
+
+    fn validate_nodes(&self) -> Result<(), InvalidKey> {
+        require(
+            !self.nodes.is_empty(),
+            "node",
+            "the file has no [[node]] table",
+        )?;
+        let routed_zones: HashSet<_> = self
+            .list_nodes(Role::ZoneRouter)
+            .map(|node| &node.zone)
+            .collect();
+        let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
+        for (index, node) in self.nodes.iter().enumerate() {
+            node.validate(self.credentials.is_some())
+                .map_err(|invalid| invalid.prefix_key(format_args!("node[{index}]")))?;
+            require(
+                names.insert(&node.name),
+                format_args!("node[{index}].name"),
+                format_args!("{:?} is the name of an earlier node", node.name),
+            )?;
+            for (key, address) in [
+                ("ndn_address", &node.ndn_address),
+                ("http_address", &node.http_address),
+            ] {
+                require(
+                    addresses.insert(address),
+                    format_args!("node[{index}].{key}"),
+                    format_args!("{address:?} is the address of an earlier listener"),
+                )?;
+            }
+            require(
+                node.role == Role::Controller || routed_zones.contains(&node.zone),
+                format_args!("node[{index}].zone"),
+                format_args!("zone {:?} has no zone-router", node.zone),
+            )?;
+        }
+        Ok(())
+    }
+}

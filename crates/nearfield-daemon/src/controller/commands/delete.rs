@@ -1,0 +1,226 @@
+//! `delete`, which commits a deletion to the map and waits until no node serves the old outcomes.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anstream::{eprint, eprintln};
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use nearfield_membership::{ClusterMap, NodeState, Operation};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{Role, Selector};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+
+use super::ControllerClient;
+use super::functions::bindings::CallGraph;
+use crate::monitor::search::{MAP_VERSION_PATH, SearchKind, TargetArguments, search_node};
+
+const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
+/// With `--yes` nobody reads the count first, so a large store is counted for this long only.
+const UNATTENDED_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("target").required(true).multiple(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Only the outcomes of this version under any binding, or of this binding [default: all]
+    #[arg(long, value_name = "VERSION", group = "target")]
+    function_version: Option<String>,
+    /// Only the outcomes that were saved at least this long ago, such as 30d
+    #[arg(long, value_name = "DURATION", group = "target", value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
+    /// With --older-than, also those that release 0.3.0 saved, which have no time
+    #[arg(long, requires = "older_than")]
+    include_undated: bool,
+    /// Confirm that this node's machine is off, so that it need not answer (repeatable)
+    #[arg(long, value_name = "NODE")]
+    offline: Vec<String>,
+    /// Do not ask
+    #[arg(long)]
+    yes: bool,
+}
+
+#[derive(Default)]
+struct Counts {
+    dated: u64,
+    undated: u64,
+    is_partial: bool,
+}
+
+impl Arguments {
+    pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
+        let (_, mut selector) = self.target.parse_target(self.function_version)?;
+        let now = UNIX_EPOCH.elapsed().context("the clock is before 1970")?;
+        // Times are whole seconds, so only an age of zero includes the current one.
+        selector.saved_before = self
+            .older_than
+            .filter(|age| !age.is_zero())
+            .map(|age| now.saturating_sub(age).as_secs());
+        selector.includes_undated = self.include_undated;
+
+        let deadline = self.yes.then(|| Instant::now() + UNATTENDED_COUNT_TIMEOUT);
+        let mut counts = client.count_outcomes(&selector, deadline).await;
+        if counts.undated > 0 && selector.saved_before.is_some() && !self.include_undated {
+            eprintln!(
+                "{} outcomes of release 0.3.0 have no time; --include-undated deletes them too",
+                counts.undated
+            );
+            counts.undated = 0;
+        }
+        let summary = format!(
+            "{}{} saved outcomes of {}",
+            if counts.is_partial { "at least " } else { "" },
+            counts.dated + counts.undated,
+            selector.function
+        );
+        if !self.yes {
+            eprint!("Delete {summary}? [y/N] ");
+            let mut answer = String::new();
+            io::stdin().read_line(&mut answer)?;
+            ensure!(
+                matches!(answer.trim(), "y" | "Y" | "yes"),
+                "nothing was deleted; answer y, or pass --yes"
+            );
+        }
+        let callers = CallGraph::new(&client.read_map().await?).describe_callers(&selector);
+        client.delete_outcomes(&selector, &self.offline).await?;
+        Ok(format!("deleted {summary}{callers}"))
+    }
+}
+
+impl ControllerClient {
+    /// Deletes what `selector` selects, and returns once every node has confirmed or is not running.
+    pub async fn delete_outcomes(
+        &self,
+        selector: &Selector,
+        offline_nodes: &[String],
+    ) -> anyhow::Result<()> {
+        let map_version = self.read_map().await?.get_version();
+        let operation = Operation::Delete {
+            selector: selector.clone(),
+            map_version,
+        };
+        self.commit_operation(&operation, |map| {
+            map.find_deletion(selector, map_version).is_some()
+        })
+        .await?;
+        let names =
+            (self.wait_for_confirmations(&selector.function.to_string(), offline_nodes)).await?;
+        ensure!(
+            names.is_empty(),
+            "the deletion is committed, but these nodes have not confirmed it and may still serve the old bytes: {}\n\
+             Repeat the command when they are reachable, or name those whose machines are off with --offline",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
+    /// Waits until every compute node has the current map, and every router has cleared its cache of
+    /// `function`. Returns the nodes that have not confirmed within `CONFIRMATION_TIMEOUT`.
+    pub(super) async fn wait_for_confirmations(
+        &self,
+        function: &str,
+        offline_nodes: &[String],
+    ) -> anyhow::Result<Vec<String>> {
+        let map = self.read_map().await?;
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        loop {
+            let mut names = self.list_unconfirmed_nodes(function, &map).await;
+            names.retain(|name| !offline_nodes.contains(name));
+            if names.is_empty() || Instant::now() >= deadline {
+                return Ok(names);
+            }
+            self.report_and_wait(format!("waiting for {}", names.join(", ")))
+                .await;
+        }
+    }
+
+    /// Asks each tier after the one that could refill its caches.
+    ///
+    /// Zone routers are asked twice. One that has been cleared can still merge a request into an
+    /// older entry of one that has not, and then cache the deleted result. After the first round
+    /// no such entry accepts a request.
+    async fn list_unconfirmed_nodes(&self, function: &str, map: &ClusterMap) -> Vec<String> {
+        let unlisted_nodes = map
+            .get_nodes()
+            .iter()
+            .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
+        let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
+        let body = serde_json::json!({"function": function});
+        for role in [
+            Role::Compute,
+            Role::ZoneRouter,
+            Role::ZoneRouter,
+            Role::Edge,
+        ] {
+            let checks = self.config.list_nodes(role).map(async |node| {
+                let has_confirmed = if role == Role::Compute {
+                    // A node that is merely dead in the map may be running behind a partition.
+                    let is_removed = map.find_node(&node.name).is_some_and(|node| {
+                        node.state != NodeState::Member && node.records.is_empty()
+                    });
+                    is_removed
+                        || self
+                            .admin
+                            .get_json(node, MAP_VERSION_PATH)
+                            .await
+                            .is_ok_and(|version: u64| version >= map.get_version())
+                } else {
+                    self.admin
+                        .post_json(node, CLEAR_CACHE_PATH, &body)
+                        .await
+                        .unwrap_or(false)
+                };
+                (!has_confirmed && !is_stopped(node).await).then(|| node.name.clone())
+            });
+            names.extend(join_all(checks).await.into_iter().flatten());
+        }
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    async fn count_outcomes(&self, selector: &Selector, deadline: Option<Instant>) -> Counts {
+        let selector = &Selector {
+            includes_undated: true,
+            ..selector.clone()
+        };
+        let searches = self.config.list_nodes(Role::Compute).map(async |node| {
+            let mut counts = Counts::default();
+            let result = search_node(
+                &self.admin,
+                node,
+                selector,
+                SearchKind::CountOutcomes,
+                |page| {
+                    counts.dated += page.dated_count;
+                    counts.undated += page.undated_count;
+                    counts.is_partial = page.next_key.is_some();
+                    deadline.is_none_or(|deadline| Instant::now() < deadline)
+                },
+            )
+            .await;
+            counts.is_partial |= result.is_err();
+            counts
+        });
+        join_all(searches)
+            .await
+            .into_iter()
+            .fold(Counts::default(), |total, counts| Counts {
+                dated: total.dated + counts.dated,
+                undated: total.undated + counts.undated,
+                is_partial: total.is_partial || counts.is_partial,
+            })
+    }
+}
+
+/// Returns whether the node's host says that it is not running. It starts with the current map and
+/// an empty cache.
+async fn is_stopped(node: &NodeConfig) -> bool {
+    let result = timeout(CONNECT_TIMEOUT, TcpStream::connect(&node.http_address)).await;
+    matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+}

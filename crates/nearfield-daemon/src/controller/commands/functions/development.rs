@@ -1,0 +1,93 @@
+//! Makes the map follow the functions file of a local cluster, whose nodes all read the same file.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use nearfield_membership::{FunctionChange, VersionState};
+use nearfield_worker::package::{FileScanner, LocalDeclaration};
+use tokio::time::sleep;
+
+use super::ControllerClient;
+use super::scanning::scan_declaration;
+use crate::controller::commands::client::POLL_INTERVAL;
+
+impl ControllerClient {
+    /// Pins the cluster file's functions as they are on disk now, and retires the installed versions
+    /// that it no longer declares. Deployed packages stay. Returns notes for the user.
+    ///
+    /// It waits up to `timeout` for controllers that can change the map.
+    pub async fn apply_functions_file(&self, timeout: Duration) -> anyhow::Result<Vec<String>> {
+        let deadline = Instant::now() + timeout;
+        let map = retry_until(deadline, || self.read_map()).await?;
+        let scanner = FileScanner::default();
+        let configs = self.config.functions.iter().cloned();
+        let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
+        let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;
+        retry_until(deadline, || self.apply_declarations(&declarations)).await
+    }
+
+    async fn apply_declarations(
+        &self,
+        declarations: &[LocalDeclaration],
+    ) -> anyhow::Result<Vec<String>> {
+        let mut notes = Vec::new();
+        let mut declared = BTreeMap::<String, Vec<String>>::new();
+        let mut map = self.read_map().await?;
+        for local @ LocalDeclaration { config, .. } in declarations {
+            let name = config.name.to_string();
+            let version = local
+                .to_development_version(&map)
+                .map_err(|error| anyhow!("{name}: {error}"))?;
+            if !config.version.is_empty() && version.version != config.version {
+                notes.push(format!(
+                    "{name} has changed since version {}, so it runs as {}",
+                    config.version, version.version
+                ));
+            }
+            declared
+                .entry(name.clone())
+                .or_default()
+                .push(version.version.clone());
+            map = self
+                .change_function(&name, FunctionChange::Deploy(version.into()))
+                .await?;
+        }
+        for (name, function) in map.get_functions() {
+            let declared = declared.remove(name).unwrap_or_default();
+            let active = map.find_active_version(name);
+            if let Some(first) = declared.first()
+                && active.is_none_or(|active| {
+                    !active.is_package() && !declared.contains(&active.version)
+                })
+            {
+                self.commit_activation(name, first).await?;
+            }
+            for old in &function.versions {
+                if !old.is_package()
+                    && old.state == VersionState::Published
+                    && !declared.contains(&old.version)
+                {
+                    let change = FunctionChange::Retire {
+                        version: old.version.clone(),
+                        force: true,
+                    };
+                    self.change_function(name, change).await?;
+                }
+            }
+        }
+        Ok(notes)
+    }
+}
+
+async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
+    deadline: Instant,
+    attempt: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Waits until every router follows the map's versions of a function.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use nearfield_membership::{
+    ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
+};
+use nearfield_transport::read_clock;
+use nearfield_wire::link::FunctionRoute;
+use nearfield_wire::{FunctionName, Role};
+
+use super::ControllerClient;
+use crate::controller::commands::client::POLL_INTERVAL;
+use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
+use crate::monitor::poll_nodes;
+use crate::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
+
+/// How long the nodes may take to confirm a change.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Lists the active version and then the others with their shares, as text that can be compared.
+fn describe_versions<'a>(
+    active: Option<&'a str>,
+    others: impl Iterator<Item = (&'a str, u32)>,
+) -> String {
+    active.map_or_else(String::new, |active| {
+        format!("{active} {:?}", Vec::from_iter(others))
+    })
+}
+
+fn describe_route(route: Option<&FunctionRoute>) -> String {
+    let others = route.iter().flat_map(|route| &route.other_versions);
+    describe_versions(
+        route.map(|route| route.version.as_str()),
+        others.map(|other| (other.version.as_str(), other.share_ppm)),
+    )
+}
+
+fn describe_map(map: &ClusterMap, name: &str) -> String {
+    let function = map.get_functions().get(name).cloned().unwrap_or_default();
+    let active = map
+        .find_active_version(name)
+        .map(|active| active.version.as_str());
+    let others = (function.versions.iter())
+        .filter(|other| {
+            other.state == VersionState::Published && Some(other.version.as_str()) != active
+        })
+        .map(|other| {
+            (
+                other.version.as_str(),
+                function.get_canary_share(&other.version),
+            )
+        });
+    describe_versions(active, others)
+}
+
+impl ControllerClient {
+    /// Waits until every edge router can reach the active version of each function that a compute
+    /// node runs. An edge router is ready as soon as it can reach any one.
+    pub async fn wait_for_routes(&self, timeout: Duration) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        let statuses = self.poll_functions(&self.read_map().await?).await?;
+        let routes = statuses.into_iter().flat_map(|(_, status)| status.routes);
+        let expected = Vec::from_iter(routes.filter(|route| route.cost.is_some()));
+        let has_route = |routes: &[FunctionRoute], expected: &FunctionRoute| {
+            routes.iter().any(|route| {
+                route.function == expected.function
+                    && route.epoch >= expected.epoch
+                    && route.cost.is_some()
+            })
+        };
+        for edge in self.config.list_nodes(Role::Edge) {
+            while let RoleStatus::Router(status) = self
+                .admin
+                .get_json::<NodeStatus>(edge, STATUS_PATH)
+                .await?
+                .detail
+                && let Some(route) = expected
+                    .iter()
+                    .find(|route| !has_route(&status.functions, route))
+            {
+                ensure!(
+                    read_clock() - started_at < timeout,
+                    "{} has no route to {}",
+                    edge.name,
+                    route.function
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        let mut tracker = ActivationTracker::new(started_at);
+        loop {
+            // Another operator may change the function meanwhile.
+            let expected = describe_map(&self.read_map().await?, &function.to_string());
+            let reports = self.poll_versions(function, expected.is_empty()).await;
+            let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
+                ActivationStatus::Complete => return Ok(()),
+                ActivationStatus::AwaitingLeases => None,
+                ActivationStatus::StaleNode(name) => Some(format!(
+                    "{name} still has the previous versions; check its links"
+                )),
+                ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
+                    "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
+                     they can serve the previous version until it heals"
+                )),
+            };
+            if let Some(problem) = problem {
+                ensure!(
+                    read_clock() - started_at < PROPAGATION_TIMEOUT,
+                    "the change is in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}"
+                );
+            }
+            let unconfirmed = reports
+                .iter()
+                .filter(|report| report.version.as_ref() != Some(&expected));
+            self.report_and_wait(format!("waiting for {} nodes", unconfirmed.count()))
+                .await;
+        }
+    }
+
+    /// A node without any route has yet to learn them, unless the function `is_removed`, which may
+    /// have been the last.
+    async fn poll_versions(
+        &self,
+        function: &FunctionName,
+        is_removed: bool,
+    ) -> Vec<VersionReport<'_>> {
+        let routers =
+            (self.config.list_nodes(Role::Edge)).chain(self.config.list_nodes(Role::ZoneRouter));
+        let (routers, compute_nodes) = tokio::join!(
+            poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH),
+            poll_nodes::<FunctionsStatus>(
+                &self.admin,
+                self.config.list_nodes(Role::Compute),
+                FUNCTIONS_PATH
+            ),
+        );
+        let routers =
+            routers
+                .into_iter()
+                .map(|(node, status)| match status.map(|status| status.detail) {
+                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions)),
+                    _ => (node, None),
+                });
+        let compute_nodes = (compute_nodes.into_iter())
+            .map(|(node, status)| (node, status.ok().map(|status| status.routes)));
+        let reports = routers.chain(compute_nodes).map(|(node, routes)| {
+            let routes = routes.filter(|routes| is_removed || !routes.is_empty());
+            VersionReport {
+                name: &node.name,
+                role: node.role,
+                zone: &node.zone,
+                version: routes.map(|routes| {
+                    describe_route(routes.iter().find(|route| route.function == *function))
+                }),
+            }
+        });
+        reports.collect()
+    }
+}

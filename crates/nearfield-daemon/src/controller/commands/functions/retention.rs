@@ -1,0 +1,102 @@
+//! The last step of `function deploy`: changes the retentions of versions that have outcomes.
+//!
+//! A shorter retention deletes outcomes at once and cannot be taken back. So a version is staged and
+//! published with the retentions that it had, and gets its new ones after all else has succeeded.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use nearfield_membership::{ClusterMap, FunctionChange, FunctionVersion, VersionState};
+
+use super::ControllerClient;
+
+/// A version whose `retention` or `error_retention` differs from the map's.
+pub(super) struct RetentionChange {
+    function: String,
+    pub previous: FunctionVersion,
+    new: FunctionVersion,
+}
+
+impl RetentionChange {
+    /// Returns `None` if `version` of `function` keeps its retentions, or can have no outcome.
+    pub fn find(map: &ClusterMap, function: &str, version: &FunctionVersion) -> Option<Self> {
+        let previous = (map.get_functions().get(function)?).find_version(&version.version)?;
+        // A deployment leaves the settings of a serving version to the nodes' own functions files.
+        let is_installed = previous.state == VersionState::Published && !previous.is_package();
+        let differs = (previous.retention, previous.error_retention)
+            != (version.retention, version.error_retention);
+        (differs && !is_installed && previous.state != VersionState::Staged).then(|| Self {
+            function: function.into(),
+            previous: previous.clone(),
+            new: version.clone(),
+        })
+    }
+
+    fn describe(&self) -> String {
+        let format_retention = |retention: Option<Duration>| match retention {
+            Some(retention) => format!("for {}", humantime::format_duration(retention)),
+            None => "for ever".into(),
+        };
+        format!(
+            "version {} of {} now keeps results {} and errors {}{}",
+            self.new.version,
+            self.function,
+            format_retention(self.new.retention),
+            format_retention(self.new.error_retention),
+            match self.new.shortens_retention(&self.previous) {
+                true => "; older ones are deleted",
+                false => "",
+            }
+        )
+    }
+}
+
+impl ControllerClient {
+    /// Applies `changes`, and returns a line for each. An error lists those that have been applied.
+    pub(super) async fn change_retentions(
+        &self,
+        changes: &[&RetentionChange],
+    ) -> anyhow::Result<Vec<String>> {
+        let mut lines = Vec::new();
+        match self.apply_retention_changes(changes, &mut lines).await {
+            Ok(()) => Ok(lines),
+            Err(error) if lines.is_empty() => Err(error),
+            Err(error) => Err(error.context(lines.join("\n"))),
+        }
+    }
+
+    async fn apply_retention_changes(
+        &self,
+        changes: &[&RetentionChange],
+        lines: &mut Vec<String>,
+    ) -> anyhow::Result<()> {
+        // A node that is cut off would serve the old bytes beside those of a new run.
+        for change in changes {
+            if change.new.shortens_retention(&change.previous) {
+                let names = self.wait_for_confirmations(&change.function, &[]).await?;
+                ensure!(
+                    names.is_empty(),
+                    "the versions are deployed with their previous retentions, because these nodes do not answer and would serve expired results: {}\n\
+                     Reconnect, stop or remove them, and repeat the command",
+                    names.join(", ")
+                );
+            }
+        }
+        for change in changes {
+            let deployment = FunctionChange::Deploy(change.new.clone().into());
+            (self.change_function(&change.function, deployment).await)
+                .with_context(|| format!("cannot confirm that {}", change.describe()))?;
+            lines.push(change.describe());
+        }
+        for change in changes {
+            let names = self.wait_for_confirmations(&change.function, &[]).await?;
+            ensure!(
+                names.is_empty(),
+                "these nodes have not confirmed the retention of {}, and apply the previous one until they reconnect: {}",
+                change.function,
+                names.join(", ")
+            );
+        }
+        Ok(())
+    }
+}

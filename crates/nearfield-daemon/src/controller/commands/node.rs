@@ -1,0 +1,122 @@
+//! The `node` commands. Interrupting one does not cancel its operation.
+
+use anyhow::ensure;
+use nearfield_membership::{ClusterMap, Node, NodeState, Operation, OperationError};
+
+use super::ControllerClient;
+
+impl ControllerClient {
+    /// Drains the node `name` and waits for it to exit. Returns the number of its shards that had
+    /// no other node to move to.
+    pub async fn drain_node(&self, name: &str) -> anyhow::Result<usize> {
+        let map = self.read_map().await?;
+        let incarnation = find_node(&map, name)?.get_latest_incarnation();
+        let has_stopped_serving =
+            |map: &ClusterMap| !map.is_live(incarnation) || !map[incarnation.node].is_active();
+        self.commit_operation(
+            &Operation::Drain {
+                node: name.to_owned(),
+            },
+            has_stopped_serving,
+        )
+        .await?;
+        loop {
+            let map = self.read_map().await?;
+            let node = &map[incarnation.node];
+            ensure!(
+                node.generation == incarnation.generation,
+                "{name} restarted during the drain and is serving again"
+            );
+            if map.is_dead(incarnation) {
+                return Ok(count_dependent_shards(&map, node));
+            }
+            self.report_and_wait(describe_progress(&map, node)).await;
+        }
+    }
+
+    /// Declares the evicting incarnations of the node `name` dead, and returns their number.
+    pub async fn confirm_node_dead(&self, name: &str) -> anyhow::Result<usize> {
+        // While most nodes are silent, only this request evicts one.
+        let operation = Operation::ConfirmDead {
+            node: name.to_owned(),
+        };
+        let earlier_map = self.read_map().await?;
+        self.submit_operation(&operation).await?;
+        let map = self.read_map().await?;
+        let incarnations = find_node(&earlier_map, name)?
+            .records
+            .iter()
+            .map(|record| record.incarnation);
+        let evicting: Vec<_> = incarnations
+            .filter(|incarnation| !map.is_live(*incarnation))
+            .collect();
+        let are_dead =
+            |map: &ClusterMap| evicting.iter().all(|incarnation| map.is_dead(*incarnation));
+        self.commit_operation(&operation, are_dead).await?;
+        Ok(evicting.len())
+    }
+
+    /// Removes the node `name` and waits until it is dead, and without `force` also until no shard
+    /// depends on it. Returns the number of its shards that have yet to move.
+    pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<usize> {
+        let id = find_node(&self.read_map().await?, name)?.id;
+        let state = if force {
+            NodeState::ForceRemoved
+        } else {
+            NodeState::Removed
+        };
+        self.commit_operation(
+            &Operation::Remove {
+                node: name.to_owned(),
+                force,
+            },
+            |map| map[id].state >= state,
+        )
+        .await?;
+        loop {
+            let map = self.read_map().await?;
+            let node = &map[id];
+            if node.records.is_empty() {
+                let dependent_count = count_dependent_shards(&map, node);
+                if force || dependent_count == 0 {
+                    return Ok(dependent_count);
+                }
+                let blocked_count = map.count_shards(|copyset| {
+                    let lacks_quorum =
+                        map.count_live_members(copyset) < nearfield_membership::QUORUM;
+                    copyset.depends_on(id)
+                        && copyset.next.is_none()
+                        && (lacks_quorum || copyset.missing_disks.contains(&id))
+                });
+                ensure!(
+                    blocked_count < dependent_count,
+                    "{blocked_count} shards may have results only on lost disks, one of which is that of {name}; \
+                     start {name} with its disk to hand them over, or give them up with --force"
+                );
+            }
+            self.report_and_wait(describe_progress(&map, node)).await;
+        }
+    }
+}
+
+fn find_node<'a>(map: &'a ClusterMap, name: &str) -> Result<&'a Node, OperationError> {
+    map.find_node(name)
+        .ok_or_else(|| OperationError::UnknownNode(name.to_owned()))
+}
+
+fn count_dependent_shards(map: &ClusterMap, node: &Node) -> usize {
+    map.count_shards(|copyset| copyset.depends_on(node.id))
+}
+
+fn describe_progress(map: &ClusterMap, node: &Node) -> String {
+    match count_dependent_shards(map, node) {
+        0 if node.get_live_incarnation().is_some() => {
+            format!("waiting for {} to finish its work and exit", node.name)
+        }
+        0 => format!(
+            "waiting for the lease of {} to run out; if its witnesses are lost too, use `node confirm-dead`",
+            node.name
+        ),
+        shard_count => format!("{shard_count} shards left to move from {}", node.name),
+    }
+}

@@ -1,0 +1,156 @@
+//! `reset`, which any compute node can carry out.
+
+use std::collections::HashMap;
+
+use anstream::eprintln;
+use anyhow::{bail, ensure};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use nearfield_transport::AdminError;
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{ErrorCode, Failure, Role, Selector};
+
+use super::ControllerClient;
+use crate::monitor::inspection::{InspectRequest, RESET_PATH};
+use crate::monitor::parse_time;
+use crate::monitor::search::{SearchKind, TargetArguments, search_node};
+
+const RESET_CONCURRENCY: usize = 32;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("target").required(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Every failure since this time, such as 03:12, 2027-01-08T03:12Z or 10m
+    #[arg(long, value_name = "TIME", group = "target", value_parser = parse_unix_seconds)]
+    since: Option<u64>,
+    /// Every failure of the function
+    #[arg(long, group = "target")]
+    all: bool,
+    /// Version of the function [default: with --params the active one, otherwise all]
+    #[arg(long, value_name = "VERSION")]
+    function_version: Option<String>,
+}
+
+fn parse_unix_seconds(text: &str) -> anyhow::Result<u64> {
+    Ok(parse_time(text)?.as_second().try_into().unwrap_or(0))
+}
+
+impl Arguments {
+    pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
+        let (request, selector) = self.target.parse_target(self.function_version)?;
+        let Some(request) = request else {
+            let count = client
+                .reset_failures(&Selector {
+                    saved_since: self.since,
+                    ..selector
+                })
+                .await?;
+            return Ok(format!(
+                "cleared {count} {}",
+                if count == 1 { "request" } else { "requests" }
+            ));
+        };
+        let was_cleared = client.reset_request(&request, selector.version).await?;
+        Ok(if was_cleared {
+            "cleared; the next request runs the function"
+        } else {
+            "nothing to clear"
+        }
+        .into())
+    }
+}
+
+impl ControllerClient {
+    /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the
+    /// active version. Returns whether there was anything to clear.
+    pub async fn reset_request(
+        &self,
+        request: &nearfield_client::Request,
+        version: Option<String>,
+    ) -> anyhow::Result<bool> {
+        self.reset_identity(&InspectRequest::new(request, version), None)
+            .await?
+            .or_else(|failure| bail!(failure.message))
+    }
+
+    /// Clears the failures that `selector` selects, and returns how many there were.
+    pub async fn reset_failures(&self, selector: &Selector) -> anyhow::Result<usize> {
+        let searches = self.config.list_nodes(Role::Compute).map(async |node| {
+            let mut found = Vec::new();
+            search_node(
+                &self.admin,
+                node,
+                selector,
+                SearchKind::ListFailures,
+                |page| {
+                    found.extend(page.identities.into_iter().map(|identity| (identity, node)));
+                    true
+                },
+            )
+            .await
+            .map(|()| found)
+        });
+        let (mut identities, mut errors) = (HashMap::new(), Vec::new());
+        let results = join_all(searches).await;
+        let node_count = results.len();
+        for result in results {
+            match result {
+                Ok(found) => identities.extend(found),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        ensure!(
+            errors.len() < node_count,
+            "no compute node answered:\n  {}",
+            errors.join("\n  ")
+        );
+        for error in errors {
+            eprintln!("warning: failures that only this node knows of remain: {error}");
+        }
+
+        let mut resets = stream::iter(&identities)
+            .map(|(identity, node)| self.reset_identity(identity, Some(node)))
+            .buffer_unordered(RESET_CONCURRENCY);
+        let (mut cleared_count, mut errors) = (0, Vec::new());
+        while let Some(result) = resets.next().await {
+            match result {
+                // A refused request is running again, or has a result by now.
+                Ok(result) => cleared_count += usize::from(result == Ok(true)),
+                Err(error) => errors.push(error),
+            }
+        }
+        if let Some(error) = errors.first() {
+            bail!(
+                "cleared {cleared_count} requests, but not {} others: {error}",
+                errors.len()
+            );
+        }
+        Ok(cleared_count)
+    }
+
+    /// Asks `first_node` and then the other compute nodes, until one resets the identity or refuses to.
+    async fn reset_identity(
+        &self,
+        identity: &InspectRequest,
+        first_node: Option<&NodeConfig>,
+    ) -> anyhow::Result<Result<bool, Failure>> {
+        let mut last_error = "the cluster file has none".to_owned();
+        for node in first_node
+            .into_iter()
+            .chain(self.config.list_nodes(Role::Compute))
+        {
+            match self.admin.post_json(node, RESET_PATH, identity).await {
+                Ok(was_cleared) => return Ok(Ok(was_cleared)),
+                Err(AdminError::Refused { failure, .. })
+                    if !matches!(failure.code, ErrorCode::Unavailable | ErrorCode::Busy) =>
+                {
+                    return Ok(Err(failure));
+                }
+                Err(error) => last_error = error.to_string(),
+            }
+        }
+        bail!("no compute node could reset the request: {last_error}")
+    }
+}

@@ -1,0 +1,15 @@
+//! The controller process, which runs [`nearfield_membership::Controller`] on an openraft log, and the
+//! commands that administer a cluster through it.
+//!
+//! It may depend on the control logic, the configuration, the node runtime and the monitor, and is
+//! never on a request's path.
+
+mod api;
+mod commands;
+mod endpoint;
+mod group;
+mod process;
+mod raft;
+
+pub use api::BootstrapResponse;
+pub use commands::{Command, ControllerClient};

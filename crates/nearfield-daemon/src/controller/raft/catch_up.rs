@@ -1,0 +1,168 @@
+//! Makes a controller safe to vote although its disk may be old or empty.
+//!
+//! Raft assumes that a voter never forgets. So before Raft starts, a controller reads the whole
+//! state of a majority counted without itself. That majority overlaps every quorum that the
+//! controller was ever part of, so the highest vote and the newest log in it cover every vote that
+//! elected a leader and every entry that committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use nearfield_wire::Outbox;
+use tokio::time::{Instant, sleep};
+
+use super::state_file::RaftState;
+use super::{Network, RpcRequest, RpcResponse, StateFile};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A leader that does not answer may still count an acknowledgement that this controller has
+/// forgotten. Within this time the others either receive that entry or elect another leader.
+const SILENT_PEER_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns once `file` holds the merged state of enough voters. Until there are any, those are the
+/// `configured` controllers. With `trust_disk`, the operator vouches for the disk of this controller,
+/// `name`, which then counts toward the majority.
+pub async fn catch_up_with_peers(
+    file: &StateFile,
+    network: &Network,
+    name: &str,
+    configured: &BTreeSet<String>,
+    trust_disk: bool,
+) {
+    let mut majority_since = None;
+    loop {
+        // The group may have changed since the cluster file and the disk were written.
+        let peers = network.list_connected_controllers();
+        let responses = peers.iter().map(async |peer| {
+            match network.call_peer(peer, RpcRequest::ReadState).await? {
+                RpcResponse::State(state) => Some((peer.as_str(), *state)),
+                _ => None,
+            }
+        });
+        let mut states = BTreeMap::from_iter(join_all(responses).await.into_iter().flatten());
+        let own = file.get_state().clone();
+        let mut merged = own.clone();
+        states
+            .values()
+            .for_each(|state| merge_state(&mut merged, state.clone()));
+        for (peer, address) in merged
+            .compute_latest_map()
+            .iter()
+            .flat_map(|map| &map.get_controllers().addresses)
+        {
+            if !configured.contains(peer) {
+                network.0.with(|_, _, links| links.connect(peer, address));
+            }
+        }
+        let voter_sets = match merged.list_voter_sets() {
+            [] => std::slice::from_ref(configured),
+            voter_sets => voter_sets,
+        };
+        let is_complete = (voter_sets.iter().flatten())
+            .all(|voter| voter == name || states.contains_key(voter.as_str()));
+        let may_resume_term = is_complete && own.vote == merged.vote;
+        states.extend(trust_disk.then_some((name, own)));
+        majority_since = (voter_sets.iter())
+            .all(|voters| {
+                has_majority(
+                    voters.iter().filter_map(|voter| states.get(voter.as_str())),
+                    voters.len(),
+                )
+            })
+            .then(|| majority_since.unwrap_or_else(Instant::now));
+        if is_complete || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY) {
+            // A former leader would otherwise lead at once, and could reuse a log position of its term.
+            if let Some(vote) = merged
+                .vote
+                .as_mut()
+                .filter(|vote| vote.leader_id.node_id == name)
+            {
+                vote.committed &= may_resume_term;
+            }
+            return file.update_state(|state| *state = merged).await;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// An empty disk has evidently forgotten whatever it held, so it does not count.
+fn has_majority<'a>(states: impl Iterator<Item = &'a RaftState>, controller_count: usize) -> bool {
+    states
+        .filter(|state| state.get_last_log_id().is_some())
+        .count()
+        > controller_count / 2
+}
+
+fn merge_state(own: &mut RaftState, other: RaftState) {
+    let vote = if other.vote > own.vote {
+        other.vote.clone()
+    } else {
+        own.vote.take()
+    };
+    // An installed snapshot is ahead of the log until the purge that follows it.
+    let get_position = |state: &RaftState| {
+        let snapshot_position = state
+            .snapshot
+            .as_ref()
+            .and_then(|(meta, _)| meta.last_log_id.as_ref());
+        state.get_last_log_id().max(snapshot_position).cloned()
+    };
+    if get_position(&other) > get_position(own) {
+        *own = other;
+    }
+    own.vote = vote;
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::entry::RaftEntry;
+
+    use super::*;
+    use crate::controller::raft::{Entry, LogId, Vote};
+
+    /// Creates a state with one log entry for each of `entry_terms`.
+    fn create_state(vote_term: u64, entry_terms: &[u64]) -> RaftState {
+        let create_vote = |term| Vote::new(term, "controller-0".to_owned());
+        let create_entry = |(index, term): (u64, &u64)| {
+            (
+                index,
+                Entry::new_blank(LogId::new(create_vote(*term).leader_id, index)),
+            )
+        };
+        RaftState {
+            vote: Some(create_vote(vote_term)),
+            entries: (0..).zip(entry_terms).map(create_entry).collect(),
+            ..RaftState::default()
+        }
+    }
+
+    #[test]
+    fn a_merge_keeps_the_highest_vote_and_the_newest_log_in_any_order() {
+        let states = [
+            create_state(1, &[1, 1, 1, 1]),
+            create_state(2, &[1, 2]),
+            create_state(5, &[1]),
+            RaftState::default(),
+        ];
+        for first_index in 0..states.len() {
+            let mut merged = states[first_index].clone();
+            states
+                .iter()
+                .cycle()
+                .skip(first_index + 1)
+                .take(3)
+                .for_each(|state| merge_state(&mut merged, state.clone()));
+            assert_eq!(merged.vote, states[2].vote);
+            assert_eq!(merged.get_last_log_id(), states[1].get_last_log_id());
+        }
+    }
+
+    #[test]
+    fn empty_disks_do_not_count_toward_a_majority() {
+        let (full, empty) = (&create_state(1, &[1]), &RaftState::default());
+        assert!(has_majority([full, full, full].into_iter(), 5));
+        assert!(!has_majority([full, full, empty].into_iter(), 5));
+        assert!(!has_majority([full].into_iter(), 3));
+    }
+}

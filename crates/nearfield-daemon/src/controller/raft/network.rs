@@ -1,0 +1,194 @@
+//! Remote procedure calls between controllers, on the control channel of their links.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nearfield_transport::Reactor;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+
+use super::state_file::RaftState;
+use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
+use crate::controller::endpoint::ControllerEndpoint;
+use crate::controller::group::change_voters;
+use crate::controller::process::Process;
+
+const RPC_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub enum Rpc {
+    Request(u64, RpcRequest),
+    /// `None` if Raft is not running on the callee.
+    Response(u64, Option<RpcResponse>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RpcRequest {
+    ReadState,
+    ReadAddress,
+    /// Forwards an operator's request to the leader.
+    ChangeVoters(BTreeSet<String>),
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    InstallSnapshot(Vote, SnapshotMeta, SnapshotData),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RpcResponse {
+    State(Box<RaftState>),
+    Address(String),
+    VotersChanged(Result<(), String>),
+    Appended(Option<LogId>),
+    AppendConflict(LogId),
+    HigherVote(Vote),
+    Vote(VoteResponse<Types>),
+    InstallSnapshot(SnapshotResponse<Types>),
+}
+
+/// Answers a peer's request. Until this controller has caught up, it only shows its state.
+pub async fn serve_rpc(request: RpcRequest, process: &Process) -> Option<RpcResponse> {
+    let (file, raft) = (&process.file, process.raft.get());
+    Some(match request {
+        RpcRequest::ReadState => RpcResponse::State(Box::new(file.get_state().clone())),
+        RpcRequest::ReadAddress => {
+            raft.map(|_| RpcResponse::Address(process.context.node.ndn_address.clone()))?
+        }
+        RpcRequest::ChangeVoters(names) => {
+            let raft = raft.filter(|raft| raft.is_leader())?;
+            let outcome = change_voters(process, raft, names).await;
+            RpcResponse::VotersChanged(outcome.map_err(|error| error.to_string()))
+        }
+        RpcRequest::Append(request) => match raft?.append_entries(request).await.ok()? {
+            Ok(matched) => RpcResponse::Appended(matched),
+            Err(AppendError::Conflict { log_id, .. }) => RpcResponse::AppendConflict(log_id),
+            Err(AppendError::HigherVote(vote)) => RpcResponse::HigherVote(vote),
+        },
+        RpcRequest::PreVote(request) => RpcResponse::Vote(raft?.pre_vote(request).await.ok()?),
+        RpcRequest::Vote(request) => RpcResponse::Vote(raft?.vote(request).await.ok()?),
+        RpcRequest::InstallSnapshot(vote, meta, snapshot) => RpcResponse::InstallSnapshot(
+            raft?
+                .install_full_snapshot(vote, Snapshot { meta, snapshot })
+                .await
+                .ok()?,
+        ),
+    })
+}
+
+#[derive(Clone)]
+pub struct Network(pub Reactor<ControllerEndpoint>);
+
+impl Network {
+    pub fn list_connected_controllers(&self) -> BTreeSet<String> {
+        self.0
+            .inspect(|endpoint| endpoint.list_connected_controllers())
+    }
+
+    /// Returns `None` if the controller named `peer` gives no answer.
+    pub async fn call_peer(&self, peer: &str, request: RpcRequest) -> Option<RpcResponse> {
+        let response = self.0.with(|endpoint, _, links| {
+            let face = endpoint.find_face(peer)?;
+            Some(endpoint.log.start_call(face, request, links))
+        })?;
+        tokio::time::timeout(RPC_TIMEOUT, response).await.ok()?.ok()
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, peer: String, _: &EmptyNode) -> PeerClient {
+        PeerClient {
+            network: self.clone(),
+            peer,
+        }
+    }
+}
+
+pub struct PeerClient {
+    network: Network,
+    peer: String,
+}
+
+impl PeerClient {
+    fn create_error(&self) -> Unreachable<Types> {
+        Unreachable::new(&AnyError::error(format!(
+            "no answer from controller {}",
+            self.peer
+        )))
+    }
+
+    async fn request_vote(
+        &self,
+        request: RpcRequest,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.network.call_peer(&self.peer, request).await {
+            Some(RpcResponse::Vote(response)) => Ok(response),
+            _ => Err(self.create_error().into()),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        match self
+            .network
+            .call_peer(&self.peer, RpcRequest::Append(request))
+            .await
+        {
+            Some(RpcResponse::Appended(matched)) => Ok(Ok(matched)),
+            Some(RpcResponse::AppendConflict(log_id)) => {
+                Ok(Err(AppendError::Conflict { log_id, hint: None }))
+            }
+            Some(RpcResponse::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            _ => Err(self.create_error().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(RpcRequest::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(RpcRequest::PreVote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        _cancellation: impl Future<Output = ReplicationClosed> + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        match self
+            .network
+            .call_peer(
+                &self.peer,
+                RpcRequest::InstallSnapshot(vote, snapshot.meta, snapshot.snapshot),
+            )
+            .await
+        {
+            Some(RpcResponse::InstallSnapshot(response)) => Ok(response),
+            _ => Err(self.create_error().into()),
+        }
+    }
+}

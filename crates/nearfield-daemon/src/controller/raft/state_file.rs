@@ -1,0 +1,191 @@
+//! Keeps a controller's vote, snapshot and log in one file, which each change replaces atomically.
+//!
+//! The file holds a SHA-256 checksum, a format version and JSON. A new field of the map needs only
+//! `#[serde(default)]`; any other change needs a new format version and a migration.
+
+use std::cell::{Ref, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::sync::Mutex;
+
+use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote, format_1};
+
+const FILE_NAME: &str = "raft-state";
+const FORMAT_VERSION: u8 = 2;
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StateFileError {
+    #[error("cannot read {}: {error}", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot decode {}: {error}", path.display())]
+    UnknownFormat { path: PathBuf, error: anyhow::Error },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RaftState {
+    pub vote: Option<Vote>,
+    pub snapshot: Option<(SnapshotMeta, SnapshotData)>,
+    pub last_purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+impl RaftState {
+    /// Applies the whole log to the snapshot, whether it has committed or not.
+    pub fn compute_latest_map(&self) -> SnapshotData {
+        let mut map = self.snapshot.clone().and_then(|(_, map)| map);
+        for entry in self.entries.values() {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                command.apply_to(&mut map);
+            }
+        }
+        map
+    }
+
+    /// Returns the voters of the latest membership: two sets during a change, and none before bootstrap.
+    pub fn list_voter_sets(&self) -> &[BTreeSet<String>] {
+        let snapshot = self.snapshot.as_ref().map(|(meta, _)| meta);
+        let snapshot_index = snapshot.and_then(|meta| Some(meta.last_log_id.as_ref()?.index));
+        let entries = self.entries.values().rev();
+        let logged = entries
+            .take_while(|entry| Some(entry.log_id.index) > snapshot_index)
+            .find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership) => Some(membership),
+                _ => None,
+            });
+        logged
+            .or(snapshot.map(|meta| meta.last_membership.membership()))
+            .map_or(&[], |membership| membership.get_joint_config())
+    }
+
+    pub fn get_last_log_id(&self) -> Option<&LogId> {
+        self.entries
+            .values()
+            .next_back()
+            .map(|entry| &entry.log_id)
+            .or(self.last_purged.as_ref())
+    }
+}
+
+/// A shared handle to the file and its content.
+#[derive(Clone)]
+pub struct StateFile {
+    state: Rc<RefCell<RaftState>>,
+    /// Locked for the duration of a write.
+    directory: Rc<Mutex<PathBuf>>,
+}
+
+impl StateFile {
+    /// A corrupt file counts as an empty disk, which the catch-up refills.
+    pub fn open(directory: &Path) -> Result<Self, StateFileError> {
+        let path = directory.join(FILE_NAME);
+        let state = match fs::read(&path) {
+            Ok(content) => match content.split_first_chunk::<32>() {
+                Some((checksum, body)) if Sha256::digest(body)[..] == checksum[..] => {
+                    decode_state(body)
+                        .map_err(|error| StateFileError::UnknownFormat { path, error })?
+                }
+                _ => {
+                    tracing::warn!(path = %path.display(), "discarding Raft state with a wrong checksum");
+                    RaftState::default()
+                }
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => RaftState::default(),
+            Err(error) => return Err(StateFileError::Read { path, error }),
+        };
+        Ok(Self {
+            state: Rc::new(RefCell::new(state)),
+            directory: Rc::new(Mutex::new(directory.to_owned())),
+        })
+    }
+
+    pub fn get_state(&self) -> Ref<'_, RaftState> {
+        self.state.borrow()
+    }
+
+    /// Applies `change` and returns once it is synced. It waits while the disk is full or failing.
+    pub async fn update_state(&self, change: impl FnOnce(&mut RaftState)) {
+        change(&mut self.state.borrow_mut());
+        let directory = self.directory.lock().await;
+        while let Err(error) = self.save_state(directory.clone()).await {
+            tracing::error!(%error, directory = %directory.display(), "cannot save the Raft state");
+            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn save_state(&self, directory: PathBuf) -> io::Result<()> {
+        let mut body = vec![FORMAT_VERSION];
+        serde_json::to_writer(&mut body, &*self.get_state())?;
+        let write_file = move || {
+            let path = directory.join(FILE_NAME);
+            let temporary_path = path.with_extension("new");
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&Sha256::digest(&body))?;
+            file.write_all(&body)?;
+            file.sync_all()?;
+            fs::rename(temporary_path, path)?;
+            File::open(directory)?.sync_all()
+        };
+        tokio::task::spawn_blocking(write_file).await?
+    }
+}
+
+fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
+    Ok(match body {
+        [FORMAT_VERSION, json @ ..] => serde_json::from_slice(json)?,
+        [1, content @ ..] => serde_json::from_slice(&format_1::convert_to_json(content)?)?,
+        _ => anyhow::bail!("this release reads format versions 1 to {FORMAT_VERSION}"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use nearfield_membership::ClusterMap;
+
+    use super::*;
+
+    fn read_latest_map(directory: &Path) -> ClusterMap {
+        let map = StateFile::open(directory)
+            .unwrap()
+            .get_state()
+            .compute_latest_map();
+        (*map.unwrap()).clone()
+    }
+
+    #[tokio::test]
+    async fn the_state_of_release_0_3_0_opens_whole_and_survives_a_rewrite() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = include_bytes!("../../../tests/data/raft-state-0.3.0");
+        fs::write(directory.path().join(FILE_NAME), content).unwrap();
+        let expected: ClusterMap =
+            serde_json::from_str(include_str!("../../../tests/data/map-0.3.0.json")).unwrap();
+        assert_eq!(read_latest_map(directory.path()), expected);
+
+        let file = StateFile::open(directory.path()).unwrap();
+        file.update_state(|_| {}).await;
+        assert_eq!(read_latest_map(directory.path()), expected);
+    }
+
+    #[test]
+    fn a_later_format_is_refused_rather_than_discarded() {
+        let directory = tempfile::tempdir().unwrap();
+        let body = [FORMAT_VERSION + 1, b'{', b'}'];
+        fs::write(
+            directory.path().join(FILE_NAME),
+            [&Sha256::digest(body)[..], &body].concat(),
+        )
+        .unwrap();
+        assert!(matches!(
+            StateFile::open(directory.path()),
+            Err(StateFileError::UnknownFormat { .. })
+        ));
+    }
+}

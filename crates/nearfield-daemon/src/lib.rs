@@ -1,0 +1,11 @@
+//! The node processes: they drive the sans-IO protocol crates over sockets, disks and workers.
+//!
+//! This is the only crate that parses the cluster file.
+
+pub mod config;
+pub mod controller;
+pub mod monitor;
+pub mod node;
+pub mod process;
+pub mod request_arguments;
+pub mod router;

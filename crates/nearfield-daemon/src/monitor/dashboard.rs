@@ -1,0 +1,160 @@
+//! Serves the dashboard's files and its data. Nodes are polled only on a browser's request.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hyper::body::Bytes;
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, StatusCode};
+use nearfield_transport::http::{Request, Response, create_failure_response, create_response};
+use nearfield_transport::{AdminClient, create_runtime};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{ErrorCode, Failure};
+use serde::Serialize;
+use tokio::sync::Mutex;
+
+use crate::config::ClusterConfig;
+use crate::monitor::history::{History, MAX_WINDOW, RecentTraffic};
+use crate::monitor::interval::Interval;
+use crate::monitor::overview::Overview;
+use crate::monitor::polling::poll_nodes_with_time;
+use crate::monitor::status::{NodeStatus, STATUS_PATH};
+use crate::process::NodeContext;
+
+const OVERVIEW_PATH: &str = "/v1/overview";
+/// Viewers share a poll that ended less than this long ago.
+const CACHE_LIFETIME: Duration = Duration::from_millis(1500);
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+#[derive(Default)]
+pub struct Dashboard {
+    /// Locked during a poll, so that concurrent viewers wait for it.
+    last_poll: Arc<Mutex<Option<ClusterPoll>>>,
+}
+
+struct ClusterPoll {
+    sample_time: Instant,
+    end_time: Instant,
+    statuses: BTreeMap<String, NodeStatus>,
+    history: History,
+    json: Bytes,
+}
+
+#[derive(Serialize)]
+struct OverviewBody {
+    #[serde(flatten)]
+    overview: Overview,
+    interval: Option<Interval>,
+    recent_traffic: Vec<RecentTraffic>,
+}
+
+impl Dashboard {
+    /// Answers `/`, `/dashboard/*` and `/v1/overview`. Returns `None` for other requests.
+    pub async fn handle_request(
+        &self,
+        request: &Request,
+        context: &NodeContext,
+    ) -> Option<Response> {
+        if request.method() != Method::GET {
+            return None;
+        }
+        let mut response = match request.uri().path() {
+            OVERVIEW_PATH => match self.get_overview(context).await {
+                Ok(json) => create_response(StatusCode::OK, "application/json", json),
+                Err(error) => create_failure_response(&Failure::new(
+                    ErrorCode::Unavailable,
+                    format!("cannot poll the nodes: {error}"),
+                )),
+            },
+            path => {
+                let (content_type, content) = find_asset(path)?;
+                create_response(StatusCode::OK, content_type, content)
+            }
+        };
+        response.headers_mut().extend([
+            (
+                header::CONTENT_SECURITY_POLICY,
+                HeaderValue::from_static(CONTENT_SECURITY_POLICY),
+            ),
+            (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+        ]);
+        Some(response)
+    }
+
+    async fn get_overview(&self, context: &NodeContext) -> io::Result<Bytes> {
+        let mut last_poll = self.last_poll.clone().lock_owned().await;
+        if let Some(poll) = &*last_poll
+            && poll.end_time.elapsed() < CACHE_LIFETIME
+        {
+            return Ok(poll.json.clone());
+        }
+        let client = AdminClient::for_node(&context.local).with_timeout(NODE_TIMEOUT);
+        let (config_path, initial_nodes) =
+            (context.config_path.clone(), context.config.nodes.clone());
+        // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
+        let task = tokio::task::spawn_blocking(move || {
+            // Nodes join without a restart of the controllers.
+            let nodes =
+                ClusterConfig::load(&config_path).map_or(initial_nodes, |config| config.nodes);
+            let poll = create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.take()));
+            Ok(last_poll.insert(poll).json.clone())
+        });
+        task.await?
+    }
+}
+
+async fn poll_cluster(
+    client: &AdminClient,
+    nodes: &[NodeConfig],
+    previous: Option<ClusterPoll>,
+) -> ClusterPoll {
+    let (responses, sample_time) = poll_nodes_with_time(client, nodes, STATUS_PATH).await;
+    let (mut interval, mut history) = (None, History::default());
+    if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_WINDOW) {
+        let duration = sample_time - poll.sample_time;
+        let interval = interval.insert(Interval::new(duration, &poll.statuses, &responses));
+        history = poll.history;
+        history.add_interval(duration, std::mem::take(&mut interval.traffic));
+    }
+    let body = OverviewBody {
+        overview: Overview::new(&responses),
+        interval,
+        recent_traffic: history.summarize_versions(),
+    };
+    ClusterPoll {
+        sample_time,
+        end_time: Instant::now(),
+        statuses: responses
+            .into_iter()
+            .filter_map(|(node, response)| Some((node.name.clone(), response.ok()?)))
+            .collect(),
+        history,
+        json: serde_json::to_vec(&body)
+            .expect("an overview has only text keys")
+            .into(),
+    }
+}
+
+/// Returns the content type and the content of the file at `path`.
+fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
+    let script = match path {
+        "/" => return Some(("text/html", include_str!("../../dashboard/index.html"))),
+        "/dashboard/style.css" => {
+            return Some(("text/css", include_str!("../../dashboard/style.css")));
+        }
+        "/dashboard/chart.js" => include_str!("../../dashboard/chart.js"),
+        "/dashboard/dom.js" => include_str!("../../dashboard/dom.js"),
+        "/dashboard/edges.js" => include_str!("../../dashboard/edges.js"),
+        "/dashboard/format.js" => include_str!("../../dashboard/format.js"),
+        "/dashboard/functions.js" => include_str!("../../dashboard/functions.js"),
+        "/dashboard/main.js" => include_str!("../../dashboard/main.js"),
+        "/dashboard/nodes.js" => include_str!("../../dashboard/nodes.js"),
+        "/dashboard/summary.js" => include_str!("../../dashboard/summary.js"),
+        "/dashboard/tables.js" => include_str!("../../dashboard/tables.js"),
+        _ => return None,
+    };
+    Some(("text/javascript", script))
+}

@@ -1,0 +1,290 @@
+//! Combines the nodes' statuses into one view, for `nearfield status` and the dashboard.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use nearfield_transport::AdminError;
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{NO_ROUTE_REASON, Role};
+use serde::Serialize;
+
+use crate::monitor::health::{find_degradation, list_failing_versions, list_outages};
+use crate::monitor::requests::{RequestRecord, read_unix_ms};
+use crate::monitor::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::monitor::versions::{VersionSummary, summarize_versions};
+
+const RECENT_FAILURES_PER_FUNCTION: usize = 10;
+const MAX_RECENT_FAILURE_COUNT: usize = 100;
+const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
+pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Overview {
+    pub unix_ms: i64,
+    pub outages: Vec<String>,
+    /// Describes each serving version whose runs fail. The cluster itself may be healthy.
+    pub failing_versions: Vec<String>,
+    /// PIT entries, over all routers.
+    pub pending_entries: u64,
+    pub device_connections: u64,
+    /// The shard counts are `None` when no controller answered.
+    pub under_replicated_shards: Option<u64>,
+    pub unavailable_shards: Option<u64>,
+    /// Each cause for which shards wait, with the command that ends the wait.
+    pub shard_waits: Vec<String>,
+    /// The controller that reports that it leads a quorum.
+    pub leader: Option<String>,
+    /// Why the controllers do not act on their map. The shard counts are then `None`.
+    pub map_problem: Option<String>,
+    /// From the cluster map, or from routers for a function that was never activated explicitly.
+    pub function_versions: BTreeMap<String, String>,
+    pub totals: Totals,
+    pub nodes: Vec<NodeSummary>,
+    pub versions: Vec<VersionSummary>,
+    /// Slowest first.
+    pub slow_requests: Vec<RequestRecord>,
+    /// Longest first.
+    pub executions: Vec<Execution>,
+    /// Newest first.
+    pub recent_failures: Vec<RequestRecord>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct NodeSummary {
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    pub state: NodeState,
+    pub reason: Option<String>,
+    /// PIT entries on a router, and pending identities on a compute node.
+    pub pending_entries: u64,
+    pub used_slots: u64,
+    pub total_slots: u64,
+    /// `None` unless the node has a store that is growing.
+    pub disk_days_left: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum NodeState {
+    Ready,
+    NotReady,
+    Unreachable,
+    /// The cluster file still has the node, but it no longer counts.
+    Removed,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Execution {
+    pub node: String,
+    #[serde(flatten)]
+    pub detail: RunningExecution,
+}
+
+/// Counters summed over nodes. Only edge routers count requests and replies, so each counts once.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct Totals {
+    pub requests: u64,
+    pub results: u64,
+    pub busy: u64,
+    pub failures: u64,
+    pub merged: u64,
+    pub cache_hits: u64,
+    pub storage_hits: u64,
+    pub executions: u64,
+}
+
+impl Totals {
+    pub fn from_status(role: Role, status: &NodeStatus) -> Self {
+        let mut totals = Self::default();
+        match &status.detail {
+            RoleStatus::Router(router) => {
+                for traffic in &router.traffic {
+                    totals.merged += traffic.results.merged;
+                    totals.cache_hits += traffic.results.cached;
+                    totals.storage_hits += traffic.results.stored;
+                }
+                if role == Role::Edge {
+                    totals.requests = router.counters.requests;
+                    totals.results = router.counters.results;
+                    totals.busy = router.counters.busy;
+                    totals.failures = router.counters.failures;
+                }
+            }
+            RoleStatus::Compute(compute) => {
+                totals.executions = compute.counters.executions_started;
+            }
+            RoleStatus::Controller(_) => {}
+        }
+        totals
+    }
+
+    /// Adds what one node counted between `earlier` and `later`.
+    pub fn add_difference(&mut self, later: Self, earlier: Self) {
+        self.requests += later.requests.saturating_sub(earlier.requests);
+        self.results += later.results.saturating_sub(earlier.results);
+        self.busy += later.busy.saturating_sub(earlier.busy);
+        self.failures += later.failures.saturating_sub(earlier.failures);
+        self.merged += later.merged.saturating_sub(earlier.merged);
+        self.cache_hits += later.cache_hits.saturating_sub(earlier.cache_hits);
+        self.storage_hits += later.storage_hits.saturating_sub(earlier.storage_hits);
+        self.executions += later.executions.saturating_sub(earlier.executions);
+    }
+}
+
+/// Keeps the first `max_count` records of each function.
+fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
+    let mut counts = BTreeMap::<String, usize>::new();
+    records.retain(|record| {
+        let count = counts.entry(record.function.clone()).or_default();
+        *count += 1;
+        *count <= max_count
+    });
+}
+
+impl Overview {
+    pub fn new(responses: &[StatusResponse<'_>]) -> Self {
+        let mut overview = Self {
+            unix_ms: read_unix_ms(),
+            ..Self::default()
+        };
+        for (node, response) in responses {
+            overview.add_node(node, response);
+        }
+        let controllers =
+            responses
+                .iter()
+                .filter_map(|(node, response)| match &response.as_ref().ok()?.detail {
+                    RoleStatus::Controller(controller) => {
+                        Some((controller.leader.as_ref() == Some(&node.name), controller))
+                    }
+                    _ => None,
+                });
+        overview.map_problem = controllers
+            .clone()
+            .find_map(|(_, controller)| controller.map_problem.clone());
+        let leaders = controllers.clone().filter(|(is_leader, _)| *is_leader);
+        overview.leader = leaders
+            .max_by_key(|(_, controller)| controller.map_version)
+            .and_then(|(_, controller)| controller.leader.clone());
+        if let Some((_, controller)) =
+            controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
+        {
+            overview.apply_cluster_map(controller);
+        }
+        overview
+            .executions
+            .sort_by_key(|execution| Reverse(execution.detail.elapsed_ms));
+        (overview.recent_failures).sort_by_key(|record| Reverse(record.unix_ms));
+        limit_per_function(&mut overview.recent_failures, RECENT_FAILURES_PER_FUNCTION);
+        overview.recent_failures.truncate(MAX_RECENT_FAILURE_COUNT);
+        (overview.slow_requests).sort_by_key(|record| Reverse(record.latency_us));
+        limit_per_function(&mut overview.slow_requests, SLOW_REQUESTS_PER_FUNCTION);
+        let statuses = responses
+            .iter()
+            .filter_map(|(_, response)| response.as_ref().ok());
+        overview.versions = summarize_versions(statuses, &overview.function_versions);
+        overview.failing_versions = list_failing_versions(&overview);
+        overview.outages = list_outages(&overview);
+        overview
+    }
+
+    fn add_node(&mut self, node: &NodeConfig, response: &Result<NodeStatus, AdminError>) {
+        let (state, reason) = match response {
+            Ok(NodeStatus {
+                not_ready_reason: None,
+                ..
+            }) => (NodeState::Ready, None),
+            Ok(status) => (NodeState::NotReady, status.not_ready_reason.clone()),
+            Err(AdminError::Unreachable {
+                address, reason, ..
+            }) => (NodeState::Unreachable, Some(format!("{address}: {reason}"))),
+            Err(error) => (NodeState::Unreachable, Some(error.to_string())),
+        };
+        let mut summary = NodeSummary {
+            name: node.name.clone(),
+            role: node.role,
+            zone: node.zone.clone(),
+            state,
+            reason,
+            pending_entries: 0,
+            used_slots: 0,
+            total_slots: 0,
+            disk_days_left: None,
+        };
+        if let Ok(status) = response {
+            self.totals
+                .add_difference(Totals::from_status(node.role, status), Totals::default());
+            match &status.detail {
+                RoleStatus::Router(router) => {
+                    summary.pending_entries = router.pit_entries;
+                    self.pending_entries += router.pit_entries;
+                    let versions = router
+                        .functions
+                        .iter()
+                        .map(|route| (route.function.to_string(), route.version.clone()));
+                    self.function_versions.extend(versions);
+                    self.device_connections += router.device_connections;
+                    self.slow_requests.extend_from_slice(&router.slow_requests);
+                    self.recent_failures
+                        .extend_from_slice(&router.recent_failures);
+                }
+                RoleStatus::Compute(compute) => {
+                    if summary.reason.is_none()
+                        && let Some(reason) = find_degradation(compute)
+                    {
+                        (summary.state, summary.reason) = (NodeState::NotReady, Some(reason));
+                    }
+                    summary.disk_days_left = compute
+                        .disk_seconds_left
+                        .map(|seconds| seconds as f64 / SECONDS_PER_DAY);
+                    summary.pending_entries = compute.pending_identities;
+                    summary.used_slots = compute.short_slots.used + compute.long_slots.used;
+                    summary.total_slots = compute.short_slots.total + compute.long_slots.total;
+                    self.executions
+                        .extend(compute.executions.iter().map(|detail| Execution {
+                            node: node.name.clone(),
+                            detail: detail.clone(),
+                        }));
+                }
+                RoleStatus::Controller(_) => {}
+            }
+        }
+        self.nodes.push(summary);
+    }
+
+    fn apply_cluster_map(&mut self, controller: &ControllerStatus) {
+        if self.map_problem.is_some() {
+            return;
+        }
+        self.under_replicated_shards = Some(controller.under_replicated_shards);
+        self.unavailable_shards = Some(controller.unavailable_shards);
+        self.shard_waits.clone_from(&controller.shard_waits);
+        self.function_versions
+            .extend(controller.function_versions.clone());
+        for node in &mut self.nodes {
+            // Only the map shows that there is no function to which a router could have a route.
+            if self.function_versions.is_empty() && node.reason.as_deref() == Some(NO_ROUTE_REASON)
+            {
+                (node.state, node.reason) = (NodeState::Ready, None);
+            }
+            let Some(map_state) = controller.inactive_nodes.get(&node.name) else {
+                continue;
+            };
+            if map_state == "removed" {
+                (node.state, node.reason) = (NodeState::Removed, None);
+                continue;
+            }
+            let own_reason = node
+                .reason
+                .take()
+                .map_or(String::new(), |reason| format!("; {reason}"));
+            node.reason = Some(format!("{map_state} in the cluster map{own_reason}"));
+            if node.state == NodeState::Ready {
+                node.state = NodeState::NotReady;
+            }
+        }
+    }
+}

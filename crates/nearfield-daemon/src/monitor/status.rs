@@ -1,0 +1,128 @@
+//! The body of `GET /v1/status`.
+//!
+//! Every struct tolerates missing and unknown fields, so that a cluster stays observable during a
+//! rolling upgrade. Counters are cumulative since the process started.
+
+use std::collections::BTreeMap;
+
+pub use nearfield_executor::{Counters as ComputeCounters, SlotUsage};
+use nearfield_wire::Capabilities;
+use nearfield_wire::link::FunctionRoute;
+use serde::{Deserialize, Serialize};
+
+use crate::monitor::functions::FunctionsStatus;
+use crate::monitor::requests::RequestRecord;
+use crate::monitor::traffic::VersionTraffic;
+
+pub const STATUS_PATH: &str = "/v1/status";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    /// Why `/readyz` fails, or `None` when the node is ready.
+    pub not_ready_reason: Option<String>,
+    /// What the node's release supports.
+    #[serde(default)]
+    pub capabilities: Capabilities,
+    #[serde(flatten)]
+    pub detail: RoleStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleStatus {
+    Router(RouterStatus),
+    Compute(ComputeStatus),
+    Controller(ControllerStatus),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RouterStatus {
+    pub pit_entries: u64,
+    pub content_store_bytes: u64,
+    pub blob_store_bytes: u64,
+    pub device_connections: u64,
+    /// Connected neighbours that requests can be forwarded to.
+    pub next_hops: u64,
+    /// The version of each function that new requests get, and the cost of reaching it.
+    pub functions: Vec<FunctionRoute>,
+    pub counters: RouterCounters,
+    /// Failure notices to devices, by error code. Busy refusals are only in `counters`.
+    pub failures_by_code: BTreeMap<String, u64>,
+    pub traffic: Vec<VersionTraffic>,
+    /// The slowest results of the last minute or two.
+    pub slow_requests: Vec<RequestRecord>,
+    pub recent_failures: Vec<RequestRecord>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RouterCounters {
+    pub requests: u64,
+    pub results: u64,
+    pub busy: u64,
+    pub failures: u64,
+    /// Requests that joined an existing PIT entry.
+    pub merged: u64,
+    pub cache_hits: u64,
+    pub identity_mismatches: u64,
+    pub failovers: u64,
+    pub denied_retries: u64,
+    pub shed: u64,
+    /// Records that the request logs lost to a slow or full disk.
+    pub unlogged_failures: u64,
+    pub unlogged_results: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ComputeStatus {
+    pub short_slots: SlotUsage,
+    pub long_slots: SlotUsage,
+    /// Identities that this node is looking up, queueing, running or saving.
+    pub pending_identities: u64,
+    pub counters: ComputeCounters,
+    /// Size of the store on disk.
+    pub store_bytes: u64,
+    /// Reads for which the event loop has waited, because nothing had prefetched them.
+    pub blocking_reads: u64,
+    /// Bytes that the store can still write before the node refuses claims.
+    pub disk_available_bytes: u64,
+    /// When the disk will be full at the store's recent rate of growth, or `None` if it has not grown.
+    pub disk_seconds_left: Option<u64>,
+    /// Executions that have run for at least a second.
+    pub executions: Vec<RunningExecution>,
+    pub functions: FunctionsStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RunningExecution {
+    pub function: String,
+    pub params_sha256: String,
+    pub attempt: u32,
+    pub elapsed_ms: u64,
+    /// The fraction, from 0 to 1, that the function last reported.
+    pub fraction: Option<f32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ControllerStatus {
+    /// Name of the Raft leader, as far as this controller knows.
+    pub leader: Option<String>,
+    pub map_version: u64,
+    /// Why the leader does not act on its map, with the command that resolves it.
+    pub map_problem: Option<String>,
+    /// Shards with fewer live, caught-up replicas than their configuration calls for.
+    pub under_replicated_shards: u64,
+    /// Shards that lack a quorum of live, caught-up replicas.
+    pub unavailable_shards: u64,
+    /// Each cause for which shards wait, with the command that ends the wait.
+    pub shard_waits: Vec<String>,
+    /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.
+    pub inactive_nodes: BTreeMap<String, String>,
+    /// Active version, by function name.
+    pub function_versions: BTreeMap<String, String>,
+}

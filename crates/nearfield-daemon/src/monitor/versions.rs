@@ -1,0 +1,137 @@
+//! Sums each function version's state over the nodes.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::monitor::functions::{FAILED_RUN_COUNT, VersionStatus};
+use crate::monitor::status::{NodeStatus, RoleStatus};
+
+const FULL_SHARE_PPM: u32 = 1_000_000;
+
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct VersionSummary {
+    pub function: String,
+    pub version: String,
+    pub is_active: bool,
+    /// The version is the active one, or the canary.
+    pub gets_requests: bool,
+    /// Its share, in parts per million, of the requests that name no version.
+    pub share_ppm: u32,
+    pub ready_workers: u32,
+    pub expected_workers: u32,
+    pub dead_workers: u32,
+    pub running: u64,
+    pub queued: u64,
+    /// Its last [`FAILED_RUN_COUNT`] runs in the cluster have failed.
+    pub is_failing: bool,
+    #[serde(skip)]
+    success_age_ms: Option<u64>,
+    #[serde(skip)]
+    failure_ages_ms: Vec<u64>,
+}
+
+impl VersionSummary {
+    /// Describes the version's part in serving requests that name no version.
+    pub fn describe_role(&self) -> String {
+        match (self.is_active, self.gets_requests) {
+            (true, _) => "active".into(),
+            (false, true) => format!("canary, {}%", f64::from(self.share_ppm) / 10_000.0),
+            (false, false) => "inactive".into(),
+        }
+    }
+
+    fn add_status(&mut self, status: &VersionStatus) {
+        self.ready_workers += status.ready_workers;
+        self.expected_workers += status.expected_workers;
+        self.dead_workers += status.dead_workers;
+        self.running += status.running;
+        self.queued += status.queued;
+        let success_ages_ms = self.success_age_ms.into_iter().chain(status.success_age_ms);
+        self.success_age_ms = success_ages_ms.min();
+        self.failure_ages_ms.extend(&status.failure_ages_ms);
+        let success_age_ms = self.success_age_ms.unwrap_or(u64::MAX);
+        self.failure_ages_ms
+            .retain(|&age_ms| age_ms < success_age_ms);
+        self.is_failing = self.failure_ages_ms.len() >= FAILED_RUN_COUNT;
+    }
+}
+
+/// Lists the versions that some node runs, and those that get requests even if none does.
+/// `active_versions` has each function's active version.
+pub(crate) fn summarize_versions<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+    active_versions: &BTreeMap<String, String>,
+) -> Vec<VersionSummary> {
+    let mut summaries = BTreeMap::<(String, String), VersionSummary>::new();
+    let mut newest_routes = BTreeMap::new();
+    for status in statuses {
+        let routes = match &status.detail {
+            RoleStatus::Router(router) => &router.functions,
+            RoleStatus::Compute(compute) => {
+                for status in &compute.functions.versions {
+                    let key = (status.function.clone(), status.version.clone());
+                    summaries.entry(key).or_default().add_status(status);
+                }
+                &compute.functions.routes
+            }
+            RoleStatus::Controller(_) => continue,
+        };
+        for route in routes {
+            let newest = newest_routes
+                .entry(route.function.to_string())
+                .or_insert(route);
+            *newest = std::cmp::max_by_key(*newest, route, |route| route.epoch);
+        }
+    }
+    for (function, active_version) in active_versions {
+        let route = newest_routes.get(function);
+        let others = route.into_iter().flat_map(|route| &route.other_versions);
+        let canary =
+            { others }.find(|other| other.share_ppm > 0 && other.version != *active_version);
+        let canary_share = canary.map(|canary| (&canary.version, canary.share_ppm));
+        let active_share_ppm = FULL_SHARE_PPM - canary_share.map_or(0, |(_, share_ppm)| share_ppm);
+        for (version, share_ppm) in canary_share
+            .into_iter()
+            .chain([(active_version, active_share_ppm)])
+        {
+            let summary = summaries
+                .entry((function.clone(), version.clone()))
+                .or_default();
+            summary.is_active = version == active_version;
+            (summary.gets_requests, summary.share_ppm) = (true, share_ppm);
+        }
+    }
+    let summaries = summaries
+        .into_iter()
+        .map(|((function, version), summary)| VersionSummary {
+            function,
+            version,
+            ..summary
+        });
+    summaries.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_failing(nodes: &[(Option<u64>, &[u64])]) -> bool {
+        let mut summary = VersionSummary::default();
+        for &(success_age_ms, failure_ages_ms) in nodes {
+            summary.add_status(&VersionStatus {
+                success_age_ms,
+                failure_ages_ms: failure_ages_ms.into(),
+                ..VersionStatus::default()
+            });
+        }
+        summary.is_failing
+    }
+
+    #[test]
+    fn only_failures_after_the_newest_success_of_any_node_count() {
+        assert!(is_failing(&[(None, &[10]), (Some(900), &[20, 30])]));
+        assert!(!is_failing(&[(None, &[10, 20, 30]), (Some(25), &[])]));
+        assert!(!is_failing(&[(Some(25), &[]), (None, &[10, 20, 30])]));
+    }
+}

@@ -1,0 +1,217 @@
+//! The node's HTTP endpoints: status, inspection and reset.
+
+mod search;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use hyper::{Method, StatusCode};
+use nearfield_executor::ComputeNode;
+use nearfield_membership::Incarnation;
+use nearfield_replication::{OutcomeKind, ResetResult};
+use nearfield_store::DiskStorage;
+use nearfield_transport::Reactor;
+use nearfield_transport::http::{
+    Request, Response, create_failure_response, create_json_response, create_not_found_response,
+    read_json,
+};
+use nearfield_wire::binding::RouteTable;
+use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
+use tokio::sync::oneshot;
+
+use crate::monitor::functions::{FUNCTIONS_PATH, PACKAGES_PATH, START_WORKERS_PATH};
+use crate::monitor::inspection::{
+    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
+    ReplicaRecord,
+};
+use crate::monitor::search::{MAP_VERSION_PATH, SEARCH_PATH};
+use crate::monitor::serve_node_endpoint;
+use crate::node::driver::Driver;
+use crate::node::functions::{FunctionHost, handle_start_request, handle_upload};
+use crate::node::status::get_status;
+use crate::process::NodeContext;
+
+/// A reset waits for the identity's lookups on this node to end, for about a second in all.
+const RESET_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const RESET_RETRY_COUNT: u32 = 200;
+
+pub(crate) async fn handle_request(
+    context: Rc<NodeContext>,
+    reactor: Reactor<Driver>,
+    functions: Rc<FunctionHost>,
+    request: Request,
+) -> Response {
+    let read_status = || reactor.inspect(|driver| get_status(&context, driver));
+    if let Some(response) = serve_node_endpoint(&request, &context, read_status) {
+        return response;
+    }
+    let result = match (request.method(), request.uri().path()) {
+        (&Method::POST, INSPECT_PATH) => handle_inspection(&reactor, request).await,
+        (&Method::POST, SEARCH_PATH) => search::handle_search(&reactor, request).await,
+        (&Method::GET, MAP_VERSION_PATH) => search::handle_map_version(&reactor),
+        (&Method::POST, RESET_PATH) => handle_reset(&reactor, request).await,
+        (&Method::GET, FUNCTIONS_PATH) => Ok(create_json_response(
+            StatusCode::OK,
+            &reactor.inspect(Driver::get_functions_status),
+        )),
+        (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
+        (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
+            handle_upload(&functions, request).await
+        }
+        _ => Ok(create_not_found_response(&request)),
+    };
+    result.unwrap_or_else(|failure| create_failure_response(&failure))
+}
+
+async fn handle_inspection(
+    reactor: &Reactor<Driver>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let identity = read_identity(reactor, request).await?;
+    let inspection = reactor.inspect(|driver| inspect_identity(&driver.node, &identity))?;
+    Ok(create_json_response(StatusCode::OK, &inspection))
+}
+
+/// Answers with whether anything was cleared.
+async fn handle_reset(reactor: &Reactor<Driver>, request: Request) -> Result<Response, Failure> {
+    let identity = read_identity(reactor, request).await?;
+    let refuse = |message| Err(Failure::new(ErrorCode::InvalidParams, message));
+    match reset_identity(reactor, &identity).await? {
+        ResetResult::Cleared => Ok(create_json_response(StatusCode::OK, &true)),
+        ResetResult::NothingToClear => Ok(create_json_response(StatusCode::OK, &false)),
+        ResetResult::HasResult => refuse("the request has a saved result, which is never cleared"),
+        ResetResult::Running => refuse("the request is running"),
+    }
+}
+
+async fn reset_identity(
+    reactor: &Reactor<Driver>,
+    identity: &Identity,
+) -> Result<ResetResult, Failure> {
+    for _ in 0..RESET_RETRY_COUNT {
+        let (sender, receiver) = oneshot::channel();
+        reactor.with(|driver, now, _| {
+            if driver
+                .node
+                .get_executor_mut()
+                .is_some_and(|executor| executor.start_reset(now, identity))
+            {
+                driver.pending_resets.insert(identity.compute_key(), sender);
+            }
+        });
+        match receiver.await {
+            Ok(result) => return result,
+            Err(_) => tokio::time::sleep(RESET_RETRY_INTERVAL).await,
+        }
+    }
+    Ok(ResetResult::Running)
+}
+
+async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Identity, Failure> {
+    let request: InspectRequest = read_json(request).await?;
+    let refuse = |message: String| Failure::new(ErrorCode::InvalidParams, message);
+    let function: FunctionName = request
+        .function
+        .parse()
+        .map_err(|error| refuse(format!("function: {error}")))?;
+    let params =
+        hex::decode(&request.params_hex).map_err(|error| refuse(format!("params_hex: {error}")))?;
+    let active_version = reactor
+        .inspect(|driver| {
+            Some(
+                driver
+                    .node
+                    .get_executor()?
+                    .get_active_version(&function)
+                    .map(String::from),
+            )
+        })
+        .ok_or_else(create_unregistered_error)?;
+    let version = request.version.or(active_version).ok_or_else(|| {
+        Failure::new(
+            ErrorCode::UnknownFunction,
+            format!("no function is named {function}"),
+        )
+    })?;
+    if params.len() > MAX_INLINE_PARAMS_BYTES || version.len() > MAX_BOUND_VERSION_BYTES {
+        return Err(refuse(format!(
+            "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_BOUND_VERSION_BYTES}"
+        )));
+    }
+    let identity = IdentityRef {
+        function: function.as_bytes(),
+        version: version.as_bytes(),
+        params: &params,
+    };
+    // A binding that cannot be served, such as one with a retired version, may still have an outcome.
+    let bound_version = reactor.inspect(|driver| {
+        let routes = driver.node.get_executor()?.get_routes();
+        (routes.bind_request(&function, &version, &identity.compute_params_sha256())).ok()
+    });
+    let version = bound_version.as_ref().unwrap_or(&version).as_bytes();
+    Ok(IdentityRef {
+        version,
+        ..identity
+    }
+    .to_identity())
+}
+
+fn inspect_identity(
+    node: &ComputeNode<DiskStorage>,
+    identity: &Identity,
+) -> Result<Inspection, Failure> {
+    let (executor, map) = node
+        .get_executor()
+        .zip(node.get_agent().get_map())
+        .ok_or_else(create_unregistered_error)?;
+    let key = identity.compute_key();
+    let report = executor
+        .get_engine()
+        .inspect_key(key)
+        .map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?;
+    let get_name = |incarnation: &Incarnation| {
+        map.get_node(incarnation.node)
+            .map_or_else(|| incarnation.to_string(), |node| node.name.clone())
+    };
+    let grants = report.grants.iter().map(|grant| GrantSummary {
+        holder: get_name(&grant.holder),
+        holder_is_alive: !grant.is_holder_dead,
+        attempt: grant.attempt.into(),
+    });
+    let saved_attempt = report.outcome.as_ref().map_or(0, |outcome| outcome.attempt);
+    let attempts = report
+        .grants
+        .iter()
+        .map(|grant| grant.attempt)
+        .fold(saved_attempt, u8::max);
+    let outcome = report.outcome.map(|outcome| OutcomeSummary {
+        kind: match outcome.kind {
+            OutcomeKind::Result => "result",
+            OutcomeKind::Error => ErrorCode::FunctionError.as_str(),
+            OutcomeKind::Tombstone if outcome.attempt > 0 => "worker-crash",
+            OutcomeKind::Tombstone => "reset",
+        }
+        .into(),
+        ballot: format!("{:?}", outcome.ballot),
+        size_bytes: outcome.size_bytes,
+        message: outcome.message,
+    });
+    Ok(Inspection {
+        version: String::from_utf8_lossy(identity.as_ref().version).into(),
+        shard: key.get_shard(),
+        replicas: report.replicas.iter().map(get_name).collect(),
+        record: report.is_replica.then(|| ReplicaRecord {
+            attempts: attempts.into(),
+            grants: grants.collect(),
+            outcome,
+        }),
+    })
+}
+
+fn create_unregistered_error() -> Failure {
+    Failure::new(
+        ErrorCode::Unavailable,
+        "the node has not registered with the controllers",
+    )
+}

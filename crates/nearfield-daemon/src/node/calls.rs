@@ -1,0 +1,95 @@
+//! Connects the node's runs to the gateway through which they call other functions.
+
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::Context;
+use nearfield_executor::Execution;
+use nearfield_transport::security::CredentialsDirectory;
+use nearfield_transport::{DeviceCredentials, LoopbackTls};
+use nearfield_wire::config::{Listener, NodeConfig};
+use nearfield_wire::{Lineage, Role};
+use nearfield_worker::ExecutionResult;
+use nearfield_worker::gateway::{Edges, Gateway, ParentRun};
+
+use crate::node::driver::Driver;
+use crate::process::NodeContext;
+
+/// A node uses at most this many edge routers.
+const MAX_EDGE_COUNT: usize = 8;
+
+/// Nodes start at different edge routers, and prefer those of their zone. An open listener would
+/// ignore the node's token.
+pub(crate) fn select_edges(context: &NodeContext) -> Vec<NodeConfig> {
+    let mut edges = Vec::from_iter(context.config.list_nodes(Role::Edge));
+    rand::seq::SliceRandom::shuffle(&mut edges[..], &mut rand::rng());
+    edges.sort_by_key(|edge| {
+        let is_open = edge.open_listeners.contains(&Listener::Ndn);
+        (is_open, edge.zone != context.node.zone)
+    });
+    edges.into_iter().take(MAX_EDGE_COUNT).cloned().collect()
+}
+
+/// Returns the file that functions get as `NEARFIELD_CA_FILE`, in a cluster with credentials.
+pub(crate) fn find_gateway_authority_file(context: &NodeContext) -> Option<PathBuf> {
+    (context.config.credentials.as_ref()).map(|_| context.directory.join("gateway-authority.pem"))
+}
+
+pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway>> {
+    let mut edges = Edges {
+        nodes: select_edges(context),
+        credentials: None,
+    };
+    let paths = (context.config.credentials.as_ref()).zip(find_gateway_authority_file(context));
+    let Some((credentials_path, authority_path)) = paths else {
+        return Ok(Gateway::new(edges, None));
+    };
+    let directory = CredentialsDirectory::new(credentials_path);
+    let token = directory.read_worker_token(&context.node.name);
+    let authority_pem = directory.read_authority()?;
+    edges.credentials = Some(DeviceCredentials::new(
+        &authority_pem,
+        &token.unwrap_or_default(),
+    )?);
+    let (tls, gateway_authority_pem) = LoopbackTls::generate()?;
+    std::fs::write(&authority_path, gateway_authority_pem)
+        .with_context(|| format!("cannot write {}", authority_path.display()))?;
+    let authority_path = std::path::absolute(authority_path)?;
+    Ok(Gateway::new(edges, Some((tls, authority_path))))
+}
+
+/// `executions` are one batch, and so have one function and one binding.
+pub(crate) fn begin_run(driver: &Driver, executions: &[Execution]) {
+    let Some(executor) = driver.node.get_executor() else {
+        return;
+    };
+    let lineages = executions.iter().map(|execution| execution.lineage);
+    let run = ParentRun::new(
+        executor.get_installed(executions[0].function_index),
+        executions[0].identity.as_ref().version,
+        lineages.reduce(Lineage::merge).unwrap_or_default(),
+        executor.get_routes(),
+    );
+    (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
+}
+
+/// Returns the ending to record. A failure that a child's unsaved failure may have caused is not
+/// saved either. A crash counts unless it follows such a failure.
+pub(crate) fn end_execution(
+    gateway: &Gateway,
+    execution_id: u64,
+    ending: ExecutionResult,
+) -> ExecutionResult {
+    match (ending, gateway.end_execution(execution_id)) {
+        (ExecutionResult::Crashed(message), Some(call)) if !call.has_failed => {
+            ExecutionResult::Crashed(message)
+        }
+        (ExecutionResult::Error(message) | ExecutionResult::Crashed(message), Some(call)) => {
+            ExecutionResult::Transient(format!(
+                "{message} (not saved, because {})",
+                call.description
+            ))
+        }
+        (ending, _) => ending,
+    }
+}

@@ -1,0 +1,169 @@
+//! Carries out the state machine's actions between the end of a batch and its socket writes.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use nearfield_executor::{Action, ComputeNode, ExitReason, TaskOutput};
+use nearfield_replication::{ResetResult, StorageError};
+use nearfield_store::DiskStorage;
+use nearfield_transport::{offload_work, spawn_task};
+use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
+use nearfield_worker::gateway::Gateway;
+use nearfield_worker::{Execution, Runner};
+use tokio::sync::oneshot;
+
+use crate::monitor::functions::FunctionsStatus;
+use crate::node::calls;
+use crate::node::disk_growth::DiskGrowth;
+use crate::node::functions::{FunctionTable, PackageRelay, demand_workers};
+use crate::node::kill_timer::KillTimer;
+use crate::node::store::{SyncStatus, quarantine_store};
+use crate::node::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
+
+pub(crate) struct Driver {
+    pub node: ComputeNode<DiskStorage>,
+    pub syncs: Arc<SyncStatus>,
+    pub runner: Runner,
+    pub gateway: Rc<Gateway>,
+    pub functions: FunctionTable,
+    pub packages: PackageRelay,
+    pub on_task_output: Rc<dyn Fn(TaskOutput)>,
+    pub kill_timer: KillTimer,
+    pub disk_growth: DiskGrowth,
+    pub node_directory: PathBuf,
+    pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
+}
+
+impl Driver {
+    fn poll_completed_sync(&mut self, now: Time) {
+        if let Some(executor) = self.node.get_executor_mut()
+            && let Some(id) = self.syncs.take_new_sync()
+        {
+            executor.handle_sync_completed(now, id);
+        }
+    }
+
+    pub fn get_functions_status(&self) -> FunctionsStatus {
+        self.functions.get_status(&self.runner, &self.node)
+    }
+
+    fn perform_action(&mut self, now: Time, action: Action) {
+        match action {
+            Action::StartExecution(execution) => {
+                calls::begin_run(self, std::slice::from_ref(&execution));
+                let (index, predecessor) = (execution.function_index, execution.predecessor);
+                demand_workers(self, now, index);
+                let execution = record_start(&mut self.functions, now, execution);
+                match predecessor {
+                    Some((id, timeout)) => self.runner.start_after(index, execution, id, timeout),
+                    None => self.runner.start(index, [execution]),
+                }
+            }
+            Action::StartBatch(executions) => {
+                calls::begin_run(self, &executions);
+                let index = executions[0].function_index;
+                demand_workers(self, now, index);
+                let record_start = |execution| record_start(&mut self.functions, now, execution);
+                (self.runner).start(index, executions.into_iter().map(record_start))
+            }
+            Action::CancelExecution(id) => self.runner.cancel(id),
+            Action::RunTask(task) => {
+                let output = offload_work(task.get_content_length(), || task.run());
+                let on_output = self.on_task_output.clone();
+                spawn_task(async move { on_output(output.await) });
+            }
+            Action::SetKillTimer(Some(expiry)) => self.kill_timer.arm(expiry),
+            Action::SetKillTimer(None) => self.kill_timer.disarm(),
+            Action::FinishReset { key, result } => {
+                tracing::info!(?key, ?result, "reset finished");
+                if let Some(sender) = self.pending_resets.remove(&key) {
+                    // The operator may have disconnected.
+                    let _ = sender.send(result);
+                }
+            }
+            Action::Exit(reason) => exit_process(&reason, &self.node_directory),
+        }
+    }
+}
+
+/// Returns the part of `execution` that the runner needs.
+fn record_start(
+    functions: &mut FunctionTable,
+    now: Time,
+    execution: nearfield_executor::Execution,
+) -> Execution {
+    if execution.attempt > 1 {
+        tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
+    }
+    functions.record_start(now, execution.id, execution.function_index);
+    let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
+    Execution { id, params, blobs }
+}
+
+/// Exits without running destructors, which could block on a failed disk or delete the kill timer
+/// while a function still runs.
+pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
+    if *reason == ExitReason::Drained {
+        tracing::info!("exiting: {reason}");
+        std::process::exit(0);
+    }
+    tracing::error!("exiting: {reason}");
+    let exit_code = match reason {
+        ExitReason::Storage(StorageError::Corrupt(_)) => quarantine_store(node_directory)
+            .inspect_err(|error| tracing::error!("{error:#}"))
+            .map_or(FATAL_EXIT_CODE, |_| 1),
+        ExitReason::Refused(_) => REFUSED_EXIT_CODE,
+        _ => 1,
+    };
+    std::process::exit(exit_code.into())
+}
+
+impl Endpoint for Driver {
+    fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        self.packages.handle_open(face, peer);
+        self.node.handle_open(now, face, peer, out);
+    }
+
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+        if !self.packages.handle_frame(now, face, frame, out) {
+            self.node.handle_frame(now, face, frame, out);
+        }
+    }
+
+    fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.packages.handle_close(now, face, out);
+        self.node.handle_close(now, face, out);
+    }
+
+    fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        self.poll_completed_sync(now);
+        self.node.handle_timeout(now, out);
+        self.packages.handle_timeout(now, out);
+    }
+
+    fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.poll_completed_sync(now);
+        self.node.handle_batch_end(now, out);
+        let executor = self.node.get_executor();
+        (self.syncs).set_needs_wakeup(
+            executor.is_some_and(|executor| executor.get_engine().needs_sync_wakeup()),
+        );
+        self.packages.handle_batch_end(now, out);
+        if let Some(map) = self.node.get_agent().get_map() {
+            self.functions.observe_map(map);
+        }
+        while let Some(action) = self.node.poll_action() {
+            self.perform_action(now, action);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.node
+            .poll_timeout()
+            .into_iter()
+            .chain(self.packages.poll_timeout())
+            .min()
+    }
+}

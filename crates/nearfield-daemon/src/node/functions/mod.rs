@@ -1,0 +1,183 @@
+//! Keeps the functions that this node runs equal to those that the cluster map gives it.
+
+mod hints;
+mod installation;
+mod packages;
+mod relay;
+mod requirements;
+mod sandboxed_command;
+mod standby;
+mod storage;
+mod table;
+mod upload;
+mod warm_versions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_membership::ClusterMap;
+use nearfield_transport::{Reactor, spawn_task};
+use nearfield_worker::package::{
+    Assignment, FileScanner, LocalDeclaration, Origin, plan_functions,
+};
+use tokio::sync::oneshot;
+
+pub(crate) use self::hints::append_files_hint;
+use self::packages::Packages;
+pub(crate) use self::relay::PackageRelay;
+pub(crate) use self::standby::{demand_workers, handle_start_request};
+pub(crate) use self::table::FunctionTable;
+pub(crate) use self::upload::handle_upload;
+use crate::node::driver::Driver;
+use crate::process::NodeContext;
+
+/// How often a node that differs from the map reads its files again.
+const RESCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What the tasks of this module share.
+pub(crate) struct FunctionHost {
+    context: Rc<NodeContext>,
+    reactor: Reactor<Driver>,
+    scanner: Arc<FileScanner>,
+    packages: Packages,
+}
+
+/// An installation that the map asks for. Dropping it drains the version's workers.
+struct Desired {
+    assignment: Assignment,
+    _stop: oneshot::Sender<()>,
+}
+
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work)
+        .await
+        .expect("file operations do not panic")
+}
+
+impl FunctionHost {
+    pub fn start(context: Rc<NodeContext>, reactor: Reactor<Driver>) -> Rc<Self> {
+        let host = Rc::new(Self {
+            packages: Packages::new(storage::create_store(&context)),
+            scanner: Arc::default(),
+            context,
+            reactor,
+        });
+        (host.reactor).with(|driver, _, _| driver.packages.host = Some(host.clone()));
+        spawn_task(host.clone().follow_map());
+        spawn_task(host.clone().clean_up_packages());
+        host
+    }
+
+    async fn follow_map(self: Rc<Self>) {
+        let changed = self
+            .reactor
+            .inspect(|driver| driver.functions.changed.clone());
+        let mut declarations = self.scan_declarations().await;
+        let mut installations = BTreeMap::new();
+        loop {
+            let differs = self
+                .get_map()
+                .is_some_and(|map| self.apply_map(&map, &declarations, &mut installations));
+            if !differs {
+                changed.notified().await;
+            } else if tokio::time::timeout(RESCAN_INTERVAL, changed.notified())
+                .await
+                .is_err()
+            {
+                // An edit must not stop the workers of a version that matched when they started.
+                for (known, scanned) in declarations.iter_mut().zip(self.scan_declarations().await)
+                {
+                    let is_running = |desired: &Desired| desired.assignment.is_from(known);
+                    if !installations.values().any(is_running) {
+                        *known = scanned;
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_map(&self) -> Option<Arc<ClusterMap>> {
+        self.reactor
+            .inspect(|driver| driver.node.get_agent().get_map().cloned())
+    }
+
+    async fn scan_declarations(&self) -> Vec<LocalDeclaration> {
+        let (scanner, node) = (self.scanner.clone(), self.context.node.clone());
+        let functions = self.context.config.functions.clone();
+        run_blocking(move || {
+            let scan = |config: nearfield_membership::function::FunctionConfig| match config
+                .is_placed_on(&node)
+            {
+                true => LocalDeclaration::scan(config, &scanner),
+                false => LocalDeclaration {
+                    config,
+                    manifest: Err("the node does not run the function".into()),
+                    unpinned_requirement: None,
+                },
+            };
+            functions.into_iter().map(scan).collect()
+        })
+        .await
+    }
+
+    /// Starts and stops installations, by ID. Returns whether the node differs from `map`.
+    fn apply_map(
+        self: &Rc<Self>,
+        map: &ClusterMap,
+        declarations: &[LocalDeclaration],
+        installations: &mut BTreeMap<u64, Desired>,
+    ) -> bool {
+        let plan = plan_functions(map, &self.context.node, declarations);
+        for assignment in &plan.assignments {
+            if installations
+                .values()
+                .all(|desired| desired.assignment != *assignment)
+            {
+                let (stop, stopped) = oneshot::channel();
+                let id = self
+                    .reactor
+                    .with(|driver, _, _| driver.functions.add_entry(assignment));
+                spawn_task(
+                    self.clone()
+                        .run_installation(id, assignment.clone(), stopped),
+                );
+                installations.insert(
+                    id,
+                    Desired {
+                        assignment: assignment.clone(),
+                        _stop: stop,
+                    },
+                );
+            }
+        }
+        // After a change of settings, the old workers serve until the new ones do.
+        installations.retain(|id, desired| {
+            plan.assignments.contains(&desired.assignment)
+                || plan
+                    .assignments
+                    .iter()
+                    .any(|other| other.is_same_version(&desired.assignment))
+                    && self
+                        .reactor
+                        .inspect(|driver| driver.functions.is_newest_offer(*id))
+        });
+        let packages = plan
+            .assignments
+            .iter()
+            .filter_map(|assignment| match assignment.origin {
+                Origin::Package(digest) => digest,
+                Origin::Installed(_) => None,
+            });
+        self.hold_packages(map, BTreeSet::from_iter(packages));
+        let differs = !plan.differences.is_empty();
+        self.reactor.with(|driver, _, _| {
+            driver
+                .functions
+                .record_plan(map.get_version(), plan.differences, plan.awaits_pinning);
+            driver.node.set_proposals(plan.proposals);
+        });
+        differs
+    }
+}

@@ -1,0 +1,218 @@
+//! Installs a function's Python requirements with uv, once for all versions that have the same.
+
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_transport::spawn_task;
+use nearfield_wire::compute_sha256;
+use nearfield_worker::RunnerOptions;
+use nearfield_worker::package::{
+    Installation, Package, Requirements, find_interpreter, get_installation_link,
+};
+use tokio::sync::{Mutex, oneshot};
+
+use super::sandboxed_command::run_sandboxed_command;
+use super::{FunctionHost, run_blocking};
+use crate::node::function_host::create_runner_options;
+
+const MAX_INSTALLER_RUNTIME: Duration = Duration::from_secs(3600);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Prints the interpreter's path, and then what decides which wheels and bytecode it can load.
+const INTERPRETER_QUERY: &str = "import sys, sysconfig; print(sys.executable); \
+    print(sys.implementation.cache_tag, sysconfig.get_config_var('SOABI'), sysconfig.get_platform())";
+
+/// Guards the staging directory.
+static INSTALLER_LOCK: Mutex<()> = Mutex::const_new(());
+
+impl FunctionHost {
+    /// Installs the requirements of `config` unless the node has them, and puts them first on
+    /// `PYTHONPATH`.
+    pub(super) async fn install_requirements(
+        self: &Rc<Self>,
+        config: &mut FunctionConfig,
+        package: Arc<Package>,
+    ) -> anyhow::Result<()> {
+        let directory = match find_unshared_installation(config) {
+            Some(directory) => directory,
+            None => self.prepare_installation(config, package).await?,
+        };
+        let inherited = (config.environment.get("PYTHONPATH").cloned())
+            .or_else(|| std::env::var("PYTHONPATH").ok());
+        let paths = [directory.to_string_lossy().into_owned()]
+            .into_iter()
+            .chain(inherited);
+        (config.environment).insert("PYTHONPATH".into(), Vec::from_iter(paths).join(":"));
+        Ok(())
+    }
+
+    async fn prepare_installation(
+        self: &Rc<Self>,
+        config: &FunctionConfig,
+        package: Arc<Package>,
+    ) -> anyhow::Result<PathBuf> {
+        let description = self.describe_interpreter(config).await?;
+        let interpreter = description.lines().next().unwrap_or_default().to_owned();
+        let loaded_config = config.clone();
+        let (requirements, installation) = run_blocking(move || {
+            let requirements = Requirements::load(&loaded_config)?
+                .context("the function has no `requirements`")?;
+            let inputs = requirements.compute_digest(&package.manifest);
+            let key = compute_sha256(&[&inputs, description.as_bytes()].concat());
+            anyhow::Ok((requirements, Installation::link(&package, &key)?))
+        })
+        .await?;
+        let directory = installation.directory.clone();
+        if directory.exists() {
+            return Ok(directory);
+        }
+        // The task outlives a dropped caller, so that uv is dead before the lock is free.
+        let (host, config) = (self.clone(), config.clone());
+        let (mut sender, receiver) = oneshot::channel();
+        spawn_task(async move {
+            let _guard = INSTALLER_LOCK.lock().await;
+            let result = host
+                .fill_installation(
+                    &config,
+                    &requirements,
+                    &interpreter,
+                    installation,
+                    sender.closed(),
+                )
+                .await;
+            let _ = sender
+                .send(result.with_context(|| format!("uv cannot install {}", requirements.path)));
+        });
+        receiver.await?.map(|()| directory)
+    }
+
+    /// Runs the function's interpreter as the function would, with its `PATH` and directory.
+    async fn describe_interpreter(&self, config: &FunctionConfig) -> anyhow::Result<String> {
+        let searched_config = config.clone();
+        let interpreter = run_blocking(move || find_interpreter(&searched_config)).await;
+        let query = FunctionConfig {
+            command: [&interpreter, "-I", "-c", INTERPRETER_QUERY]
+                .map(String::from)
+                .into(),
+            directory: config.directory.clone(),
+            environment: config.environment.clone(),
+            ..FunctionConfig::new(config.name.clone(), &config.version, FunctionKind::Program)
+        };
+        let output =
+            run_sandboxed_command(self.create_tool_options()?, query, std::future::pending()).await;
+        let output = output
+            .with_context(|| format!("`requirements` needs the interpreter {interpreter:?}"))?;
+        Ok(String::from_utf8(output.into())?)
+    }
+
+    async fn fill_installation(
+        &self,
+        config: &FunctionConfig,
+        requirements: &Requirements,
+        interpreter: &str,
+        installation: Installation,
+        abandoned: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        if installation.directory.exists() {
+            return Ok(());
+        }
+        let staged = installation.clone();
+        let staging = run_blocking(move || staged.reset_staging()).await?;
+        let target = staging.join("site-packages");
+        let mut options = self.create_tool_options()?;
+        options.homes_directory.clone_from(&staging);
+        if let Some(sandbox) = &mut options.sandbox {
+            sandbox.writable_directories.push(staging.clone());
+        }
+        let installer = declare_installer(config, requirements, interpreter, &staging, &target);
+        let abort = async {
+            tokio::select! {
+                () = abandoned => anyhow!("the version is no longer deployed"),
+                error = self.wait_for_space_shortage() => error,
+            }
+        };
+        let result = run_sandboxed_command(options, installer, abort).await;
+        run_blocking(move || {
+            let result = result.and_then(|_| Ok(installation.commit(&target)?));
+            installation.reset_staging()?;
+            result
+        })
+        .await
+    }
+
+    /// Returns once the disk is down to its reserved space, even without unused packages.
+    async fn wait_for_space_shortage(&self) -> anyhow::Error {
+        let check_space = || {
+            let store = self.packages.store.clone();
+            run_blocking(move || store.check_space(0))
+        };
+        loop {
+            if check_space().await.is_err() {
+                self.delete_unused_packages(Duration::ZERO).await;
+                if let Err(error) = check_space().await {
+                    return error.into();
+                }
+            }
+            tokio::time::sleep(SPACE_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// A tool gets neither the cluster's addresses nor a token.
+    fn create_tool_options(&self) -> anyhow::Result<RunnerOptions> {
+        let gateway = self.reactor.inspect(|driver| driver.gateway.clone());
+        Ok(RunnerOptions {
+            environment: Vec::new(),
+            gateway: None,
+            ..create_runner_options(&self.context, gateway)?
+        })
+    }
+}
+
+/// Release 0.4.0 installed into the package. Its wheels may have had no hashes, so only those files
+/// are certain to be the version's code.
+fn find_unshared_installation(config: &FunctionConfig) -> Option<PathBuf> {
+    let executable = config.command[0].as_str();
+    let is_python = executable.rsplit('/').next()?.starts_with("python");
+    let python = if is_python { executable } else { "python3" };
+    let key = compute_sha256(format!("{python}\0{}", config.requirements.as_ref()?).as_bytes());
+    Some(get_installation_link(&config.directory, &key)).filter(|path| path.is_dir())
+}
+
+fn declare_installer(
+    config: &FunctionConfig,
+    requirements: &Requirements,
+    interpreter: &str,
+    staging: &Path,
+    target: &Path,
+) -> FunctionConfig {
+    let mut command = Vec::from_iter(["env", "-u", "UV_NO_VERIFY_HASHES"].map(String::from));
+    if requirements.is_self_contained() {
+        command.extend(["-u", "UV_FIND_LINKS"].map(String::from));
+    }
+    // A build could give each node other bytes, so only wheels are accepted.
+    let arguments = "uv pip install --quiet --no-deps --no-build --no-cache --compile-bytecode";
+    command.extend(arguments.split(' ').map(String::from));
+    command.extend([
+        requirements.get_settings_option(),
+        format!("--python={interpreter}"),
+        format!("--requirements={}", requirements.path),
+        format!("--target={}", target.display()),
+    ]);
+    let environment = [
+        ("TMPDIR", &*staging.to_string_lossy()),
+        ("PYTHONNOUSERSITE", "1"),
+        // The default mode compares modification times, which a shared file does not keep.
+        ("PYC_INVALIDATION_MODE", "UNCHECKED_HASH"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()));
+    FunctionConfig {
+        command,
+        directory: config.directory.clone(),
+        environment: environment.into(),
+        max_runtime: MAX_INSTALLER_RUNTIME,
+        ..FunctionConfig::new(config.name.clone(), &config.version, FunctionKind::Program)
+    }
+}

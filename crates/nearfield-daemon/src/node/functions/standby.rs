@@ -1,0 +1,86 @@
+//! Stops the workers of a version that nothing uses, and starts them again on demand. The version
+//! stays offered meanwhile, so it can still be called by name.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use nearfield_transport::http::{Request, Response, create_json_response, read_json};
+use nearfield_wire::{Failure, Time};
+use tokio::time::sleep;
+
+use super::FunctionHost;
+use crate::node::driver::Driver;
+
+/// How long a version that is not one of the [`WarmVersions`](super::warm_versions::WarmVersions)
+/// keeps its workers after a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl FunctionHost {
+    /// Keeps the workers of entry `id` running exactly while they are needed.
+    pub(super) async fn manage_workers(&self, id: u64) -> ! {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            self.reactor
+                .with(|driver, now, _| update_workers(driver, now, id));
+        }
+    }
+}
+
+/// Handles a `POST` of a function's name and version to `START_WORKERS_PATH`.
+pub(crate) async fn handle_start_request(
+    host: &FunctionHost,
+    request: Request,
+) -> Result<Response, Failure> {
+    let (function, version): (String, String) = read_json(request).await?;
+    host.reactor.with(|driver, now, _| {
+        let entries = driver.functions.entries.values();
+        let entries = entries
+            .filter(|entry| entry.status.function == function && entry.status.version == version);
+        for index in Vec::from_iter(entries.filter_map(|entry| entry.function_index)) {
+            demand_workers(driver, now, index);
+        }
+    });
+    Ok(create_json_response(StatusCode::OK, &()))
+}
+
+/// Must precede every execution, which then waits in the runner for a stopped version's workers.
+pub(crate) fn demand_workers(driver: &mut Driver, now: Time, function_index: usize) {
+    let mut entries = driver.functions.entries.values_mut();
+    let Some(entry) = entries.find(|entry| entry.function_index == Some(function_index)) else {
+        return;
+    };
+    entry.demanded_until = Some(now + IDLE_TIMEOUT);
+    if std::mem::take(&mut entry.status.is_stopped) {
+        let config = entry.config.clone();
+        (driver.runner.add_function(function_index, config)).expect("only a stand-in can fail");
+    }
+}
+
+pub(super) fn update_workers(driver: &mut Driver, now: Time, id: u64) {
+    let (functions, map) = (&driver.functions, driver.node.get_agent().get_map());
+    let entry = &functions.entries[&id];
+    let Some(index) = entry.function_index.filter(|_| entry.has_workers()) else {
+        return;
+    };
+    let (function, version) = (&entry.status.function, &entry.status.version);
+    if map.is_none_or(|map| {
+        functions
+            .warm_versions
+            .contains_version(map, function, version)
+    }) {
+        demand_workers(driver, now, index);
+        // The requests that it gets until it is superseded are no reason to keep it afterwards.
+        driver.functions.edit_entry(id).demanded_until = None;
+    } else if !entry.status.is_stopped
+        && entry.demanded_until.is_none_or(|time| time <= now)
+        && (driver.node.get_executor())
+            .is_none_or(|executor| !executor.has_jobs_for_function(index))
+    {
+        driver.runner.remove_function(index);
+        driver.functions.edit_entry(id).status.is_stopped = true;
+        // This lets one execution reach `demand_workers`.
+        driver.node.set_start_error(index, None);
+        driver.node.set_ready_workers(index, 1, false);
+    }
+}

@@ -1,0 +1,233 @@
+//! The state of each version that the node runs, from which its status is served.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_executor::ComputeNode;
+use nearfield_membership::ClusterMap;
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_store::DiskStorage;
+use nearfield_wire::{Sha256Digest, Time};
+use nearfield_worker::package::{Assignment, Package};
+use nearfield_worker::{ExecutionResult, Runner};
+use tokio::sync::Notify;
+
+use super::append_files_hint;
+use super::warm_versions::WarmVersions;
+use crate::monitor::functions::{FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus};
+
+pub(super) struct Entry {
+    pub status: VersionStatus,
+    /// Set once the runner has the function.
+    pub function_index: Option<usize>,
+    pub is_offered: bool,
+    /// Names the copy of the version's files, once the runner has the function.
+    pub config: FunctionConfig,
+    /// The workers are kept until then, because of a request.
+    pub demanded_until: Option<Time>,
+    last_success: Option<Time>,
+    /// Newest first.
+    last_failures: Vec<Time>,
+    /// Holding it keeps the version's files on the disk.
+    pub package: Option<Arc<Package>>,
+}
+
+#[derive(Default)]
+pub(crate) struct FunctionTable {
+    /// Signals a new map, or a version that has become offered.
+    pub(super) changed: Rc<Notify>,
+    pub(super) entries: BTreeMap<u64, Entry>,
+    pub(super) stored_packages: BTreeSet<Sha256Digest>,
+    pub(super) warm_versions: WarmVersions,
+    next_id: u64,
+    seen_map_version: u64,
+    /// The version of the map from which `entries` and `differences` follow, or 0 before the first.
+    planned_map_version: u64,
+    differences: Vec<String>,
+    awaits_pinning: bool,
+    /// The function index and start time of each running execution.
+    executions: HashMap<u64, (usize, Time)>,
+}
+
+impl FunctionTable {
+    pub fn observe_map(&mut self, map: &ClusterMap) {
+        if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
+            self.warm_versions.observe_map(map);
+            self.changed.notify_one();
+        }
+    }
+
+    /// Returns the longest `max_runtime` among the node's versions, installed or deployed.
+    pub fn find_max_runtime(&self) -> Duration {
+        let runtimes = self.entries.values().map(|entry| entry.config.max_runtime);
+        runtimes.max().unwrap_or_default()
+    }
+
+    pub fn record_start(&mut self, now: Time, execution_id: u64, function_index: usize) {
+        self.executions.insert(execution_id, (function_index, now));
+    }
+
+    pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &ExecutionResult) {
+        if let Some((index, started_at)) = self.executions.remove(&execution_id)
+            && !matches!(
+                ending,
+                ExecutionResult::NotStarted(_) | ExecutionResult::Cancelled
+            )
+            && let Some(entry) = self
+                .entries
+                .values_mut()
+                .find(|entry| entry.function_index == Some(index))
+        {
+            entry.status.runtime.record_latency(now - started_at);
+            if matches!(ending, ExecutionResult::Result(_)) {
+                entry.last_success = Some(now);
+            } else {
+                entry.status.failed_executions += 1;
+                entry.last_failures.truncate(FAILED_RUN_COUNT - 1);
+                entry.last_failures.insert(0, now);
+            }
+        }
+    }
+
+    pub fn get_status(&self, runner: &Runner, node: &ComputeNode<DiskStorage>) -> FunctionsStatus {
+        let (executor, map) = (node.get_executor(), node.get_agent().get_map());
+        let now = nearfield_transport::read_clock();
+        let compute_age_ms = |time: &Time| (now - *time).as_millis() as u64;
+        let versions = self.entries.values().map(|entry| {
+            let mut status = entry.status.clone();
+            status.success_age_ms = entry.last_success.as_ref().map(compute_age_ms);
+            status.failure_ages_ms = entry.last_failures.iter().map(compute_age_ms).collect();
+            status.gets_requests = status.phase != VersionPhase::Draining
+                && map.is_some_and(|map| map.gets_requests(&status.function, &status.version));
+            if let Some(index) = entry.function_index {
+                let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
+                status.ready_workers = workers.count_usable().min(status.expected_workers);
+                status.dead_workers = workers.dead;
+                status.error = workers.error.map(append_files_hint);
+                status.worker_restarts = counters.worker_restarts;
+                status.dropped_log_lines = counters.dropped_log_lines;
+                let executions = self.executions.values();
+                status.running = executions
+                    .filter(|(function, _)| *function == index)
+                    .count() as u64;
+                status.queued =
+                    executor.map_or(0, |executor| executor.count_queued_jobs(index)) as u64;
+            }
+            status
+        });
+        FunctionsStatus {
+            map_version: self.planned_map_version,
+            versions: versions.collect(),
+            routes: executor.map_or(Vec::new(), |executor| executor.get_routes().to_vec()),
+            differences: self.differences.clone(),
+            stored_packages: self.stored_packages.iter().map(hex::encode).collect(),
+        }
+    }
+
+    /// Returns why the node does not yet offer every version that gets requests under `map`.
+    pub fn find_not_ready_reason(&self, map: &ClusterMap) -> Option<String> {
+        if !self.differences.is_empty() {
+            return Some(format!("the node {}", self.differences.join("; it ")));
+        }
+        if self.planned_map_version == 0 || self.awaits_pinning {
+            return Some("the cluster map has not pinned the node's functions yet".into());
+        }
+        let is_offered = |status: &VersionStatus| {
+            (self.entries.values()).any(|other| other.is_offered && other.is_version_of(status))
+        };
+        let status = (self.entries.values().map(|entry| &entry.status)).find(|status| {
+            map.gets_requests(&status.function, &status.version) && !is_offered(status)
+        })?;
+        let VersionStatus {
+            function,
+            version,
+            error,
+            ..
+        } = status;
+        Some(match error {
+            Some(error) => format!("cannot install version {version} of {function}: {error}"),
+            None => format!("the node is installing version {version} of {function}"),
+        })
+    }
+
+    pub(super) fn record_plan(
+        &mut self,
+        map_version: u64,
+        differences: Vec<String>,
+        awaits_pinning: bool,
+    ) {
+        for difference in differences
+            .iter()
+            .filter(|difference| !self.differences.contains(difference))
+        {
+            tracing::error!("the node {difference}");
+        }
+        (self.planned_map_version, self.differences) = (map_version, differences);
+        self.awaits_pinning = awaits_pinning;
+    }
+
+    pub(super) fn add_entry(&mut self, assignment: &Assignment) -> u64 {
+        let Assignment { config, digest, .. } = assignment;
+        let status = VersionStatus {
+            function: config.name.to_string(),
+            version: config.version.clone(),
+            digest: hex::encode(digest),
+            expected_workers: config
+                .concurrency
+                .filter(|_| config.kind == FunctionKind::Worker)
+                .unwrap_or(1),
+            phase: VersionPhase::Fetching,
+            ..VersionStatus::default()
+        };
+        self.next_id += 1;
+        let entry = Entry {
+            status,
+            function_index: None,
+            is_offered: false,
+            config: config.clone(),
+            demanded_until: None,
+            last_success: None,
+            last_failures: Vec::new(),
+            package: None,
+        };
+        self.entries.insert(self.next_id, entry);
+        self.next_id
+    }
+
+    pub(super) fn edit_entry(&mut self, id: u64) -> &mut Entry {
+        self.entries
+            .get_mut(&id)
+            .expect("an entry ends with its task")
+    }
+
+    /// Returns the newest offered entry for the same version as entry `id`.
+    pub(super) fn find_newest_offer(&self, id: u64) -> Option<u64> {
+        let status = &self.entries[&id].status;
+        let mut entries = self.entries.iter();
+        let is_serving =
+            |entry: &Entry| entry.is_offered && entry.status.phase == VersionPhase::Running;
+        Some(
+            *entries
+                .rfind(|(_, other)| is_serving(other) && other.is_version_of(status))?
+                .0,
+        )
+    }
+
+    pub(super) fn is_newest_offer(&self, id: u64) -> bool {
+        self.find_newest_offer(id) == Some(id)
+    }
+}
+
+impl Entry {
+    pub fn has_workers(&self) -> bool {
+        self.config.kind == FunctionKind::Worker
+    }
+
+    fn is_version_of(&self, status: &VersionStatus) -> bool {
+        let own = &self.status;
+        (&own.function, &own.version, &own.digest)
+            == (&status.function, &status.version, &status.digest)
+    }
+}

@@ -1,0 +1,243 @@
+//! Assembles the compute process, and feeds the state machine the events that are not frames.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use nearfield_executor::{ComputeConfig, ComputeNode, ComputeSettings, Executor};
+use nearfield_membership::{HostLockId, Launch, NodeDescriptor};
+use nearfield_store::DiskStorage;
+use nearfield_transport::{Links, Reactor, create_work_spawner, http, spawn_task};
+use nearfield_wire::{Outbox, Role, Time};
+use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
+
+use crate::node::administration::handle_request;
+use crate::node::calls;
+use crate::node::controller_links::maintain_controller_links;
+use crate::node::driver::{Driver, exit_process};
+use crate::node::function_host::create_runner_options;
+use crate::node::functions::{FunctionHost, FunctionTable, PackageRelay, append_files_hint};
+use crate::node::kill_timer::KillTimer;
+use crate::node::store::{SyncStatus, open_store};
+use crate::node::systemd::extend_stop_timeout;
+use crate::process::NodeContext;
+
+/// How often the node reads the wall clock, which it needs only for retention.
+const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
+
+const STORE_SIZE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Serves until the state machine ends the process. It returns only if startup fails.
+pub(crate) async fn run_process(
+    context: Rc<NodeContext>,
+    launch: Launch,
+    dead_host_locks: Vec<HostLockId>,
+) -> anyhow::Result<ExitCode> {
+    let termination = context.watch_termination()?;
+    let config = create_config(&context, launch, dead_host_locks);
+    let (storage, syncs) = open_store(&context.directory, context.config.store.clone())
+        .unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
+    let node = ComputeNode::new(nearfield_transport::read_clock(), config, storage)
+        .unwrap_or_else(|reason| exit_process(&reason, &context.directory));
+
+    let gateway = calls::create_gateway(&context)?;
+    let runner_options = create_runner_options(&context, gateway.clone())?;
+    let reactor_cell = Rc::new(OnceCell::<Reactor<Driver>>::new());
+    let get_reactor = {
+        let cell = reactor_cell.clone();
+        move || {
+            cell.get()
+                .expect("no task runs before the reactor exists")
+                .clone()
+        }
+    };
+    let runner = Runner::new(runner_options, {
+        let get_reactor = get_reactor.clone();
+        move |event| handle_runner_event(&get_reactor(), event)
+    })?;
+    let on_task_output = Rc::new(move |output| {
+        update_executor(&get_reactor(), |executor, now, links| {
+            executor.handle_task_output(now, output, links)
+        })
+    });
+    let driver = Driver {
+        node,
+        syncs: syncs.clone(),
+        runner,
+        gateway,
+        functions: FunctionTable::default(),
+        packages: PackageRelay::new(),
+        on_task_output,
+        kill_timer: KillTimer::new()?,
+        disk_growth: Default::default(),
+        node_directory: context.directory.clone(),
+        pending_resets: HashMap::new(),
+    };
+    let reactor = Reactor::listen(&context.local, driver)?;
+    reactor_cell.get_or_init(|| reactor.clone());
+
+    let functions = FunctionHost::start(context.clone(), reactor.clone());
+    let (http_context, http_reactor) = (context.clone(), reactor.clone());
+    http::serve(&context.local, move |request, _| {
+        handle_request(
+            http_context.clone(),
+            http_reactor.clone(),
+            functions.clone(),
+            request,
+        )
+    })?;
+    spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
+    spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
+    spawn_task(sample_store_size(reactor.clone()));
+    spawn_task(forward_wall_clock(reactor.clone()));
+    reactor.with(|_, _, links| {
+        let routers = context
+            .config
+            .list_nodes(Role::ZoneRouter)
+            .filter(|router| router.zone == context.node.zone);
+        for peer in routers {
+            links.connect(&peer.name, &peer.ndn_address);
+        }
+    });
+    tracing::info!(
+        node = context.node.name,
+        launch = launch.sequence,
+        "compute node started"
+    );
+
+    termination.await;
+    tracing::info!("draining");
+    extend_stop_timeout(reactor.inspect(|driver| driver.functions.find_max_runtime()));
+    reactor.with(|driver, now, links| driver.node.start_drain(now, links));
+    std::future::pending().await
+}
+
+fn create_config(
+    context: &NodeContext,
+    launch: Launch,
+    dead_host_locks: Vec<HostLockId>,
+) -> ComputeConfig {
+    let (node, cluster) = (&context.node, &context.config);
+    ComputeConfig {
+        descriptor: NodeDescriptor {
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.ndn_address.clone(),
+        },
+        controllers: cluster
+            .list_nodes(Role::Controller)
+            .map(|controller| controller.name.clone())
+            .collect(),
+        launch,
+        dead_host_locks,
+        settings: ComputeSettings {
+            slots: node.slots.unwrap_or(cluster.compute.slots),
+            long_slots: node.long_slots.unwrap_or(cluster.compute.long_slots),
+            ..cluster.compute.clone()
+        },
+        // `FunctionHost` installs them, once it has compared them with the map.
+        functions: Vec::new(),
+        seed: rand::random(),
+        work_spawner: Some(create_work_spawner()),
+    }
+}
+
+/// Calls `update` unless the node is unregistered or has exited.
+fn update_executor(
+    reactor: &Reactor<Driver>,
+    update: impl FnOnce(&mut Executor<DiskStorage>, Time, &mut Links),
+) {
+    reactor.with(|driver, now, links| {
+        driver
+            .node
+            .get_executor_mut()
+            .map(|executor| update(executor, now, links))
+    });
+}
+
+fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
+    match event {
+        Event::Progress { id, fraction } => {
+            update_executor(reactor, |executor, now, _| {
+                executor.handle_execution_progress(now, id, fraction)
+            });
+        }
+        Event::Started { id, function_index } => {
+            reactor.with(|driver, now, _| driver.functions.record_start(now, id, function_index))
+        }
+        Event::Ended { id, ending } => end_execution(reactor, id, ending),
+        Event::Workers {
+            function_index,
+            status,
+        } => reactor.with(|driver, _, _| {
+            let usable_count = status.count_usable();
+            let start_error = status
+                .error
+                .filter(|_| usable_count == 0)
+                .map(append_files_hint);
+            driver.node.set_start_error(function_index, start_error);
+            (driver.node).set_ready_workers(function_index, usable_count, status.accepts_batches);
+        }),
+    }
+}
+
+fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: ExecutionResult) {
+    reactor.with(|driver, now, links| {
+        let ending = calls::end_execution(&driver.gateway, id, ending);
+        driver.functions.record_end(now, id, &ending);
+        if let Some(executor) = driver.node.get_executor_mut() {
+            executor.handle_execution_ended(now, id, convert_ending(ending), links);
+        }
+    });
+}
+
+fn convert_ending(ending: ExecutionResult) -> nearfield_executor::ExecutionResult {
+    use nearfield_executor::ExecutionResult as Target;
+    match ending {
+        ExecutionResult::Result(content) => Target::Result(content),
+        ExecutionResult::Error(message) => Target::Error(append_files_hint(message)),
+        ExecutionResult::Transient(message) => Target::Transient(message),
+        ExecutionResult::Crashed(message) => Target::Crashed(message),
+        ExecutionResult::NotStarted(StartError::DiskFull) => Target::DiskFull,
+        ExecutionResult::NotStarted(StartError::Other(message)) => Target::NotStarted(message),
+        ExecutionResult::Cancelled => Target::Cancelled,
+    }
+}
+
+async fn forward_syncs(context: Rc<NodeContext>, reactor: Reactor<Driver>, syncs: Arc<SyncStatus>) {
+    loop {
+        let result = syncs.wait_for_sync().await;
+        let id = result.unwrap_or_else(|error| exit_process(&error.into(), &context.directory));
+        update_executor(&reactor, |executor, now, _| {
+            executor.handle_sync_completed(now, id)
+        });
+    }
+}
+
+async fn sample_store_size(reactor: Reactor<Driver>) {
+    loop {
+        // The first sample follows the store's initial allocations, which are no growth.
+        tokio::time::sleep(STORE_SIZE_INTERVAL).await;
+        reactor.with(|driver, now, _| {
+            if let Some(storage) = driver.node.get_storage() {
+                driver
+                    .disk_growth
+                    .record_size(now, storage.get_usage().used_bytes);
+            }
+        });
+    }
+}
+
+async fn forward_wall_clock(reactor: Reactor<Driver>) {
+    loop {
+        reactor.with(|driver, now, _| {
+            driver
+                .node
+                .set_unix_time(now, UNIX_EPOCH.elapsed().unwrap_or_default())
+        });
+        tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
+    }
+}

@@ -1,0 +1,68 @@
+//! Converts the node's state to the status from which its metrics and readiness are served.
+
+use std::time::Duration;
+
+use nearfield_executor::Executor;
+use nearfield_store::DiskStorage;
+use nearfield_transport::read_clock;
+use nearfield_wire::format_name;
+
+use crate::monitor::status::{ComputeStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::node::driver::Driver;
+use crate::process::NodeContext;
+
+const MIN_LISTED_RUNTIME: Duration = Duration::from_secs(1);
+
+pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
+    let (now, node) = (read_clock(), &driver.node);
+    let statistics = node
+        .get_executor()
+        .map(Executor::get_statistics)
+        .unwrap_or_default();
+    let disk_usage = node.get_storage().map(DiskStorage::get_usage);
+    let executions = statistics
+        .executions
+        .iter()
+        .filter(|execution| now - execution.started_at >= MIN_LISTED_RUNTIME)
+        .map(|execution| RunningExecution {
+            function: format_name(execution.identity.as_ref().function),
+            params_sha256: hex::encode(execution.identity.as_ref().compute_params_sha256()),
+            attempt: execution.attempt.into(),
+            elapsed_ms: (now - execution.started_at).as_millis() as u64,
+            fraction: execution.fraction,
+        });
+    let functions = driver.get_functions_status();
+    let not_ready_reason = (node.find_not_ready_reason(now).map(String::from))
+        .or_else(|| {
+            driver
+                .functions
+                .find_not_ready_reason(node.get_agent().get_map()?)
+        })
+        .or_else(|| {
+            Some(
+                functions
+                    .find_version_without_workers()?
+                    .describe_missing_workers(),
+            )
+        });
+    NodeStatus {
+        capabilities: nearfield_wire::Capabilities::SUPPORTED,
+        name: context.node.name.clone(),
+        not_ready_reason,
+        detail: RoleStatus::Compute(ComputeStatus {
+            short_slots: statistics.short_slots,
+            long_slots: statistics.long_slots,
+            pending_identities: statistics.job_count as u64,
+            counters: statistics.counters,
+            store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
+            blocking_reads: node
+                .get_storage()
+                .map_or(0, DiskStorage::get_blocking_read_count),
+            disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
+            disk_seconds_left: disk_usage
+                .and_then(|usage| driver.disk_growth.predict_seconds_left(usage)),
+            executions: executions.collect(),
+            functions,
+        }),
+    }
+}

@@ -1,0 +1,58 @@
+//! Reads a request body within a size limit and the upload budget.
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use nearfield_transport::grow_buffer;
+use nearfield_wire::{ErrorCode, Failure};
+
+use super::budget::Reservation;
+
+/// Refuses a `Content-Length` above the limits before anything is read.
+pub(super) async fn read_body(
+    body: &mut Incoming,
+    reservation: &mut Reservation<'_>,
+    mut max_bytes: usize,
+) -> Result<Bytes, Failure> {
+    if let Some(declared_bytes) = body.size_hint().exact() {
+        let declared_bytes = declared_bytes.try_into().unwrap_or(usize::MAX);
+        check_size("the request body", declared_bytes, max_bytes)?;
+        reservation.grow_to(declared_bytes)?;
+        max_bytes = declared_bytes;
+    }
+    let mut buffer = Vec::new();
+    while !body.is_end_stream()
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|error| {
+            Failure::new(
+                ErrorCode::InvalidParams,
+                format!("incomplete request body: {error}"),
+            )
+        })?;
+        let chunk = frame.into_data().unwrap_or_default();
+        let received_bytes = buffer.len() + chunk.len();
+        check_size("the request body", received_bytes, max_bytes)?;
+        reservation.grow_to(received_bytes)?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(chunk);
+        }
+        grow_buffer(&mut buffer, chunk.len(), max_bytes);
+        buffer.extend_from_slice(&chunk);
+    }
+    Ok(buffer.into())
+}
+
+pub(super) fn check_size(
+    subject: &str,
+    byte_count: usize,
+    max_bytes: usize,
+) -> Result<(), Failure> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    Err(Failure::new(
+        ErrorCode::TooLarge,
+        format!("{subject} has at least {byte_count} bytes; the limit is {max_bytes}"),
+    ))
+}

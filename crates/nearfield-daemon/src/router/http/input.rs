@@ -1,0 +1,99 @@
+//! Reads the parameters and blobs of a call from a plain or multipart body.
+
+use bytes::Bytes;
+use hyper::body::Incoming;
+use hyper::{HeaderMap, header};
+use nearfield_forwarder::Params;
+use nearfield_transport::{MAX_EVENT_LOOP_BYTES, offload_if_large};
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
+
+use super::body::{check_size, read_body};
+use super::budget::Reservation;
+use super::multipart::{Blobs, convert_error, parse_multipart};
+
+/// The last MiB is for boundaries and part headers.
+const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
+
+/// Hashing is at least this many times faster than converting parameters.
+const HASH_SPEEDUP: usize = 4;
+
+pub(super) struct Input {
+    pub params: InputParams,
+    pub blobs: Blobs,
+}
+
+pub(super) enum InputParams {
+    Encoded(Bytes),
+    Hashed(Bytes, Sha256Digest),
+}
+
+impl InputParams {
+    fn new(encoded: Bytes) -> Result<Self, Failure> {
+        if encoded.len() <= MAX_EVENT_LOOP_BYTES {
+            return Ok(Self::Encoded(encoded));
+        }
+        check_size("the parameter map", encoded.len(), MAX_PARAMS_BYTES)?;
+        let canonical =
+            nearfield_wire::canonical::canonicalize(&encoded).map_err(|error| match error {
+                nearfield_wire::canonical::Error::TooLarge { .. } => {
+                    Failure::new(ErrorCode::TooLarge, error.to_string())
+                }
+                nearfield_wire::canonical::Error::Invalid { .. } => {
+                    Failure::new(ErrorCode::InvalidParams, error.to_string())
+                }
+            })?;
+        let sha256 = compute_sha256(&canonical);
+        // The forwarder's limits count length, so spare capacity is returned.
+        Ok(Self::Hashed(Box::<[u8]>::from(canonical).into(), sha256))
+    }
+
+    pub fn as_params(&self) -> Params<'_> {
+        match self {
+            Self::Encoded(encoded) => Params::Encoded(encoded),
+            Self::Hashed(canonical, sha256) => Params::Hashed(canonical.clone(), *sha256),
+        }
+    }
+}
+
+pub(super) async fn read_input(
+    headers: &HeaderMap,
+    body: &mut Incoming,
+    reservation: &mut Reservation<'_>,
+) -> Result<Input, Failure> {
+    let boundary = find_boundary(headers)?;
+    let max_bytes = boundary
+        .as_ref()
+        .map_or(MAX_PARAMS_BYTES, |_| MAX_MULTIPART_BYTES);
+    let content = read_body(body, reservation, max_bytes).await?;
+    // Hashing small blobs here costs less than waking another thread and being woken by it.
+    let work_bytes = if boundary.is_some() {
+        content.len() / HASH_SPEEDUP
+    } else {
+        content.len()
+    };
+    offload_if_large(work_bytes, move || {
+        let (params, blobs) = match boundary {
+            Some(boundary) => parse_multipart(content, boundary)?,
+            None => (content, Vec::new()),
+        };
+        Ok(Input {
+            params: InputParams::new(params)?,
+            blobs,
+        })
+    })
+    .await
+}
+
+fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+    let content_type = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    content_type
+        .filter(|text| {
+            text.split_once('/')
+                .is_some_and(|(main_type, _)| main_type.eq_ignore_ascii_case("multipart"))
+        })
+        .map(|text| multer::parse_boundary(text).map_err(convert_error))
+        .transpose()
+}

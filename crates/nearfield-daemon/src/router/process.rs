@@ -1,0 +1,182 @@
+//! The state that a router's tasks share, and its start, status and drain.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use nearfield_forwarder::{Forwarder, ForwarderConfig};
+use nearfield_transport::{Reactor, create_work_spawner, read_clock};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{Failure, Outbox, Role};
+use tokio::time::sleep;
+
+use crate::config::ClusterConfig;
+use crate::monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
+use crate::process::NodeContext;
+use crate::router::endpoint::RouterEndpoint;
+use crate::router::http::{DownloadTable, UploadBudget};
+use crate::router::recorder::ReplyRecorder;
+use crate::router::request_log::RequestLogs;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The time for the last replies to reach their sockets.
+const FLUSH_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Router {
+    pub context: Rc<NodeContext>,
+    pub reactor: Reactor<RouterEndpoint>,
+    pub upload_budget: UploadBudget,
+    pub downloads: DownloadTable,
+    pub logs: RequestLogs,
+    /// Each HTTP call holds a clone until its response is written.
+    pub drain_guard: Arc<()>,
+    pub drain_start_time: Cell<Option<Instant>>,
+}
+
+impl Router {
+    pub fn start(context: Rc<NodeContext>) -> anyhow::Result<Rc<Self>> {
+        let NodeContext {
+            config,
+            node,
+            directory,
+            ..
+        } = &*context;
+        let logs = RequestLogs::open(directory, config.router.result_log_bytes);
+        let recorder = ReplyRecorder::new(node.name.clone(), logs.clone());
+        let forwarder = Forwarder::new(
+            ForwarderConfig {
+                neighbour_count: count_neighbours(config, node),
+                zone_node_count: (config.list_nodes(Role::Compute))
+                    .filter(|other| other.zone == node.zone)
+                    .count(),
+                work_spawner: Some(create_work_spawner()),
+                ..config.router.to_forwarder_config(node, rand::random())
+            },
+            recorder,
+        );
+        let reactor = Reactor::listen(&context.local, RouterEndpoint::new(forwarder))?;
+        for upstream in list_upstreams(config, node) {
+            reactor.with(|_, _, links| links.connect(&upstream.name, &upstream.ndn_address));
+        }
+        let router = Rc::new(Self {
+            reactor,
+            upload_budget: UploadBudget::new(&config.router.limits),
+            downloads: DownloadTable::new(config.router.limits.max_transfer_bytes),
+            logs,
+            drain_guard: Arc::default(),
+            drain_start_time: Cell::new(None),
+            context,
+        });
+        router
+            .reactor
+            .with(|endpoint, _, _| endpoint.router = Rc::downgrade(&router));
+        let observer = router.clone();
+        router
+            .context
+            .local
+            .observe_handshake_refusals(move |refusal| {
+                observer.record_early_refusal(&refusal.device, "", &refusal.failure)
+            });
+        Ok(router)
+    }
+
+    /// Counts and logs a refusal that the forwarder did not see. For a connection, `function` is empty.
+    pub fn record_early_refusal(&self, device: &str, function: &str, failure: &Failure) {
+        self.reactor.with(|endpoint, _, _| {
+            let recorder = endpoint.forwarder.get_observer_mut();
+            recorder.record_early_refusal(device, function, failure);
+        });
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        self.reactor.inspect(|RouterEndpoint { forwarder, .. }| {
+            let statistics = forwarder.get_statistics();
+            let mut status = RouterStatus {
+                pit_entries: statistics.pit_entries,
+                content_store_bytes: statistics.content_store_bytes,
+                blob_store_bytes: statistics.blob_store_bytes,
+                device_connections: statistics.device_faces,
+                next_hops: statistics.next_hops,
+                functions: forwarder.list_functions(),
+                counters: RouterCounters {
+                    requests: statistics.requests,
+                    results: statistics.results,
+                    busy: statistics.busy,
+                    failures: statistics.failures,
+                    merged: statistics.merged,
+                    cache_hits: statistics.cache_hits,
+                    identity_mismatches: statistics.identity_mismatches,
+                    failovers: statistics.failovers,
+                    denied_retries: statistics.denied_retries,
+                    shed: statistics.shed,
+                    ..RouterCounters::default()
+                },
+                ..RouterStatus::default()
+            };
+            forwarder.get_observer().add_to_status(&mut status);
+            NodeStatus {
+                capabilities: nearfield_wire::Capabilities::SUPPORTED,
+                name: self.context.node.name.clone(),
+                not_ready_reason: forwarder
+                    .find_not_ready_reason(read_clock())
+                    .map(String::from),
+                detail: RoleStatus::Router(status),
+            }
+        })
+    }
+
+    /// Waits for pending requests. After `drain_timeout` or a second signal, it fails the rest.
+    pub async fn drain(&self) -> std::io::Result<()> {
+        tracing::info!("drain started");
+        self.drain_start_time.set(Some(Instant::now()));
+        self.reactor
+            .with(|endpoint, now, links| endpoint.forwarder.start_drain(now, links));
+        tokio::select! {
+            () = self.wait_until_drained() => tracing::info!("drain completed"),
+            () = sleep(self.context.config.router.drain_timeout) => tracing::warn!("drain timed out"),
+            () = self.context.watch_termination()? => tracing::warn!("drain interrupted by a signal"),
+        }
+        self.reactor.with(|endpoint, _, _| endpoint.shut_down());
+        sleep(FLUSH_DELAY).await;
+        self.logs.list_logs().for_each(|log| log.write_batch());
+        Ok(())
+    }
+
+    async fn wait_until_drained(&self) {
+        while Arc::strong_count(&self.drain_guard) > 1
+            || self
+                .reactor
+                .with(|_, _, links| links.has_unwritten_output())
+            || !self
+                .reactor
+                .inspect(|endpoint| endpoint.forwarder.is_drained(read_clock()))
+        {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// An edge dials its zone's routers. A zone router dials those before it in the cluster file, so one
+/// that is appended joins the mesh without a restart of the others.
+fn list_upstreams<'a>(
+    config: &'a ClusterConfig,
+    node: &NodeConfig,
+) -> impl Iterator<Item = &'a NodeConfig> {
+    config
+        .list_nodes(Role::ZoneRouter)
+        .take_while(|upstream| upstream.name != node.name)
+        .filter(|upstream| node.role == Role::ZoneRouter || upstream.zone == node.zone)
+}
+
+/// Counts the nodes of the cluster file that have a link to `router`.
+fn count_neighbours(config: &ClusterConfig, router: &NodeConfig) -> usize {
+    let is_neighbour = |node: &&NodeConfig| match (router.role, node.role) {
+        (Role::ZoneRouter, Role::ZoneRouter) => node.name != router.name,
+        (Role::ZoneRouter, Role::Edge | Role::Compute) | (Role::Edge, Role::ZoneRouter) => {
+            node.zone == router.zone
+        }
+        _ => false,
+    };
+    config.nodes.iter().filter(is_neighbour).count()
+}

@@ -1,0 +1,155 @@
+//! Records the replies to devices, in counters and in the request logs.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use nearfield_forwarder::{Observer, ReplyRecord};
+use nearfield_transport::read_clock;
+use nearfield_wire::{ErrorCode, Failure};
+
+use crate::monitor::requests::{RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms};
+use crate::monitor::status::RouterStatus;
+use crate::router::request_log::{FailureSampler, RequestLogs};
+use crate::router::traffic::TrafficRecorder;
+
+const RECENT_FAILURES_PER_FUNCTION: usize = 5;
+/// Devices choose the names, so the function with the oldest failure is forgotten past this count.
+const MAX_FAILING_FUNCTION_COUNT: usize = 16;
+/// How many logged failures a new process reads to fill its recent failures.
+const RESTORED_FAILURE_COUNT: u16 = 1000;
+const MAX_NAME_BYTES: usize = 512;
+const MAX_MESSAGE_BYTES: usize = 4096;
+
+pub(crate) struct ReplyRecorder {
+    edge_name: String,
+    traffic: TrafficRecorder,
+    /// Indexed by `ErrorCode`.
+    failure_counts: [u64; ErrorCode::ALL.len()],
+    /// The requests and connections that were refused before they reached the forwarder and its counters.
+    early_busy_count: u64,
+    early_failure_count: u64,
+    /// By function, newest first.
+    recent_failures: BTreeMap<String, VecDeque<RequestRecord>>,
+    sampler: FailureSampler,
+    logs: RequestLogs,
+}
+
+fn truncate_text(text: &str, max_bytes: usize) -> String {
+    text[..text.floor_char_boundary(max_bytes)].into()
+}
+
+impl ReplyRecorder {
+    pub fn new(edge_name: String, logs: RequestLogs) -> Self {
+        let query = RequestQuery {
+            limit: Some(RESTORED_FAILURE_COUNT),
+            ..RequestQuery::default()
+        };
+        let logged_failures = logs.without_results().search_records(&query);
+        let mut recorder = Self {
+            edge_name,
+            traffic: TrafficRecorder::default(),
+            failure_counts: [0; _],
+            early_busy_count: 0,
+            early_failure_count: 0,
+            recent_failures: BTreeMap::new(),
+            sampler: FailureSampler::default(),
+            logs,
+        };
+        for record in logged_failures.unwrap_or_default() {
+            recorder.add_recent_failure(record);
+        }
+        recorder
+    }
+
+    /// Records a request that the forwarder did not see.
+    pub fn record_early_refusal(&mut self, device: &str, function: &str, failure: &Failure) {
+        match failure.code {
+            ErrorCode::Busy => self.early_busy_count += 1,
+            _ => self.early_failure_count += 1,
+        }
+        self.record_failure(self.create_record(device, function), failure);
+    }
+
+    pub fn add_to_status(&self, status: &mut RouterStatus) {
+        status.counters.requests += self.early_busy_count + self.early_failure_count;
+        status.counters.busy += self.early_busy_count;
+        status.counters.failures += self.early_failure_count;
+        status.counters.unlogged_failures = self.logs.failures.get_lost_count();
+        status.counters.unlogged_results =
+            (self.logs.results.as_ref()).map_or(0, |log| log.get_lost_count());
+        // Prometheus misses the first increase of a counter that was not exported at zero.
+        status.failures_by_code = ErrorCode::ALL
+            .into_iter()
+            .filter(|&code| code != ErrorCode::Busy)
+            .map(|code| (code.to_string(), self.failure_counts[code as usize]))
+            .collect();
+        self.traffic.add_to_status(read_clock(), status);
+        status.recent_failures = self.recent_failures.values().flatten().cloned().collect();
+    }
+
+    fn create_record(&self, device: &str, function: &str) -> RequestRecord {
+        RequestRecord {
+            unix_ms: read_unix_ms(),
+            device: device.into(),
+            function: truncate_text(function, MAX_NAME_BYTES),
+            edge: self.edge_name.clone(),
+            ..RequestRecord::default()
+        }
+    }
+
+    fn record_failure(&mut self, record: RequestRecord, failure: &Failure) {
+        self.failure_counts[failure.code as usize] += 1;
+        let code = failure.code.as_str();
+        let Some(omitted_count) =
+            (self.sampler).admit_failure(&record.device, code, record.unix_ms)
+        else {
+            return;
+        };
+        let record = RequestRecord {
+            code: code.into(),
+            message: truncate_text(&failure.message, MAX_MESSAGE_BYTES),
+            node: truncate_text(
+                failure.node.as_ref().unwrap_or(&record.edge),
+                MAX_NAME_BYTES,
+            ),
+            omitted_count,
+            ..record
+        };
+        self.add_recent_failure(record.clone());
+        self.logs.failures.append_record(record);
+    }
+
+    fn add_recent_failure(&mut self, record: RequestRecord) {
+        let records = (self.recent_failures.entry(record.function.clone())).or_default();
+        records.truncate(RECENT_FAILURES_PER_FUNCTION - 1);
+        records.push_front(record);
+        if self.recent_failures.len() > MAX_FAILING_FUNCTION_COUNT {
+            let newest_records = self.recent_failures.values().map(|records| &records[0]);
+            let oldest = newest_records.min_by_key(|record| record.unix_ms);
+            let function = oldest.expect("the map is not empty").function.clone();
+            self.recent_failures.remove(&function);
+        }
+    }
+}
+
+impl Observer for ReplyRecorder {
+    fn observe_reply(&mut self, reply: &ReplyRecord<'_>) {
+        let mut record = self.create_record(&reply.peer.name, reply.function);
+        record.latency_us = reply.latency.as_micros() as u64;
+        if let Some(identity) = reply.identity {
+            record.version = String::from_utf8_lossy(identity.version).into();
+            record.params_sha256 = Some(hex::encode(identity.compute_params_sha256()));
+        }
+        if let Some(trace) = reply.trace {
+            record.code = RESULT_CODE.into();
+            record.node = trace.node.into();
+            record.source = Some(trace.source.as_str().into());
+            record.stage_us = Some(trace.stage_times.into());
+        }
+        self.traffic.record_reply(reply, &record);
+        if let Some(failure) = reply.failure {
+            self.record_failure(record, failure);
+        } else if let Some(log) = self.logs.results.as_ref().filter(|_| reply.trace.is_some()) {
+            log.append_record(record);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Counts the replies of each function version, and keeps its slowest recent results.
+
+use std::time::Duration;
+
+use nearfield_forwarder::ReplyRecord;
+use nearfield_wire::binding::strip_binding;
+use nearfield_wire::{ErrorCode, Source, Stage, Time, Trace};
+
+use crate::monitor::LatencyHistogram;
+use crate::monitor::requests::RequestRecord;
+use crate::monitor::status::RouterStatus;
+use crate::monitor::traffic::VersionTraffic;
+
+/// Versions accumulate as they are deployed, so the oldest are forgotten.
+const MAX_VERSION_COUNT: usize = 256;
+/// Each version lists this many slow requests from the current period, and from the previous one.
+const SLOW_REQUEST_COUNT: usize = 2;
+const SLOW_REQUEST_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct VersionRecord {
+    /// Without `stage_latency`, whose keys are too slow to look up for each reply.
+    traffic: VersionTraffic,
+    stages: [LatencyHistogram; Stage::ALL.len()],
+    period_index: u64,
+    /// The current period's and the previous one's, each slowest first.
+    slow_requests: [Vec<RequestRecord>; 2],
+}
+
+#[derive(Default)]
+pub(crate) struct TrafficRecorder(Vec<VersionRecord>);
+
+fn compute_period_index(now: Time) -> u64 {
+    now.as_nanos() / SLOW_REQUEST_PERIOD.as_nanos() as u64
+}
+
+impl TrafficRecorder {
+    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RequestRecord) {
+        // Only deployed versions get a record, so that devices cannot create any.
+        let is_unknown = record.class.is_none()
+            || record
+                .failure
+                .is_some_and(|failure| failure.code == ErrorCode::UnknownFunction);
+        let Some(identity) = record
+            .identity
+            .filter(|_| record.trace.is_some() || !is_unknown)
+        else {
+            return;
+        };
+        let version = self.find_or_add_version(record.function, strip_binding(identity.version));
+        if let Some(failure) = record.failure {
+            let counts = &mut version.traffic.failures_by_code;
+            match counts.get_mut(failure.code.as_str()) {
+                Some(count) => *count += 1,
+                None => _ = counts.insert(failure.code.to_string(), 1),
+            }
+        } else if let Some(trace) = record.trace {
+            version.record_result(record.latency, trace);
+            version.record_if_slow(record.sent_at, logged);
+        }
+    }
+
+    fn find_or_add_version(&mut self, function: &str, version: &[u8]) -> &mut VersionRecord {
+        let index = self.0.iter().rposition(|VersionRecord { traffic, .. }| {
+            traffic.function == function && traffic.version.as_bytes() == version
+        });
+        let index = index.unwrap_or_else(|| {
+            self.0
+                .drain(..self.0.len().saturating_sub(MAX_VERSION_COUNT - 1));
+            let mut record = VersionRecord::default();
+            record.traffic.function = function.into();
+            record.traffic.version = String::from_utf8_lossy(version).into();
+            self.0.push(record);
+            self.0.len() - 1
+        });
+        &mut self.0[index]
+    }
+
+    pub fn add_to_status(&self, now: Time, status: &mut RouterStatus) {
+        for record in &self.0 {
+            let names = Stage::ALL.map(|stage| stage.as_str().to_owned());
+            status.traffic.push(VersionTraffic {
+                stage_latency: names.into_iter().zip(record.stages.clone()).collect(),
+                ..record.traffic.clone()
+            });
+            let elapsed_periods = compute_period_index(now).saturating_sub(record.period_index);
+            let recent = record
+                .slow_requests
+                .iter()
+                .take(2_u64.saturating_sub(elapsed_periods) as usize);
+            status.slow_requests.extend(recent.flatten().cloned());
+        }
+    }
+}
+
+impl VersionRecord {
+    fn record_result(&mut self, latency: Duration, trace: Trace<'_>) {
+        self.traffic.latency.record_latency(latency);
+        let results = &mut self.traffic.results;
+        *match trace.source {
+            Source::Run => &mut results.run,
+            Source::Merged => &mut results.merged,
+            Source::Cached => &mut results.cached,
+            Source::Stored => &mut results.stored,
+        } += 1;
+        if trace.source == Source::Run {
+            for (stage, histogram) in Stage::ALL.into_iter().zip(&mut self.stages) {
+                histogram.record_latency(trace.stage_times.get_duration(stage));
+            }
+        }
+    }
+
+    fn record_if_slow(&mut self, now: Time, record: &RequestRecord) {
+        let [current, previous] = &mut self.slow_requests;
+        let period_index = compute_period_index(now);
+        for _ in 0..period_index.saturating_sub(self.period_index).min(2) {
+            *previous = std::mem::take(current);
+        }
+        self.period_index = period_index;
+        let rank = current.partition_point(|slow| slow.latency_us >= record.latency_us);
+        if rank < SLOW_REQUEST_COUNT {
+            current.truncate(SLOW_REQUEST_COUNT - 1);
+            current.insert(rank, record.clone());
+        }
+    }
+}

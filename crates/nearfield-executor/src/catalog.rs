@@ -1,0 +1,208 @@
+//! The function versions in the cluster map, and those of them that this node runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nearfield_membership::function::{FunctionClass, FunctionConfig};
+use nearfield_membership::{
+    ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
+};
+use nearfield_wire::binding::strip_binding;
+use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
+use nearfield_wire::{IdentityRef, Sha256Digest};
+
+/// A version that the driver can run. Its index is never reused.
+struct Installed {
+    config: FunctionConfig,
+    digest: Sha256Digest,
+    is_offered: bool,
+    /// Why its command cannot start.
+    start_error: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Catalog {
+    functions: BTreeMap<String, Arc<Function>>,
+    active_versions: BTreeMap<String, String>,
+    installed: Vec<Installed>,
+    /// The indexes of the offered versions that the map pins with the same digest.
+    served: Vec<usize>,
+    /// Each has epoch 0.
+    routes: Vec<FunctionRoute>,
+}
+
+/// Returns the proposals that pin `functions`, which have no files.
+pub fn propose_versions(functions: &[FunctionConfig]) -> Vec<VersionProposal> {
+    let proposals = functions
+        .iter()
+        .enumerate()
+        .map(|(index, config)| VersionProposal {
+            function: config.name.to_string(),
+            version: FunctionVersion {
+                version: config.version.clone(),
+                digest: config.compute_digest(None),
+                declaration: config.without_node_settings().to_declaration(),
+                files_digest: None,
+                retention: config.retention,
+                error_retention: config.get_error_retention(),
+                source: CodeSource::Installed {
+                    file_digests: BTreeMap::new(),
+                },
+                state: VersionState::Published,
+            },
+            is_default: functions[..index]
+                .iter()
+                .all(|other| other.name != config.name),
+        });
+    proposals.collect()
+}
+
+impl Catalog {
+    /// Installs and offers those of `functions` that run on the node `node_name`.
+    pub fn with_functions(functions: &[FunctionConfig], node_name: &str) -> Self {
+        let mut catalog = Self::default();
+        for config in functions
+            .iter()
+            .filter(|config| config.runs_on_node(node_name))
+        {
+            let index = catalog.install_version(config.clone(), config.compute_digest(None));
+            catalog.set_offered(index, true);
+        }
+        catalog
+    }
+
+    /// Returns the index of the served function and version that `identity` names.
+    pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
+        self.find_served(identity.function, strip_binding(identity.version))
+    }
+
+    /// An index stays valid after its version is no longer offered.
+    pub fn get_installed(&self, index: usize) -> &FunctionConfig {
+        &self.installed[index].config
+    }
+
+    pub fn iter_served(&self) -> impl Iterator<Item = usize> {
+        self.served.iter().copied()
+    }
+
+    /// Returns whether the node serves the version, and its command can start.
+    pub fn is_runnable(&self, index: usize) -> bool {
+        self.served.contains(&index) && self.get_start_error(index).is_none()
+    }
+
+    pub fn get_start_error(&self, index: usize) -> Option<&str> {
+        self.installed[index].start_error.as_deref()
+    }
+
+    pub fn set_start_error(&mut self, index: usize, error: Option<String>) {
+        self.installed[index].start_error = error;
+    }
+
+    /// Returns the index of a new entry, which is not offered yet.
+    pub fn install_version(&mut self, config: FunctionConfig, digest: Sha256Digest) -> usize {
+        self.installed.push(Installed {
+            config,
+            digest,
+            is_offered: false,
+            start_error: None,
+        });
+        self.installed.len() - 1
+    }
+
+    pub fn set_offered(&mut self, index: usize, is_offered: bool) {
+        self.installed[index].is_offered = is_offered;
+        self.rebuild();
+    }
+
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        if (&self.functions, &self.active_versions)
+            != (map.get_functions(), map.get_active_versions())
+        {
+            self.functions.clone_from(map.get_functions());
+            self.active_versions.clone_from(map.get_active_versions());
+            self.rebuild();
+        }
+    }
+
+    /// Lists one route per function that has an active version, whether or not this node runs it.
+    pub fn list_routes(&self, epoch: u64) -> Vec<FunctionRoute> {
+        let routes = self.routes.iter().cloned();
+        routes
+            .map(|route| FunctionRoute { epoch, ..route })
+            .collect()
+    }
+
+    fn find_served(&self, name: &[u8], version: &[u8]) -> Option<usize> {
+        self.served.iter().copied().find(|index| {
+            let config = self.get_installed(*index);
+            config.name.as_bytes() == name && config.version.as_bytes() == version
+        })
+    }
+
+    fn rebuild(&mut self) {
+        let is_served = |entry: &Installed| {
+            let function = self.functions.get(&entry.config.name.to_string());
+            let pinned = function.and_then(|function| function.find_version(&entry.config.version));
+            // A retired version has no route, but finishes the requests that are on their way.
+            entry.is_offered
+                && pinned.is_some_and(|pinned| {
+                    pinned.digest == entry.digest && pinned.state != VersionState::Staged
+                })
+        };
+        // After a change of settings, a version has two entries for a moment. The newer one serves.
+        self.served = (0..self.installed.len())
+            .rev()
+            .filter(|index| is_served(&self.installed[*index]))
+            .collect();
+        self.routes = (self.active_versions.iter())
+            .filter_map(|(name, version)| self.build_route(self.functions.get(name)?, version))
+            .collect();
+    }
+
+    fn build_route(&self, function: &Function, active_version: &str) -> Option<FunctionRoute> {
+        let describe_version = |version: &str| {
+            let config =
+                FunctionConfig::from_declaration(&function.find_published(version)?.declaration)
+                    .ok()?;
+            let route = VersionRoute {
+                version: version.into(),
+                class: match config.class {
+                    FunctionClass::Short => link::FunctionClass::Short,
+                    FunctionClass::Long => link::FunctionClass::Long,
+                },
+                cost: self
+                    .find_served(config.name.as_bytes(), version.as_bytes())
+                    .map(|_| 0),
+                share_ppm: function.get_canary_share(version),
+            };
+            Some((config, route))
+        };
+        let (config, active) = describe_version(active_version)?;
+        let others = function
+            .versions
+            .iter()
+            .filter(|other| other.version != active_version);
+        let (other_configs, other_versions): (Vec<_>, Vec<_>) = others
+            .filter_map(|other| describe_version(&other.version))
+            .unzip();
+        // Routers have one cache lifetime per function, so the shortest retention sets it.
+        let retentions = other_configs
+            .iter()
+            .chain([&config])
+            .filter_map(|config| config.retention);
+        let versions = other_versions.iter().chain([&active]);
+        let calls = (versions.zip(other_configs.iter().chain([&config])))
+            .filter(|(_, config)| !config.calls.is_empty())
+            .map(|(route, config)| (route.version.clone(), config.calls.clone()))
+            .collect();
+        Some(FunctionRoute {
+            calls,
+            epoch: 0,
+            class: active.class,
+            cost: active.cost,
+            retention: retentions.min(),
+            other_versions,
+            ..FunctionRoute::new(config.name, active.version)
+        })
+    }
+}

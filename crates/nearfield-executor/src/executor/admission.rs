@@ -1,0 +1,276 @@
+//! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
+
+use nearfield_replication::Storage;
+use nearfield_wire::{
+    Attachments, ErrorCode, FaceId, IdentityRef, Interest, Key, Method, Outbox, Time, format_name,
+};
+
+use super::Executor;
+use super::phases::create_timeout_reply;
+use crate::job::{Phase, Work};
+use crate::reply::{Refusal, Reply};
+use crate::scheduler::Admission;
+use crate::waiters::Waiter;
+
+/// What has happened to a job before its admission.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Preparation {
+    None,
+    /// The replicas have neither a saved outcome nor a running holder.
+    LookedUp,
+    /// The job has also pulled its inputs.
+    Uploaded,
+}
+
+/// Why this node cannot run a function, whatever its load.
+#[derive(Clone, Copy)]
+pub(super) enum Obstacle {
+    NotInstalled,
+    StartError { function_index: usize },
+    Refusal(Refusal),
+}
+
+impl<S: Storage> Executor<S> {
+    pub(super) fn handle_interest(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        interest: &Interest<'_>,
+        is_handoff: bool,
+        out: &mut impl Outbox,
+    ) {
+        let Some((identity, waiter)) =
+            (interest.get_identity()).zip(Waiter::new(now, face, interest, is_handoff))
+        else {
+            // No router sends this. Closing the face moves its entries to another node.
+            return out.close(face);
+        };
+        self.replier.counters.requests += 1;
+        match waiter.method {
+            Method::Call => {
+                self.add_waiter(now, identity, waiter, interest.options.attachments, out)
+            }
+            Method::Lookup => self.handle_lookup(now, identity, waiter, out),
+            Method::Cancel => self.start_inquiry(now, identity.to_identity(), waiter, out),
+        }
+    }
+
+    /// Adds `waiter` to the job of `identity`, which it creates if necessary.
+    pub(super) fn add_waiter(
+        &mut self,
+        now: Time,
+        identity: IdentityRef<'_>,
+        waiter: Waiter,
+        attachments: Attachments<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let key = identity.compute_key();
+        let reply = match self.jobs.find_job(key) {
+            Some(job) if job.identity.as_ref() != identity => {
+                self.replier.counters.identity_mismatches += 1;
+                let message = "another pending identity has the same storage key";
+                Reply::new_failure(ErrorCode::Unavailable, message)
+            }
+            Some(job) => {
+                // Two nodes would otherwise wait for each other.
+                let has_returned =
+                    waiter.is_handoff && matches!(job.phase, Phase::HandedOff { .. });
+                let source = waiter.is_call().then_some((waiter.face, waiter.token));
+                self.jobs.add_waiter(key, waiter);
+                if has_returned {
+                    self.readmit_job(now, key, out);
+                } else if let Some((face, token)) = source {
+                    self.replier.counters.merged += 1;
+                    self.handle_options_change(now, key, out);
+                    self.add_input_source(now, key, face, token, out);
+                }
+                return;
+            }
+            None if self.jobs.count_jobs() >= self.max_job_count => Refusal::TooManyJobs.into(),
+            // Only a replica's own disk shows that no outcome is saved. Other nodes look it up.
+            None if waiter.is_shed()
+                && self.engine.is_replica(key)
+                && !self.engine.has_local_outcome(key) =>
+            {
+                Refusal::Shed.into()
+            }
+            None => {
+                let is_call = waiter.is_call() && !waiter.is_shed();
+                (self.jobs).insert_job(now, key, identity.to_identity());
+                self.jobs.add_waiter(key, waiter);
+                self.schedule_sweep(now);
+                if is_call {
+                    self.register_job(now, key, out);
+                }
+                let work = is_call.then(|| self.assemble_work(key, attachments));
+                return self.admit_job(now, key, work.flatten(), Preparation::None, out);
+            }
+        };
+        self.answer_waiter(now, identity, waiter, &reply, out);
+    }
+
+    fn assemble_work(&mut self, key: Key, attachments: Attachments<'_>) -> Option<Box<Work>> {
+        let identity = self.jobs.get_job(key).identity.as_ref();
+        let index = self.catalog.find_installed(identity)?;
+        let blob_fields = &self.catalog.get_installed(index).blobs;
+        let inputs = (self.inputs).assemble_inputs(identity, blob_fields, attachments)?;
+        Some(Work::new(index, inputs))
+    }
+
+    /// Ends a job's operation and phase, without a run and without an attempt, and admits it again.
+    pub(super) fn readmit_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        self.engine.cancel_operation(now, key);
+        let work = self.leave_phase(now, key, out).into_work();
+        self.admit_job(now, key, work, Preparation::None, out);
+    }
+
+    /// Starts the next phase of a job that has neither a phase nor an operation. A job with a
+    /// ticket has been admitted before, and regains its position.
+    pub(super) fn admit_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        mut work: Option<Box<Work>>,
+        preparation: Preparation,
+        out: &mut impl Outbox,
+    ) {
+        let job = self.jobs.get_job(key);
+        let needs_lookup = preparation == Preparation::None;
+        let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
+        let options = job.waiters.compute_options();
+        if !was_admitted && !job.waiters.has_call() {
+            let needs_lookup = needs_lookup && !job.waiters.is_empty();
+            return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
+        }
+        if !was_admitted && job.waiters.are_all_calls_shed() {
+            return self.refuse_job(now, key, work, Refusal::Shed.into(), needs_lookup, out);
+        }
+        let index = match self.find_runnable_function(now, job.identity.as_ref()) {
+            Ok(index) => index,
+            Err(obstacle) => {
+                let reply = self.describe_obstacle(job.identity.as_ref(), obstacle);
+                let is_final = matches!(
+                    obstacle,
+                    Obstacle::NotInstalled | Obstacle::Refusal(Refusal::Draining)
+                );
+                if is_final || needs_lookup {
+                    return self.refuse_job(now, key, work, reply, needs_lookup, out);
+                }
+                self.set_phase(key, Phase::LookingUp(work));
+                return self.fail_or_park_job(now, key, reply, out);
+            }
+        };
+        // A change of a version's settings gives it a new index, and so a new queue.
+        if let Some(work) = work.as_mut().filter(|work| work.function_index != index) {
+            (work.function_index, work.ticket) = (index, None);
+        }
+        if let Some(work) = work.take_if(|work| work.ticket.is_some()) {
+            return self.enqueue_job(now, key, work);
+        } else if preparation == Preparation::LookedUp && work.is_none() {
+            work = self.assemble_work(key, Attachments::default());
+        }
+
+        let config = self.catalog.get_installed(index);
+        // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
+        // the node has already accepted needs no space.
+        let remote_count = match was_admitted || preparation == Preparation::Uploaded {
+            true => usize::MAX,
+            false => self.work_stealer.get_donor(index).handoff_count,
+        };
+        let admission =
+            (self.scheduler).decide_admission(now, index, config, &options, remote_count);
+        // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
+        let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
+        let refusal = match admission {
+            Admission::Immediate => None,
+            Admission::Imminent | Admission::Queued => (is_table_full
+                && preparation != Preparation::Uploaded)
+                .then_some(Refusal::TooManyJobs),
+            Admission::QueueFull { retry_after } => Some(Refusal::NoSlot { retry_after }),
+            Admission::TooLate { retry_after } => Some(Refusal::TooLate { retry_after }),
+        };
+        match (refusal, work) {
+            (Some(Refusal::NoSlot { .. } | Refusal::TooLate { .. }), work)
+                if !needs_lookup && self.may_overflow(now, key, index) =>
+            {
+                self.start_overflow(now, key, index, work)
+            }
+            (Some(refusal), work) => {
+                self.refuse_job(now, key, work, refusal.into(), needs_lookup, out)
+            }
+            (None, Some(mut work)) => {
+                work.exempted_at = (admission != Admission::Queued).then_some(now);
+                self.enqueue_job(now, key, work);
+                // A claim finds a saved outcome too, so only a job that must wait looks it up.
+                if needs_lookup && self.scheduler.select_job_to_claim(now) != Some(key) {
+                    self.start_lookup(now, key);
+                }
+            }
+            (None, None) => self.start_upload(now, key, index),
+        }
+    }
+
+    /// A saved outcome needs neither a worker nor an upload, so a lookup precedes the refusal.
+    fn refuse_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        work: Option<Box<Work>>,
+        reply: Reply,
+        needs_lookup: bool,
+        out: &mut impl Outbox,
+    ) {
+        if !needs_lookup {
+            self.finish_job(now, key, reply, out);
+        } else {
+            self.set_phase(key, Phase::LookingUp(work));
+            self.start_lookup(now, key);
+        }
+    }
+
+    pub(super) fn find_runnable_function(
+        &self,
+        now: Time,
+        identity: IdentityRef<'_>,
+    ) -> Result<usize, Obstacle> {
+        let function_index =
+            (self.catalog.find_installed(identity)).ok_or(Obstacle::NotInstalled)?;
+        if self.catalog.get_start_error(function_index).is_some() {
+            return Err(Obstacle::StartError { function_index });
+        }
+        let obstacle = self.find_refusal(now).map(Obstacle::Refusal);
+        obstacle.map_or(Ok(function_index), Err)
+    }
+
+    /// Returns why this node makes no claim at present, whatever its load.
+    pub(super) fn find_refusal(&self, now: Time) -> Option<Refusal> {
+        if self.announcement.draining {
+            Some(Refusal::Draining)
+        } else if now >= self.claim_deadline {
+            Some(Refusal::LeaseLow)
+        } else if self.engine.get_storage().get_free_bytes() == 0 {
+            Some(Refusal::DiskFull)
+        } else {
+            None
+        }
+    }
+
+    fn describe_obstacle(&self, identity: IdentityRef<'_>, obstacle: Obstacle) -> Reply {
+        match obstacle {
+            Obstacle::NotInstalled => {
+                let message = format!(
+                    "{} does not run version {} of {}",
+                    self.replier.node_name,
+                    identity.version.escape_ascii(),
+                    format_name(identity.function)
+                );
+                Reply::new_failure(ErrorCode::UnknownFunction, message)
+            }
+            Obstacle::StartError { function_index } => {
+                let message = self.catalog.get_start_error(function_index);
+                Reply::new_failure(ErrorCode::Unavailable, message.unwrap_or_default())
+            }
+            Obstacle::Refusal(refusal) => refusal.into(),
+        }
+    }
+}

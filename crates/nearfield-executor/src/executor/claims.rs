@@ -1,0 +1,192 @@
+//! Starts claims and resets, and continues jobs with the events of the claims engine.
+
+use nearfield_membership::function::FunctionClass;
+use nearfield_replication::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
+use nearfield_wire::binding::get_binding;
+use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Source, Time};
+
+use super::Executor;
+use super::admission::Preparation;
+use super::phases::create_timeout_reply;
+use crate::Action;
+use crate::job::Phase;
+use crate::reply::{Refusal, Reply};
+
+impl<S: Storage> Executor<S> {
+    /// Starts to clear the saved failure or the exhaustion of `identity`; [`Action::FinishReset`]
+    /// follows. Returns false, and does nothing, while the identity is pending on this node.
+    pub fn start_reset(&mut self, now: Time, identity: &Identity) -> bool {
+        let key = identity.compute_key();
+        if self.jobs.find_job(key).is_some() || !self.engine.start_reset(now, key, identity.clone())
+        {
+            return false;
+        }
+        self.jobs.insert_job(now, key, identity.clone());
+        self.set_phase(key, Phase::Resetting);
+        self.schedule_sweep(now);
+        true
+    }
+
+    /// Claims for the queued job that the scheduler has selected, unless it should no longer run.
+    pub(super) fn start_claim(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        if !self.review_queued_job(now, key, out) {
+            return;
+        }
+        self.engine.cancel_operation(now, key);
+        self.jobs.get_job_mut(key).is_looking_up = false;
+        let work = self.take_work(now, key, out);
+        let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
+        self.scheduler
+            .begin_claim(work.function_index, work.get_ticket());
+        self.set_phase(key, Phase::Claiming(work));
+        let identity = self.jobs.get_job(key).identity.clone();
+        let has_started = self.engine.start_claim(now, key, identity, is_long);
+        assert!(has_started, "a job has one operation at a time");
+    }
+
+    pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
+        if let Event::NotFound { key } = event {
+            self.jobs.get_job_mut(key).is_looking_up = false;
+        }
+        match event {
+            Event::Step(step) => self.steps.push(step),
+            Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
+            Event::Granted { key, attempt } => self.handle_grant(now, key, attempt, out),
+            Event::Attached { key } => self.attach_job(now, key, out),
+            Event::Progress { key, fraction } => {
+                self.jobs.get_job_mut(key).record_advance(now, fraction);
+                self.answer_lookups_with_progress(now, key, out);
+            }
+            Event::NotFound { key } => match &self.jobs.get_job(key).phase {
+                Phase::Queued(_) => {}
+                Phase::Crashed {
+                    attempt: MAX_ATTEMPTS..,
+                    message,
+                    ..
+                } => {
+                    let message =
+                        format!("{}; the last crash: {message}", FailureReason::Exhausted);
+                    let reply = Reply::new_failure(ErrorCode::AttemptsExhausted, message);
+                    self.finish_job(now, key, reply, out);
+                }
+                Phase::Uploading { .. } => self.acquire_inputs(now, key, out),
+                _ => {
+                    self.continue_lookups(now, key, out);
+                    let work = self.leave_phase(now, key, out).into_work();
+                    self.jobs.get_job_mut(key).source = Source::Stored;
+                    self.admit_job(now, key, work, Preparation::LookedUp, out);
+                }
+            },
+            Event::Saved {
+                key,
+                outcome,
+                age_seconds,
+            } => {
+                self.jobs.get_job_mut(key).result_age_seconds = age_seconds;
+                if self.jobs.get_job(key).source == Source::Stored {
+                    self.replier.counters.storage_hits += 1;
+                }
+                match outcome {
+                    Outcome::Result(content) => self.deliver_result(now, key, content, out),
+                    Outcome::Error(message) => {
+                        let reply = Reply::new_failure(ErrorCode::FunctionError, message);
+                        self.finish_job(now, key, reply, out);
+                    }
+                }
+            }
+            Event::Failed { key, reason } => self.handle_operation_failure(now, key, reason, out),
+            Event::Released { key, notice } => self.finish_job(now, key, notice.into(), out),
+            Event::Reset { key, result } => {
+                let result = Ok(result);
+                self.actions.push_back(Action::FinishReset { key, result });
+                self.readmit_job(now, key, out);
+            }
+        }
+    }
+
+    fn attach_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        self.engine.leave_upload_election(key, false);
+        let work = self.leave_phase(now, key, out).into_work();
+        self.set_phase(key, Phase::Attached(work));
+        self.continue_lookups(now, key, out);
+        let job = self.jobs.get_job_mut(key);
+        job.source = Source::Merged;
+        if job.waiters.has_call() {
+            self.replier.counters.merged += 1;
+        } else if job.waiters.is_empty() {
+            self.abort_job(now, key, create_timeout_reply(), out);
+        }
+    }
+
+    fn handle_grant(&mut self, now: Time, key: Key, attempt: u8, out: &mut impl Outbox) {
+        let claim_latency = now - self.jobs.get_job(key).phase_started_at;
+        self.scheduler.record_claim_latency(claim_latency);
+        self.load.record_claim(now, claim_latency);
+        self.jobs.get_job_mut(key).record_advance(now, None);
+        let mut work = self.take_work(now, key, out);
+        let class = self.catalog.get_installed(work.function_index).class;
+        if !work.inputs.verify_attached_blobs() {
+            let blobs = work.inputs.blobs.iter();
+            self.inputs
+                .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
+            self.engine.cancel_operation(now, key);
+            self.start_upload(now, key, work.function_index);
+        } else if attempt == MAX_ATTEMPTS
+            && !work.was_deferred
+            && !self.rerun_gate.admit_rerun(now, key, class)
+        {
+            // A crash would charge the attempt to a held claim, even one that has not run.
+            self.engine.cancel_operation(now, key);
+            work.was_deferred = true;
+            self.set_phase(key, Phase::Deferred(work));
+        } else {
+            let deadline = match work.is_exempt_from_deadline(now - claim_latency) {
+                true => Time::MAX,
+                false => self.jobs.get_job(key).waiters.get_deadline(),
+            };
+            let (index, ticket) = (work.function_index, work.get_ticket());
+            let version = self.jobs.get_job(key).identity.as_ref().version;
+            let batch_binding = (attempt <= 1).then(|| get_binding(version));
+            (self.scheduler).add_grant(now, index, key, ticket, deadline, batch_binding);
+            self.set_phase(key, Phase::Granted { work, attempt });
+        }
+    }
+
+    fn handle_operation_failure(
+        &mut self,
+        now: Time,
+        key: Key,
+        reason: FailureReason,
+        out: &mut impl Outbox,
+    ) {
+        let create_failure = |code| Failure::new(code, reason.to_string());
+        if matches!(self.jobs.get_job(key).phase, Phase::Resetting) {
+            let result = Err(create_failure(ErrorCode::Unavailable));
+            self.actions.push_back(Action::FinishReset { key, result });
+        }
+        self.replier.counters.identity_mismatches +=
+            u64::from(reason == FailureReason::IdentityMismatch);
+        let reply = match reason {
+            // The suspended claim has not shown that the identity is new.
+            FailureReason::ClaimsSuspended if self.find_refusal(now).is_some() => {
+                return self.readmit_job(now, key, out);
+            }
+            FailureReason::ClaimsSuspended => Refusal::LeaseLow.into(),
+            FailureReason::Exhausted => {
+                Reply::Failure(create_failure(ErrorCode::AttemptsExhausted))
+            }
+            FailureReason::DiskFull => Refusal::ReplicaDiskFull.into(),
+            FailureReason::Unavailable
+            | FailureReason::InDoubt
+            | FailureReason::IdentityMismatch => {
+                Reply::Failure(create_failure(ErrorCode::Unavailable))
+            }
+        };
+        match reason {
+            FailureReason::Unavailable
+            | FailureReason::DiskFull
+            | FailureReason::ClaimsSuspended => self.fail_or_park_job(now, key, reply, out),
+            _ => self.finish_job(now, key, reply, out),
+        }
+    }
+}

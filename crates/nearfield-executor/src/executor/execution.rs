@@ -1,0 +1,250 @@
+//! Takes granted jobs through the function's run to a saved outcome.
+
+use std::time::Duration;
+
+use nearfield_replication::{Notice, Outcome, Storage};
+use nearfield_wire::{ErrorCode, Key, Outbox, Source, Stage, Time};
+use smallvec::SmallVec;
+
+use super::Executor;
+use super::admission::Preparation;
+use crate::job::{Phase, Running};
+use crate::peer_message::{PeerMessage, VersionName};
+use crate::queries::Answer;
+use crate::reply::{Refusal, Reply};
+use crate::scheduler::{RunId, Succession};
+use crate::{Action, Execution, ExecutionResult};
+
+/// Other nodes are told of a first measurement that is at least this long. They measure a faster
+/// function themselves before it matters.
+const MIN_SHARED_RUNTIME: Duration = Duration::from_secs(1);
+
+/// A request is not run again for this long after a transient error, or for its run's duration.
+const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl<S: Storage> Executor<S> {
+    /// The function of execution `id` has advanced.
+    pub fn handle_execution_progress(&mut self, now: Time, id: u64, fraction: Option<f32>) {
+        if let Some(&key) = self.executions.get(&id) {
+            self.jobs.get_job_mut(key).record_advance(now, fraction);
+            self.engine.report_progress(key, fraction);
+        }
+    }
+
+    /// The function has stopped working on execution `id`.
+    pub fn handle_execution_ended(
+        &mut self,
+        now: Time,
+        id: u64,
+        result: ExecutionResult,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.executions.remove(&id) else {
+            return;
+        };
+        let duration = now - self.jobs.get_job(key).phase_started_at;
+        let Phase::Running(running) = self.leave_phase(now, key, out) else {
+            unreachable!("only the end of its execution ends a running phase");
+        };
+        if !(self.scheduler).remove_successor(running.work.function_index, running.run_id) {
+            self.release_slot(now, &running, &result, out);
+        } else if !matches!(result, ExecutionResult::NotStarted(_)) {
+            self.count_started_execution(running.attempt);
+        } else if running.cancellers.is_empty() {
+            // Its predecessor is late, so it queues again, as after an expired grant.
+            self.engine.cancel_operation(now, key);
+            self.jobs.get_job_mut(key).source = Source::Stored;
+            self.admit_job(now, key, Some(running.work), Preparation::None, out);
+            return self.process_events(now, out);
+        }
+        self.jobs.get_job_mut(key).record_advance(now, None);
+        let Running {
+            mut work,
+            attempt,
+            cancellers,
+            ..
+        } = *running;
+        let function = self.catalog.get_installed(work.function_index);
+        let (retention, error_retention) = (function.retention, function.get_error_retention());
+        // An outcome that has won the race with a cancellation is saved.
+        let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
+        for canceller in cancellers {
+            let answer = if is_cancelled {
+                Answer::Cancelled
+            } else {
+                Answer::Finished
+            };
+            self.send_answer(canceller, answer, Vec::new(), out);
+        }
+        match result {
+            _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),
+            ExecutionResult::Result(content) => {
+                self.set_phase(key, Phase::Saving);
+                (self.engine).save_outcome(now, key, Outcome::Result(content), retention);
+            }
+            ExecutionResult::Error(message) => {
+                self.set_phase(key, Phase::Saving);
+                (self.engine).save_outcome(now, key, Outcome::Error(message), error_retention);
+            }
+            ExecutionResult::Transient(message) => {
+                let retry_after = duration.max(MIN_TRANSIENT_RETRY_DELAY);
+                self.release_claim(
+                    now,
+                    key,
+                    Notice::TransientError {
+                        message,
+                        retry_after,
+                    },
+                    out,
+                );
+            }
+            ExecutionResult::Crashed(message) => {
+                work.exempted_at = Some(now);
+                self.set_phase(
+                    key,
+                    Phase::Crashed {
+                        work,
+                        attempt,
+                        message,
+                    },
+                );
+                self.engine.report_crash(now, key, error_retention);
+            }
+            // The router tries another node.
+            ExecutionResult::NotStarted(message) => {
+                let reply = Reply::new_failure(ErrorCode::Unavailable, message);
+                self.abort_job(now, key, reply, out);
+            }
+            ExecutionResult::DiskFull => {
+                self.abort_job(now, key, Refusal::BlobDiskFull.into(), out)
+            }
+            ExecutionResult::Cancelled => {
+                unreachable!("only a cancellation ends an execution this way")
+            }
+        }
+        self.process_events(now, out);
+    }
+
+    /// Ends a job without an outcome and without an attempt, and tells the nodes that follow it.
+    fn release_claim(&mut self, now: Time, key: Key, notice: Notice, out: &mut impl Outbox) {
+        self.engine.release_claim(now, key, notice.clone());
+        self.finish_job(now, key, notice.into(), out);
+    }
+
+    fn release_slot(
+        &mut self,
+        now: Time,
+        running: &Running,
+        result: &ExecutionResult,
+        out: &mut impl Outbox,
+    ) {
+        let index = running.work.function_index;
+        let has_completed = result.is_outcome();
+        let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
+        let was_measured = self.scheduler.get_reliable_runtime(index).is_some();
+        if let Some(key) =
+            (self.scheduler).end_execution(now, index, running.run_id, completed_flow)
+        {
+            self.handle_successor_started(now, key);
+        }
+        if let Some(runtime) = self.scheduler.get_reliable_runtime(index)
+            && !was_measured
+            && runtime >= MIN_SHARED_RUNTIME
+        {
+            let name = VersionName::new(self.catalog.get_installed(index));
+            let message = PeerMessage::Runtime { name, runtime };
+            (self.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
+        }
+    }
+
+    /// Gives the granted jobs `members` to one worker.
+    pub(super) fn start_executions(
+        &mut self,
+        now: Time,
+        run_id: RunId,
+        members: &[Key],
+        out: &mut impl Outbox,
+    ) {
+        let executions = members.iter().map(|key| {
+            let execution = self.create_execution(now, *key, run_id, out);
+            self.count_started_execution(execution.attempt);
+            execution
+        });
+        let action = match SmallVec::<[_; 1]>::from_iter(executions).into_inner() {
+            Ok([execution]) => Action::StartExecution(execution),
+            Err(executions) => Action::StartBatch(executions.into_vec()),
+        };
+        self.actions.push_back(action);
+    }
+
+    /// Gives a granted job to the worker of a run that is about to end.
+    pub(super) fn start_successor(
+        &mut self,
+        now: Time,
+        succession: Succession,
+        out: &mut impl Outbox,
+    ) {
+        let Phase::Running(running) = &self.jobs.get_job(succession.predecessor).phase else {
+            unreachable!("the only member of a run is running");
+        };
+        let predecessor = Some((running.execution_id, succession.expires_at - now));
+        let execution = Execution {
+            predecessor,
+            ..self.create_execution(now, succession.key, succession.run_id, out)
+        };
+        self.actions.push_back(Action::StartExecution(execution));
+    }
+
+    fn handle_successor_started(&mut self, now: Time, key: Key) {
+        let job = self.jobs.get_job_mut(key);
+        (job.stage_times).add_duration(Stage::Queue, now - job.phase_started_at);
+        job.phase_started_at = now;
+        // A second attempt is never a successor.
+        self.count_started_execution(1);
+    }
+
+    fn count_started_execution(&mut self, attempt: u8) {
+        let counters = &mut self.replier.counters;
+        counters.executions_started += 1;
+        counters.reruns += u64::from(attempt > 1);
+    }
+
+    fn create_execution(
+        &mut self,
+        now: Time,
+        key: Key,
+        run_id: RunId,
+        out: &mut impl Outbox,
+    ) -> Execution {
+        let Phase::Granted { work, attempt } = self.leave_phase(now, key, out) else {
+            unreachable!("the scheduler starts only granted jobs");
+        };
+        self.engine.leave_upload_election(key, true);
+        self.last_execution_id += 1;
+        let id = self.last_execution_id;
+        self.executions.insert(id, key);
+
+        let job = self.jobs.get_job_mut(key);
+        (job.source, job.fraction) = (Source::Run, None);
+        job.record_advance(now, None);
+        let execution = Execution {
+            id,
+            function_index: work.function_index,
+            identity: job.identity.clone(),
+            params: work.inputs.params.clone(),
+            blobs: work.inputs.blobs.clone(),
+            attempt,
+            predecessor: None,
+            lineage: job.waiters.compute_lineage(),
+        };
+        let running = Running {
+            work,
+            attempt,
+            execution_id: id,
+            run_id,
+            cancellers: Vec::new(),
+        };
+        self.set_phase(key, Phase::Running(Box::new(running)));
+        execution
+    }
+}

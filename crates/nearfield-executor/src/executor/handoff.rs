@@ -1,0 +1,266 @@
+//! The packets between compute nodes that move queued jobs to idle workers.
+//!
+//! A node hands a job off as a router would forward it: with an Interest. It
+//! keeps the job's waiters and ticket, and relays the progress and the reply.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_replication::Storage;
+use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_token};
+use nearfield_wire::transfer::{send_to, serve_range};
+use nearfield_wire::{
+    Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
+    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest,
+};
+
+use super::Executor;
+use crate::job::{Job, Phase};
+use crate::peer_message::{PeerMessage, VersionName};
+use crate::queries::JobQuery;
+use crate::reply::Reply;
+use crate::work_stealer::Offer;
+
+impl<S: Storage> Executor<S> {
+    /// Handles a packet from another compute node's executor.
+    pub(crate) fn handle_peer_packet(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        packet: &Packet<'_>,
+        out: &mut impl Outbox,
+    ) {
+        match packet {
+            Packet::Interest(interest) => {
+                let identity = interest.get_identity();
+                if let Some(index) = identity.and_then(|name| self.catalog.find_installed(name)) {
+                    self.work_stealer.get_receiver(index).end_reservation(face);
+                }
+                self.handle_interest(now, face, interest, true, out)
+            }
+            Packet::Data(data) => self.handle_handoff_result(now, face, data, out),
+            Packet::Nack(nack) => self.handle_handoff_failure(now, face, nack, out),
+            Packet::Message(Channel::Executor, payload) => {
+                if let Some((message, overhead)) = PeerMessage::decode(payload) {
+                    self.handle_peer_message(now, face, message, overhead, out);
+                }
+            }
+            Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
+                Ok(LinkMessage::Progress(reports)) => {
+                    for report in reports {
+                        if let Some(key) = self.find_handoff(face, Some(report.token)) {
+                            let age = Duration::from_millis(report.age_ms.into());
+                            (self.jobs.get_job_mut(key)).record_advance(now - age, report.fraction);
+                        }
+                    }
+                }
+                Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
+                    let content = self.find_handoff_input(face, &request);
+                    serve_range(face, &request, content, &mut send_to(out));
+                }
+                Ok(LinkMessage::Transfer(message)) => {
+                    (self.inputs.fetcher).handle_message(now, face, &message, &mut send_to(out));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        message: PeerMessage<'_>,
+        overhead: Duration,
+        out: &mut impl Outbox,
+    ) {
+        match message {
+            PeerMessage::Backlog { name, has_jobs } => {
+                if let Some(index) = self.register_version(name).filter(|_| has_jobs) {
+                    self.work_stealer.get_receiver(index).add_donor(face);
+                }
+            }
+            PeerMessage::Offer { name, job_count } => {
+                if let Some(index) = self.register_version(name) {
+                    self.work_stealer.get_donor(index).record_offer(Offer {
+                        face,
+                        job_count: job_count as usize,
+                        received_at: now,
+                        overhead,
+                    });
+                }
+            }
+            PeerMessage::Runtime { name, runtime } => {
+                if let Some(index) = self.register_version(name) {
+                    self.scheduler.suggest_runtime(index, runtime);
+                }
+            }
+            PeerMessage::Query { id, key, question } => {
+                let query = JobQuery {
+                    key,
+                    question,
+                    job_ids: None,
+                    includes_directory: false,
+                };
+                self.relay_query(now, face, id, query, out);
+            }
+            PeerMessage::JobQuery { id, query } => self.relay_query(now, face, id, query, out),
+            PeerMessage::Answer { id, answer } => {
+                self.queries.record_answer(id, Some(face), answer, &[])
+            }
+            PeerMessage::JobAnswer {
+                id,
+                answer,
+                job_ids,
+            } => self.queries.record_answer(id, Some(face), answer, &job_ids),
+            PeerMessage::Registration(key) => {
+                if let Some(node) = self.engine.find_node(face) {
+                    self.directory.register_job(now, key, node);
+                }
+            }
+        }
+    }
+
+    fn register_version(&mut self, name: VersionName<'_>) -> Option<usize> {
+        let index = self.catalog.find_installed(name.to_identity())?;
+        (self.scheduler).register_function(index, self.catalog.get_installed(index));
+        Some(index)
+    }
+
+    pub(super) fn hand_off_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        face: FaceId,
+        out: &mut impl Outbox,
+    ) {
+        self.engine.cancel_operation(now, key);
+        let work = self.take_work(now, key, out);
+        let token = self.work_stealer.begin_handoff(key, work.function_index);
+        let job = self.jobs.get_job_mut(key);
+        job.record_advance(now, None);
+        let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
+        let mut inputs = work.inputs.blobs.clone();
+        let reference = identity.get_params_reference();
+        inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
+        flags.set(InterestFlags::DETACH, job.waiters.is_detached());
+        flags.set(InterestFlags::CHILD, options.flow.rank.is_child);
+        let is_shared = !job.waiters.is_requested_only_by(options.flow.caller);
+        flags.set(InterestFlags::SHARED, is_shared);
+        let interest = OutgoingInterest {
+            token: &token.to_be_bytes(),
+            flags,
+            options: InterestOptions {
+                priority: options.flow.rank.priority,
+                caller: options.flow.caller,
+                depth: job.waiters.compute_lineage().depth,
+                attachments: Attachments::new(&inputs).unwrap_or_default(),
+                ..InterestOptions::default()
+            },
+            identity,
+            digest: &compute_parameters_digest(identity.params),
+            lifetime_ms: Some((options.deadline - now).as_millis() as u64),
+        };
+        out.send(face, |buffer| interest.encode(buffer));
+        self.replier.counters.handoffs += 1;
+        self.set_phase(key, Phase::HandedOff { work, face, token });
+    }
+
+    fn find_handoff(&self, face: FaceId, token: Option<u64>) -> Option<Key> {
+        let key = self.work_stealer.find_handoff(token?)?;
+        self.jobs
+            .get_job(key)
+            .phase
+            .is_handed_to(face)
+            .then_some(key)
+    }
+
+    fn find_handoff_input(&self, face: FaceId, request: &RangeRequest) -> Option<&[u8]> {
+        let Job {
+            identity, phase, ..
+        } = self
+            .jobs
+            .get_job(self.find_handoff(face, Some(request.token))?);
+        let inputs = &phase.get_work()?.inputs;
+        let reference = identity.as_ref().get_params_reference();
+        if reference.is_some_and(|reference| reference.sha256 == request.digest) {
+            return Some(&inputs.params);
+        }
+        let (_, content) = (inputs.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
+        Some(content)
+    }
+
+    fn handle_handoff_result(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        data: &Data<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.find_handoff(face, decode_token(data.token)) else {
+            return;
+        };
+        let job = self.jobs.get_job_mut(key);
+        job.record_advance(now, None);
+        match data.content {
+            Content::Inline(content) if data.identity == job.identity.as_ref() => {
+                if let Some(trace) = data.trace {
+                    // The other node's stages replace the time for which this one waited.
+                    for stage in Stage::ALL {
+                        (job.stage_times)
+                            .add_duration(stage, trace.stage_times.get_duration(stage));
+                    }
+                    job.phase_started_at = now;
+                    (job.source, job.remote_executor) = (trace.source, Some(trace.node.into()));
+                    job.result_age_seconds = trace.age_seconds;
+                }
+                self.finish_job(
+                    now,
+                    key,
+                    Reply::Result(Bytes::copy_from_slice(content)),
+                    out,
+                );
+            }
+            // A large result is read from its replicas.
+            _ => self.look_up_handoff(now, key, out),
+        }
+    }
+
+    fn handle_handoff_failure(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        nack: &Nack<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.find_handoff(face, decode_token(nack.token)) else {
+            return;
+        };
+        let failure = nack.parse_failure();
+        let is_final = match failure.code {
+            ErrorCode::FunctionError | ErrorCode::AttemptsExhausted | ErrorCode::Cancelled => true,
+            ErrorCode::Unavailable => failure.retry_after_ms.is_some(),
+            _ => false,
+        };
+        if is_final {
+            self.finish_job(now, key, Reply::Failure(failure), out);
+        } else {
+            let index = self.jobs.get_job(key).phase.get_function_index();
+            let retry_after = (failure.retry_after_ms).map(|ms| Duration::from_millis(ms.into()));
+            let donor = self
+                .work_stealer
+                .get_donor(index.expect("the job has its inputs"));
+            donor.record_failure(now, face, retry_after);
+            self.readmit_job(now, key, out);
+        }
+    }
+
+    /// Stops waiting for the other node's reply, and follows the job through its replicas.
+    pub(super) fn look_up_handoff(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let work = self.take_work(now, key, out);
+        self.set_phase(key, Phase::LookingUp(Some(work)));
+        self.start_lookup(now, key);
+    }
+}

@@ -1,0 +1,243 @@
+//! The part of a compute node that serves requests. It exists once the node has an incarnation.
+//!
+//! Its parts own their state and know nothing of each other. The methods here move each job from
+//! one [`Phase`] to the next, and are the only code that connects the parts.
+
+mod admission;
+mod claims;
+mod execution;
+mod handoff;
+mod load;
+mod phases;
+mod queries;
+mod questions;
+mod queueing;
+mod routers;
+mod stealing;
+mod sweep;
+mod uploads;
+
+use std::collections::VecDeque;
+
+use nearfield_membership::Step;
+use nearfield_membership::function::{FunctionClass, FunctionConfig};
+use nearfield_replication::{Engine, Storage, SyncId};
+use nearfield_wire::link::Announcement;
+use nearfield_wire::transfer::send_to;
+use nearfield_wire::{FaceId, Key, Outbox, Time};
+
+use crate::catalog::Catalog;
+use crate::inputs::InputStore;
+use crate::job::Phase;
+use crate::job_directory::JobDirectory;
+use crate::job_table::JobTable;
+use crate::load::LoadMonitor;
+use crate::queries::Queries;
+use crate::reply::Replier;
+use crate::rerun_gate::RerunGate;
+use crate::scheduler::Scheduler;
+use crate::work_stealer::WorkStealer;
+use crate::{Action, ComputeConfig, HashMap, RunningExecution, Statistics};
+
+/// Answers routers' Interests, and runs the functions whose claims it wins.
+pub struct Executor<S> {
+    pub(crate) engine: Engine<S>,
+    pub(crate) actions: VecDeque<Action>,
+    /// Reconfiguration steps that the membership agent has not yet taken.
+    pub(crate) steps: Vec<Step>,
+    pub(crate) catalog: Catalog,
+    pub(crate) scheduler: Scheduler,
+    jobs: JobTable,
+    inputs: InputStore,
+    replier: Replier,
+    work_stealer: WorkStealer,
+    queries: Queries,
+    directory: JobDirectory,
+    pub(crate) load: LoadMonitor,
+    rerun_gate: RerunGate,
+    /// The job of each running execution.
+    executions: HashMap<u64, Key>,
+    last_execution_id: u64,
+    max_job_count: usize,
+    claim_deadline: Time,
+    last_batch_at: Time,
+    next_sweep: Option<Time>,
+    /// When a job may move, or an offer or a notification is due.
+    next_balancing: Time,
+    routers: Vec<FaceId>,
+    /// The zone routers that understand load reports.
+    load_subscribers: Vec<FaceId>,
+    announcement: Announcement,
+}
+
+impl<S: Storage> Executor<S> {
+    pub(crate) fn new(
+        config: &ComputeConfig,
+        catalog: Catalog,
+        scheduler: Scheduler,
+        engine: Engine<S>,
+    ) -> Self {
+        let (settings, descriptor) = (&config.settings, &config.descriptor);
+        Self {
+            engine,
+            actions: VecDeque::new(),
+            steps: Vec::new(),
+            catalog,
+            scheduler,
+            jobs: JobTable::new(&descriptor.name, config.seed),
+            inputs: InputStore::new(settings, config.work_spawner.clone()),
+            replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
+            work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
+            queries: Queries::default(),
+            directory: JobDirectory::default(),
+            load: LoadMonitor::default(),
+            rerun_gate: RerunGate::default(),
+            executions: HashMap::default(),
+            last_execution_id: 0,
+            max_job_count: settings.max_pending_identities,
+            claim_deadline: Time::ZERO,
+            last_batch_at: Time::ZERO,
+            next_sweep: None,
+            next_balancing: Time::MAX,
+            routers: Vec::new(),
+            load_subscribers: Vec::new(),
+            announcement: Announcement {
+                short_slots: settings.slots,
+                long_slots: settings.long_slots,
+                address: descriptor.address.clone(),
+                ..Announcement::default()
+            },
+        }
+    }
+
+    pub fn get_engine(&self) -> &Engine<S> {
+        &self.engine
+    }
+
+    pub fn get_engine_mut(&mut self) -> &mut Engine<S> {
+        &mut self.engine
+    }
+
+    /// The sync `id`, and so every earlier one, has completed.
+    pub fn handle_sync_completed(&mut self, now: Time, id: SyncId) {
+        self.engine.handle_sync_completed(now, id);
+    }
+
+    /// Returns the declaration of an [`Execution`](crate::Execution)'s function.
+    pub fn get_installed(&self, function_index: usize) -> &FunctionConfig {
+        self.catalog.get_installed(function_index)
+    }
+
+    pub fn count_jobs(&self) -> usize {
+        self.jobs.count_jobs()
+    }
+
+    /// Returns whether a job may still start, or has not finished, an execution of the function.
+    pub fn has_jobs_for_function(&self, function_index: usize) -> bool {
+        let mut jobs = self.jobs.iter_jobs();
+        jobs.any(|(_, job)| job.phase.get_function_index() == Some(function_index))
+    }
+
+    /// Takes time in proportion to the number of jobs.
+    pub fn get_statistics(&self) -> Statistics {
+        let executions = self
+            .jobs
+            .iter_jobs()
+            .filter_map(|(_, job)| match &job.phase {
+                Phase::Running(running) => Some(RunningExecution {
+                    identity: job.identity.clone(),
+                    attempt: running.attempt,
+                    started_at: job.phase_started_at,
+                    fraction: job.fraction,
+                }),
+                _ => None,
+            });
+        Statistics {
+            short_slots: self.scheduler.get_usage(FunctionClass::Short),
+            long_slots: self.scheduler.get_usage(FunctionClass::Long),
+            job_count: self.jobs.count_jobs(),
+            transfer_bytes: self.inputs.get_used_bytes() + self.replier.get_held_bytes(),
+            counters: self.replier.counters,
+            executions: executions.collect(),
+        }
+    }
+
+    /// Counts the jobs that wait for a worker of one function, in linear time.
+    pub fn count_queued_jobs(&self, function_index: usize) -> usize {
+        let is_queued = |phase: &Phase| matches!(phase, Phase::Queued(work) if work.function_index == function_index);
+        self.jobs
+            .iter_jobs()
+            .filter(|(_, job)| is_queued(&job.phase))
+            .count()
+    }
+
+    /// Returns whether an exit now would lose neither an execution nor a result in transfer.
+    pub(crate) fn may_exit(&self) -> bool {
+        !self.engine.holds_claims() && self.replier.get_held_bytes() == 0
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
+        self.engine.handle_timeout(now);
+        self.inputs.fetcher.handle_timeout(now, &mut send_to(out));
+        self.replier.offers.handle_timeout(now);
+        self.queries.handle_timeout(now);
+        if self.next_sweep.is_some_and(|time| time <= now) {
+            self.sweep_jobs(now, out);
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Time {
+        [
+            self.next_sweep,
+            self.scheduler.poll_timeout(self.last_batch_at),
+            Some(self.next_balancing),
+            self.queries.poll_timeout(),
+            self.rerun_gate.poll_timeout(),
+            self.inputs.fetcher.poll_timeout(),
+            self.replier.offers.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.engine.poll_timeout(), Time::min)
+    }
+
+    /// Advances jobs as far as their grants, until none can advance without another input.
+    pub(crate) fn process_events(&mut self, now: Time, out: &mut impl Outbox) {
+        loop {
+            if let Some(event) = self.engine.poll_event() {
+                self.handle_engine_event(now, event, out);
+            } else if let Some(event) = self.inputs.fetcher.poll_event() {
+                self.handle_fetch_event(now, event, out);
+            } else if let Some(query) = self.queries.poll_finished_query() {
+                self.finish_query(now, query, out);
+            } else if let Some(key) = self.rerun_gate.pop_due_rerun(now) {
+                self.readmit_job(now, key, out);
+            } else if let Some(key) = self.scheduler.select_job_to_claim(now) {
+                self.start_claim(now, key, out);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Starts runs only now, so that all the grants of one batch of events can share a worker.
+    pub(crate) fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.last_batch_at = now;
+        loop {
+            self.process_events(now, out);
+            if let Some((run_id, members)) = self.scheduler.start_run(now) {
+                self.start_executions(now, run_id, &members, out);
+            } else if let Some(succession) = self.scheduler.add_successor(now) {
+                self.start_successor(now, succession, out);
+            } else if let Some(key) = self.scheduler.find_expired_grant(now) {
+                self.readmit_job(now, key, out);
+            } else if !self.end_expired_overflow(now, out) {
+                break;
+            }
+        }
+        self.balance_load(now, out);
+        self.process_events(now, out);
+        self.report_load(now, out);
+        self.engine.handle_batch_end(now, out);
+    }
+}

@@ -1,0 +1,184 @@
+//! Answers lookups and cancellations. Neither ever starts work.
+
+use nearfield_replication::Storage;
+use nearfield_wire::link::{LinkMessage, RequestState};
+use nearfield_wire::{Attachments, ErrorCode, Identity, IdentityRef, Key, Method, Outbox, Time};
+
+use super::Executor;
+use crate::job::Phase;
+use crate::queries::{Answer, Purpose, Query, Question};
+use crate::reply::{Refusal, Reply};
+use crate::waiters::Waiter;
+
+impl<S: Storage> Executor<S> {
+    /// Answers from this node's job if there is one. Otherwise the lookup asks the replicas, for
+    /// an outcome, then for a job, and then for an outcome again, in case the work has finished in between.
+    pub(super) fn handle_lookup(
+        &mut self,
+        now: Time,
+        identity: IdentityRef<'_>,
+        waiter: Waiter,
+        out: &mut impl Outbox,
+    ) {
+        let job = self.jobs.find_job(identity.compute_key());
+        let job = job.filter(|job| job.identity.as_ref() == identity);
+        match job.and_then(|job| Some(Reply::Status(job.get_request_state()?, job.fraction))) {
+            Some(reply) => self.answer_waiter(now, identity, waiter, &reply, out),
+            None => self.add_waiter(now, identity, waiter, Attachments::default(), out),
+        }
+    }
+
+    /// Continues the lookups of a job for which the replicas have no outcome.
+    pub(super) fn continue_lookups(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let is_new_lookup = |waiter: &Waiter| !waiter.is_call() && !waiter.has_asked_peers;
+        for waiter in self.jobs.remove_waiters(key, is_new_lookup) {
+            let identity = self.jobs.get_job(key).identity.clone();
+            self.start_inquiry(now, identity, waiter, out);
+        }
+        let job = self.jobs.get_job(key);
+        if job.waiters.has_lookup() && !matches!(job.phase, Phase::Attached(_)) {
+            let message = "the request has no saved outcome, and is neither queued nor running";
+            let reply = Reply::new_failure(ErrorCode::NotFound, message);
+            self.answer_waiters(now, key, |waiter| !waiter.is_call(), &reply, out);
+        }
+    }
+
+    pub(super) fn answer_lookups_with_progress(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) {
+        let reply = Reply::Status(RequestState::Running, self.jobs.get_job(key).fraction);
+        self.answer_waiters(now, key, |waiter| !waiter.is_call(), &reply, out);
+    }
+
+    /// Asks which nodes have a job for the lookup or the cancellation `waiter`.
+    pub(super) fn start_inquiry(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        waiter: Waiter,
+        out: &mut impl Outbox,
+    ) {
+        if self.queries.is_full() {
+            let reply = Refusal::TooManyQueries.into();
+            return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+        }
+        let question = match waiter.method {
+            Method::Cancel => Question::MayCancel {
+                caller: waiter.caller,
+            },
+            _ => Question::Lookup,
+        };
+        let key = identity.compute_key();
+        self.ask_replicas(
+            now,
+            Purpose::Inquiry(identity, waiter),
+            key,
+            question,
+            None,
+            out,
+        );
+    }
+
+    /// A cancellation that was delayed until after its reply would end the work of a later call. So
+    /// the device must still be waiting once the jobs `job_ids` are known.
+    fn request_confirmation(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        waiter: Waiter,
+        job_ids: &[u64],
+        out: &mut impl Outbox,
+    ) {
+        let (face, token) = (waiter.face, waiter.token);
+        let purpose = Purpose::Confirmation(identity, waiter);
+        let id = (self.queries).start_query(now, purpose, Question::Lookup, [face].into_iter());
+        self.queries
+            .record_answer(id, None, Answer::Absent, job_ids);
+        match self.queries.legacy_faces.contains(&face) {
+            true => self.queries.record_confirmation(face, token),
+            false => LinkMessage::CheckCancellation(token).send(face, out),
+        }
+    }
+
+    pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
+        let Query {
+            purpose,
+            answer,
+            job_ids,
+            ..
+        } = query;
+        let (identity, waiter) = match (purpose, answer) {
+            (Purpose::Relay(requester), _) => {
+                return self.send_answer(requester, answer, job_ids, out);
+            }
+            (Purpose::Inquiry(identity, mut waiter), Answer::Absent | Answer::Silent)
+                if waiter.method == Method::Lookup =>
+            {
+                waiter.has_asked_peers = true;
+                return self.handle_lookup(now, identity.as_ref(), waiter, out);
+            }
+            (Purpose::Inquiry(identity, waiter), _) if is_cancellable(&waiter, answer) => {
+                return self.request_confirmation(now, identity, waiter, &job_ids, out);
+            }
+            (Purpose::Confirmation(identity, waiter), Answer::Queued) => {
+                let key = identity.compute_key();
+                let question = Question::Cancel {
+                    caller: waiter.caller,
+                    is_privileged: waiter.may_cancel_running(),
+                };
+                let purpose = Purpose::Cancellation(identity, waiter);
+                return self.ask_replicas(now, purpose, key, question, Some(job_ids), out);
+            }
+            // The named jobs have ended, or have moved to another node.
+            (Purpose::Cancellation(identity, waiter), Answer::Absent) => {
+                return self.start_inquiry(now, identity, waiter, out);
+            }
+            (
+                Purpose::Inquiry(identity, waiter)
+                | Purpose::Confirmation(identity, waiter)
+                | Purpose::Cancellation(identity, waiter),
+                _,
+            ) => (identity, waiter),
+        };
+        let reply = match answer {
+            Answer::Queued => Reply::Status(RequestState::Queued, None),
+            Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),
+            Answer::Cancelled => Reply::Status(RequestState::Cancelled, None),
+            Answer::Absent => Reply::new_failure(
+                ErrorCode::NotFound,
+                "the request is neither queued nor running",
+            ),
+            Answer::Finished => Reply::new_failure(
+                ErrorCode::NotFound,
+                "the request has finished, and its outcome is being saved",
+            ),
+            Answer::Silent => Reply::new_failure(
+                ErrorCode::Unavailable,
+                "a compute node that may have the request has not answered",
+            ),
+            Answer::Shared => Reply::new_failure(
+                ErrorCode::Forbidden,
+                "other devices have requested the same work; this token may not cancel it",
+            ),
+            Answer::Started if waiter.may_cancel_running() => Reply::new_failure(
+                ErrorCode::Forbidden,
+                "the request is running in a batch, which cannot stop without its other requests",
+            ),
+            Answer::Started => Reply::new_failure(
+                ErrorCode::Forbidden,
+                "the request is running; this token may cancel only queued work",
+            ),
+        };
+        self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+    }
+}
+
+/// Returns whether `answer` to [`Question::MayCancel`] lets the cancellation `waiter` proceed.
+fn is_cancellable(waiter: &Waiter, answer: Answer) -> bool {
+    let needs_privilege = matches!(answer, Answer::Shared | Answer::Started);
+    waiter.method == Method::Cancel
+        && (answer == Answer::Queued || needs_privilege && waiter.may_cancel_running())
+}

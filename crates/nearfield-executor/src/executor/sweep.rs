@@ -1,0 +1,158 @@
+//! The periodic pass over all jobs: it reports their progress and frees what stalled jobs hold.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_replication::Storage;
+use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
+use nearfield_wire::link::{LinkMessage, ProgressReport};
+use nearfield_wire::{FaceId, Outbox, Time};
+
+use super::Executor;
+use super::phases::create_timeout_reply;
+use crate::job::{Job, Phase, UploadStep};
+use crate::waiters::Waiter;
+
+/// A younger Interest gets no progress report, so that a short function sends none.
+const MIN_REPORTED_AGE: Duration = Duration::from_millis(200);
+
+/// A router has freed its PIT entry well before a waiter has gone this long without progress.
+const WAITER_TIMEOUT: Duration = Duration::from_millis(3500);
+
+/// Long work whose callers have left keeps its ticket for this long.
+const RETRY_PERIOD: Duration = Duration::from_secs(3);
+
+/// A job that was handed off is followed through its replicas after this long without progress.
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// Repeated lookups of thousands of queued jobs would take the CPU time that their claims need.
+const MAX_LOOKUPS_PER_SWEEP: usize = 128;
+
+const _: () = assert!(
+    WAITER_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis() + PROGRESS_INTERVAL.as_millis()
+);
+
+impl<S: Storage> Executor<S> {
+    pub(super) fn schedule_sweep(&mut self, now: Time) {
+        self.next_sweep.get_or_insert(now + PROGRESS_INTERVAL);
+    }
+
+    pub(super) fn sweep_jobs(&mut self, now: Time, out: &mut impl Outbox) {
+        self.review_waiting_jobs(now, out);
+        self.process_events(now, out);
+        self.report_progress(now, out);
+        self.expire_waiters(now, out);
+        self.look_up_queued_jobs(now);
+        let is_due = |job: &Job| job.next_registration <= now && job.waiters.has_call();
+        for key in self.jobs.list_keys(is_due) {
+            self.register_job(now, key, out);
+        }
+        self.scheduler.remove_idle_flows();
+        self.next_sweep = (self.jobs.count_jobs() > 0).then(|| now + PROGRESS_INTERVAL);
+    }
+
+    /// Removes the queued, parked and handed-off jobs that should wait no longer.
+    pub(super) fn review_waiting_jobs(&mut self, now: Time, out: &mut impl Outbox) {
+        for key in self.jobs.list_keys(|job| job.phase.get_work().is_some()) {
+            let job = self.jobs.get_job_mut(key);
+            match job.phase {
+                Phase::Queued(_) => {
+                    // Every run ahead of a queued job ends within its function's maximum runtime.
+                    // But until its first lookup ends, it may duplicate a stalled execution.
+                    if job.advanced_at.is_some() || !job.is_looking_up {
+                        job.record_advance(now, None);
+                    }
+                    // Nodes that wait for this one's upload keep waiting, and upload nothing.
+                    self.engine.report_upload_progress(now, key);
+                    self.review_queued_job(now, key, out);
+                }
+                Phase::Parked(_) if job.waiters.is_detached() => self.readmit_job(now, key, out),
+                Phase::Parked(_) if now - job.phase_started_at >= RETRY_PERIOD => {
+                    self.drop_abandoned_job(now, key, out);
+                }
+                Phase::Parked(_) | Phase::Granted { .. } => job.record_advance(now, None),
+                Phase::HandedOff { .. } if is_stalled(now, job, HANDOFF_TIMEOUT) => {
+                    self.look_up_handoff(now, key, out);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn report_progress(&mut self, now: Time, out: &mut impl Outbox) {
+        let mut reports: BTreeMap<FaceId, Vec<ProgressReport>> = BTreeMap::new();
+        for job in self.jobs.iter_jobs_mut() {
+            let Some(age) = job
+                .advanced_at
+                .map(|time| now - time)
+                .filter(|age| *age < PROGRESS_TIMEOUT)
+            else {
+                continue;
+            };
+            for waiter in job.waiters.iter_mut() {
+                if waiter.reported_advance == job.advanced_at
+                    || now - waiter.received_at < MIN_REPORTED_AGE
+                {
+                    continue;
+                }
+                waiter.reported_advance = job.advanced_at;
+                reports
+                    .entry(waiter.face)
+                    .or_default()
+                    .push(ProgressReport {
+                        token: waiter.token,
+                        age_ms: age.as_millis() as u32,
+                        fraction: job.fraction,
+                    });
+            }
+        }
+        for (face, reports) in reports {
+            LinkMessage::Progress(reports).send(face, out);
+        }
+    }
+
+    /// Routers do not say when they free an entry, so without this a stalled job would collect one
+    /// waiter per retry.
+    fn expire_waiters(&mut self, now: Time, out: &mut impl Outbox) {
+        for key in self
+            .jobs
+            .list_keys(|job| is_stalled(now, job, WAITER_TIMEOUT))
+        {
+            let is_expired = |waiter: &Waiter| now - waiter.received_at >= WAITER_TIMEOUT;
+            if self.jobs.get_job(key).waiters.iter_all().any(is_expired) {
+                self.answer_waiters(now, key, is_expired, &create_timeout_reply(), out);
+            }
+        }
+        let is_unneeded = |job: &Job| {
+            let waits_for_other_nodes = match &job.phase {
+                Phase::LookingUp(_) | Phase::Attached(_) | Phase::Claiming(_) => true,
+                Phase::Uploading { step, .. } => matches!(
+                    step,
+                    UploadStep::Electing { .. } | UploadStep::AwaitingPeer { .. }
+                ),
+                _ => false,
+            };
+            waits_for_other_nodes && job.waiters.is_empty() && !job.waiters.is_detached()
+        };
+        for key in self.jobs.list_keys(is_unneeded) {
+            self.abort_job(now, key, create_timeout_reply(), out);
+        }
+    }
+
+    /// Another node may start or save a queued identity, which then needs no slot here.
+    fn look_up_queued_jobs(&mut self, now: Time) {
+        let keys = self.jobs.list_keys(|job| {
+            matches!(job.phase, Phase::Queued(_)) && now - job.phase_started_at >= PROGRESS_INTERVAL
+        });
+        // Each sweep takes a different share of a long queue.
+        let stride = keys.len().div_ceil(MAX_LOOKUPS_PER_SWEEP).max(1);
+        let sweep_index = (u128::from(now.as_millis()) / PROGRESS_INTERVAL.as_millis()) as usize;
+        for key in keys.into_iter().skip(sweep_index % stride).step_by(stride) {
+            self.start_lookup(now, key);
+        }
+    }
+}
+
+fn is_stalled(now: Time, job: &Job, timeout: Duration) -> bool {
+    job.advanced_at.is_none_or(|time| now - time >= timeout)
+}

@@ -1,0 +1,264 @@
+//! A job's parameters and blobs: from its Interest, from the cache, or pulled from its waiters.
+
+mod digests;
+mod memory;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::transfer::{FetchError, Fetcher, WorkSpawner, send_to};
+use nearfield_wire::{
+    Attachments, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Sha256Digest,
+    Time, compute_sha256,
+};
+
+pub(crate) use self::digests::list_blob_digests;
+use self::memory::{BlobCache, MemoryBudget, Reservation, create_blob_cache};
+use crate::ComputeSettings;
+use crate::reply::{Refusal, Reply};
+use crate::waiters::Waiters;
+
+/// The blobs of one job that are fetched at once. Each has a window in the routers' queues.
+const MAX_PARALLEL_FETCHES: usize = 8;
+
+/// Transfers of inputs have at least this identifier, and those of packages a lower one. Both use
+/// the links between compute nodes, and every message names its transfer.
+pub const FIRST_INPUT_TRANSFER_ID: u64 = 1 << 48;
+
+/// The parameters of one job, and the blobs that it has so far.
+#[derive(Debug)]
+pub(crate) struct Inputs {
+    /// The whole canonical parameters, even if the identity holds only a reference to them.
+    pub params: Bytes,
+    pub blobs: Vec<(Sha256Digest, Bytes)>,
+    /// The number of trailing `blobs` that came with an Interest and have not been hashed.
+    unverified_count: usize,
+    blob_bytes: usize,
+    memory: Reservation,
+}
+
+impl Inputs {
+    /// Hashes the blobs that came with the Interest, and returns whether all match their digests.
+    /// Only a job that has won its claim pays for this. They are not cached, because a later
+    /// request for them brings them along too.
+    pub fn verify_attached_blobs(&mut self) -> bool {
+        let start = self.blobs.len() - std::mem::take(&mut self.unverified_count);
+        let mut attached = self.blobs[start..].iter();
+        attached.all(|(digest, content)| compute_sha256(content) == *digest)
+    }
+
+    fn add_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
+        self.blob_bytes += content.len();
+        if self.blob_bytes > MAX_BLOB_BYTES {
+            let message = format!("the request's blobs exceed {MAX_BLOB_BYTES} bytes in total");
+            return Err(Reply::new_failure(ErrorCode::TooLarge, message));
+        }
+        self.memory.add_bytes(content.len())?;
+        self.blobs.push((digest, content));
+        Ok(())
+    }
+}
+
+/// Inputs whose blobs are being pulled.
+#[derive(Debug)]
+pub(crate) struct BlobFetch {
+    pub inputs: Inputs,
+    /// Blobs whose fetch has not started.
+    pending_digests: Vec<Sha256Digest>,
+    active_count: usize,
+}
+
+impl BlobFetch {
+    pub fn new(inputs: Inputs, digests: Vec<Sha256Digest>) -> Self {
+        Self {
+            inputs,
+            pending_digests: digests,
+            active_count: 0,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pending_digests.is_empty() && self.active_count == 0
+    }
+}
+
+pub(crate) struct InputStore {
+    pub fetcher: Fetcher<FaceId, Key>,
+    cache: BlobCache,
+    budget: Arc<MemoryBudget>,
+}
+
+impl InputStore {
+    pub fn new(settings: &ComputeSettings, spawner: Option<WorkSpawner>) -> Self {
+        Self {
+            fetcher: Fetcher::new(settings.input_memory_bytes, spawner)
+                .with_first_transfer_id(FIRST_INPUT_TRANSFER_ID),
+            cache: create_blob_cache(settings.blob_cache_bytes),
+            budget: MemoryBudget::new(settings.input_memory_bytes),
+        }
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.budget.get_used_bytes() + self.fetcher.get_reserved_bytes()
+    }
+
+    /// Returns the inputs of `identity` if `attachments` and the cache have them all. Otherwise, or
+    /// after any error, the job takes the path of an upload, which reports the error.
+    pub fn assemble_inputs(
+        &mut self,
+        identity: IdentityRef<'_>,
+        blob_fields: &[String],
+        attachments: Attachments<'_>,
+    ) -> Option<Inputs> {
+        let inputs = self.try_assemble_inputs(identity, blob_fields, attachments);
+        if inputs.is_none() {
+            self.cache_valid_blobs(attachments.iter());
+        }
+        inputs
+    }
+
+    /// Keeps the usable part of a job's attachments, so that its upload pulls only the rest.
+    pub fn cache_valid_blobs<'a>(
+        &mut self,
+        blobs: impl Iterator<Item = (&'a Sha256Digest, &'a [u8])>,
+    ) {
+        for (digest, content) in blobs {
+            if !self.cache.contains_key(digest) && compute_sha256(content) == *digest {
+                self.cache.insert(*digest, Bytes::copy_from_slice(content));
+            }
+        }
+    }
+
+    fn try_assemble_inputs(
+        &self,
+        identity: IdentityRef<'_>,
+        blob_fields: &[String],
+        attachments: Attachments<'_>,
+    ) -> Option<Inputs> {
+        let find_attachment = |digest| attachments.iter().find(|entry| *entry.0 == digest);
+        let reference = identity.get_params_reference();
+        let params = match reference {
+            None => identity.params,
+            Some(reference) => {
+                let (_, content) = find_attachment(reference.sha256)?;
+                check_params_reference(reference, content.len()).ok()?;
+                (compute_sha256(content) == reference.sha256).then_some(content)?
+            }
+        };
+        let mut inputs = self.create_inputs(Bytes::copy_from_slice(params)).ok()?;
+        // The edge router has made inline parameters canonical.
+        if blob_fields.is_empty() && reference.is_none() {
+            return Some(inputs);
+        }
+        let mut attached = Vec::new();
+        for digest in list_blob_digests(params, blob_fields).ok()? {
+            match self.cache.get(&digest) {
+                Some(content) => inputs.add_blob(digest, content.clone()).ok()?,
+                None => attached.push(find_attachment(digest)?),
+            }
+        }
+        inputs.unverified_count = attached.len();
+        for (digest, content) in attached {
+            (inputs.add_blob(*digest, Bytes::copy_from_slice(content))).ok()?;
+        }
+        Some(inputs)
+    }
+
+    pub fn create_inputs(&self, params: Bytes) -> Result<Inputs, Refusal> {
+        let mut memory = Reservation::new(&self.budget);
+        memory.add_bytes(params.len())?;
+        Ok(Inputs {
+            params,
+            blobs: Vec::new(),
+            unverified_count: 0,
+            blob_bytes: 0,
+            memory,
+        })
+    }
+
+    /// Returns the parameters of `identity`, or starts to pull them and returns `None`.
+    pub fn request_params(
+        &mut self,
+        now: Time,
+        key: Key,
+        identity: IdentityRef<'_>,
+        waiters: &Waiters,
+        out: &mut impl Outbox,
+    ) -> Result<Option<Bytes>, Reply> {
+        let Some(reference) = identity.get_params_reference() else {
+            return Ok(Some(Bytes::copy_from_slice(identity.params)));
+        };
+        check_params_reference(reference, reference.length as usize)?;
+        let content = self.cache.get(&reference.sha256).cloned();
+        if content.is_none() {
+            let (digest, length) = (reference.sha256, reference.length.into());
+            let sources = waiters.iter_sources();
+            (self.fetcher).start(now, key, digest, length, sources, &mut send_to(out));
+        }
+        Ok(content)
+    }
+
+    /// Takes pending blobs from the cache, and starts to pull as many of the others as it may.
+    pub fn request_blobs(
+        &mut self,
+        now: Time,
+        key: Key,
+        fetch: &mut BlobFetch,
+        waiters: &Waiters,
+        out: &mut impl Outbox,
+    ) -> Result<(), Reply> {
+        while fetch.active_count < MAX_PARALLEL_FETCHES
+            && let Some(digest) = fetch.pending_digests.pop()
+        {
+            if let Some(content) = self.cache.get(&digest) {
+                fetch.inputs.add_blob(digest, content.clone())?;
+            } else {
+                fetch.active_count += 1;
+                let (length, sources) = (MAX_BLOB_BYTES as u64, waiters.iter_sources());
+                (self.fetcher).start(now, key, digest, length, sources, &mut send_to(out));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a blob whose SHA-256 the fetcher has verified.
+    pub fn accept_blob(
+        &mut self,
+        fetch: &mut BlobFetch,
+        digest: Sha256Digest,
+        content: Bytes,
+    ) -> Result<(), Reply> {
+        fetch.active_count -= 1;
+        self.cache.insert(digest, content.clone());
+        fetch.inputs.add_blob(digest, content)
+    }
+}
+
+/// Smaller parameters travel inline, and a second spelling would be a second identity.
+pub(crate) fn check_params_reference(
+    reference: BlobReference,
+    content_length: usize,
+) -> Result<(), Reply> {
+    let length = reference.length as usize;
+    if length == content_length
+        && (MAX_INLINE_PARAMS_BYTES + 1..=MAX_PARAMS_BYTES).contains(&length)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the parameter reference states {length} bytes; it must state the exact length, \
+         above {MAX_INLINE_PARAMS_BYTES} and at most {MAX_PARAMS_BYTES}"
+    );
+    Err(Reply::new_failure(ErrorCode::InvalidParams, message))
+}
+
+pub(crate) fn convert_fetch_error(digest: &Sha256Digest, error: FetchError) -> Reply {
+    let code = match error {
+        FetchError::OutOfMemory { .. } => return Refusal::NoInputMemory.into(),
+        FetchError::TooLarge { .. } => ErrorCode::TooLarge,
+        FetchError::Missing | FetchError::Corrupt | FetchError::Stalled => ErrorCode::MissingBlob,
+    };
+    let message = format!("cannot fetch blob {}: {error}", hex::encode(digest));
+    Reply::Failure(Failure::new(code, message))
+}

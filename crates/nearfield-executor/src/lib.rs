@@ -1,0 +1,50 @@
+//! The state machine of a compute node.
+//!
+//! [`ComputeNode`] joins the cluster through a membership agent, and from then on answers its
+//! routers' Interests. Each pending identity is one job:
+//!
+//! ```text
+//!            inputs attached or cached
+//! Interest ─┬─────────────────────────┬─> queue ─> claim ─> run ─> save ─> reply
+//!           └─> lookup ─> pull inputs ┘     └─> handoff to an idle node
+//! ```
+//!
+//! A lookup or a claim may instead find a saved outcome, or attach to another node's execution.
+//! Of the nodes that need the same inputs, one fetches them while the others wait.
+//!
+//! This crate is sans-IO: it reads no clock, opens no socket and runs no function. The process in
+//! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO
+//! crates, and on the types of `nearfield-config`.
+
+mod action;
+mod catalog;
+mod executor;
+mod inputs;
+mod job;
+mod job_directory;
+mod job_table;
+mod load;
+mod node;
+mod peer_message;
+mod peers;
+mod queries;
+mod reply;
+mod rerun_gate;
+mod scheduler;
+mod settings;
+mod statistics;
+mod task;
+mod waiters;
+mod work_stealer;
+
+pub use action::{Action, Execution, ExecutionResult, ExitReason};
+pub use catalog::propose_versions;
+pub use executor::Executor;
+pub use inputs::FIRST_INPUT_TRANSFER_ID;
+pub use node::{ComputeConfig, ComputeNode};
+pub use settings::ComputeSettings;
+pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
+pub use task::{Task, TaskOutput};
+
+/// A hash map whose iteration order is the same in every process.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

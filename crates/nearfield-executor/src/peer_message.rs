@@ -1,0 +1,97 @@
+//! Messages between the executors of two compute nodes, on [`Channel::Executor`].
+//!
+//! They affect only where and when a job claims. Losing one never affects who runs.
+
+use std::time::Duration;
+
+use nearfield_membership::function::FunctionConfig;
+use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
+use serde::{Deserialize, Serialize};
+
+use crate::queries::{Answer, JobQuery, Question};
+
+/// A function's version. Its index differs between nodes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VersionName<'a> {
+    function: &'a [u8],
+    version: &'a [u8],
+}
+
+impl<'a> VersionName<'a> {
+    pub fn new(config: &'a FunctionConfig) -> Self {
+        Self {
+            function: config.name.as_bytes(),
+            version: config.version.as_bytes(),
+        }
+    }
+
+    pub fn to_identity(self) -> IdentityRef<'a> {
+        IdentityRef {
+            function: self.function,
+            version: self.version,
+            params: &[],
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage<'a> {
+    /// The sender has jobs to move, and expects one [`Self::Offer`] when the receiver has capacity.
+    Backlog {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        has_jobs: bool,
+    },
+    /// The sender agrees to run up to `job_count` jobs. Its overhead follows the message.
+    Offer {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        job_count: u32,
+    },
+    /// The sender's first measurement of a slow function.
+    Runtime {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        runtime: Duration,
+    },
+    /// This and the next stand in for the two after them, on a link without `REPLICA_QUERIES`.
+    Query {
+        id: u64,
+        key: Key,
+        question: Question,
+    },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    JobQuery {
+        id: u64,
+        query: JobQuery,
+    },
+    JobAnswer {
+        id: u64,
+        answer: Answer,
+        job_ids: Vec<u64>,
+    },
+    /// The sender is no replica of the identity, and has a job of it.
+    Registration(Key),
+}
+
+impl<'a> PeerMessage<'a> {
+    /// Returns the message and the overhead that follows it, which is zero if there is none.
+    pub fn decode(payload: &'a [u8]) -> Option<(Self, Duration)> {
+        let message = decode_message(payload);
+        let message =
+            message.or_else(|_| decode_message(payload).map(|message| (message, Duration::ZERO)));
+        message.ok()
+    }
+
+    /// Appends what a claim and a store take on this node.
+    pub fn send_with_overhead(&self, face: FaceId, overhead: Duration, out: &mut impl Outbox) {
+        out.send_message(face, Channel::Executor, &(self, overhead));
+    }
+
+    pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
+        out.send_message(face, Channel::Executor, self);
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeps the last attempts of different identities apart in time.
+//!
+//! A crash costs every execution on the node one attempt. If the request that caused it then ran
+//! again beside the others, its second crash would exhaust them all. So short reruns start one at a
+//! time, and long ones after them. See `journal/rerun-order.md`.
+
+use std::time::Duration;
+
+use nearfield_membership::function::FunctionClass;
+use nearfield_wire::{Key, Time};
+
+/// A long rerun waits this long, and a short one at most this long.
+const RERUN_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Debug)]
+struct DeferredRerun {
+    key: Key,
+    class: FunctionClass,
+    deadline: Time,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RerunGate {
+    /// The short rerun that the others wait for.
+    active_key: Option<Key>,
+    /// In deadline order.
+    deferred: Vec<DeferredRerun>,
+}
+
+impl RerunGate {
+    /// Returns whether `key` may run now. Otherwise [`Self::pop_due_rerun`] returns it later.
+    pub fn admit_rerun(&mut self, now: Time, key: Key, class: FunctionClass) -> bool {
+        let may_run = class == FunctionClass::Short && *self.active_key.get_or_insert(key) == key;
+        if !may_run {
+            self.deferred.push(DeferredRerun {
+                key,
+                class,
+                deadline: now + RERUN_DELAY,
+            });
+        }
+        may_run
+    }
+
+    pub fn pop_due_rerun(&mut self, now: Time) -> Option<Key> {
+        let index = self.deferred.iter().position(|rerun| {
+            rerun.deadline <= now
+                || (rerun.class == FunctionClass::Short && self.active_key.is_none())
+        })?;
+        let rerun = self.deferred.remove(index);
+        if rerun.class == FunctionClass::Short {
+            self.active_key = Some(rerun.key);
+        }
+        Some(rerun.key)
+    }
+
+    pub fn remove_rerun(&mut self, key: Key) {
+        self.deferred.retain(|rerun| rerun.key != key);
+    }
+
+    pub fn handle_job_finished(&mut self, key: Key) {
+        self.active_key.take_if(|active_key| *active_key == key);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deferred.first().map(|rerun| rerun.deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_reruns_start_one_at_a_time_and_no_rerun_waits_past_the_delay() {
+        let mut gate = RerunGate::default();
+        let [long, first, second, third] = [0, 1, 2, 3].map(|byte| Key([byte; 32]));
+        assert!(!gate.admit_rerun(Time::ZERO, long, FunctionClass::Long));
+        let admitted = [first, second, third]
+            .map(|key| gate.admit_rerun(Time::ZERO, key, FunctionClass::Short));
+        assert_eq!(admitted, [true, false, false]);
+
+        gate.handle_job_finished(first);
+        assert_eq!(
+            [(); 2].map(|()| gate.pop_due_rerun(Time::ZERO)),
+            [Some(second), None]
+        );
+        let deadline = gate.poll_timeout().unwrap();
+        assert_eq!(deadline, Time::ZERO + RERUN_DELAY);
+        assert_eq!(
+            [(); 3].map(|()| gate.pop_due_rerun(deadline)),
+            [Some(long), Some(third), None]
+        );
+    }
+}

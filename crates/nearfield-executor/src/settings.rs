@@ -1,0 +1,91 @@
+//! The `[compute]` table of the cluster file.
+
+use std::time::Duration;
+
+use nearfield_wire::config::{InvalidKey, require};
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ComputeSettings {
+    /// Concurrent executions of short functions on each node.
+    pub slots: u32,
+    /// Concurrent executions of long functions on each node.
+    pub long_slots: u32,
+    /// Requests that may wait for each short slot.
+    pub queue_per_slot: u32,
+    /// Requests that may wait for each long slot.
+    pub long_queue_per_slot: u32,
+    /// Identities that a node may have pending, in any phase.
+    pub max_pending_identities: usize,
+    /// Memory for large parameters and blobs. It applies once to transfers in progress and once to
+    /// the complete inputs of pending requests.
+    pub input_memory_bytes: u64,
+    /// Memory for large results. It applies once to those being hashed and once to those that
+    /// routers have not yet pulled.
+    pub result_memory_bytes: u64,
+    /// Memory for blobs that later requests may name again.
+    pub blob_cache_bytes: u64,
+    /// Whether functions are kept from the credentials and the stores, and their daemons from
+    /// outliving a killed node.
+    pub sandbox: bool,
+    /// Ignored, since every grant is synced before the run. Cluster files of release 0.3.0 may set it.
+    #[serde(skip_serializing)]
+    pub sync_grants_first: bool,
+    /// How long a short function's claim and store wait for two replicas before they ask the third.
+    /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
+    #[serde(with = "humantime_serde")]
+    pub hedge_delay: Duration,
+}
+
+impl Default for ComputeSettings {
+    fn default() -> Self {
+        Self {
+            slots: 8,
+            long_slots: 4,
+            queue_per_slot: 8,
+            long_queue_per_slot: 2,
+            max_pending_identities: 16_384,
+            input_memory_bytes: 512 << 20,
+            result_memory_bytes: 512 << 20,
+            blob_cache_bytes: 128 << 20,
+            sandbox: true,
+            sync_grants_first: true,
+            hedge_delay: Duration::from_millis(4),
+        }
+    }
+}
+
+impl ComputeSettings {
+    pub fn validate(&self) -> Result<(), InvalidKey> {
+        let largest_input_bytes = (MAX_PARAMS_BYTES + MAX_BLOB_BYTES) as u64;
+        [
+            ("slots", self.slots.into(), 1),
+            ("long_slots", self.long_slots.into(), 1),
+            (
+                "max_pending_identities",
+                self.max_pending_identities as u64,
+                1,
+            ),
+            (
+                "input_memory_bytes",
+                self.input_memory_bytes,
+                largest_input_bytes,
+            ),
+            (
+                "result_memory_bytes",
+                self.result_memory_bytes,
+                MAX_BLOB_BYTES as u64,
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(key, value, minimum)| {
+            require(
+                value >= minimum,
+                key,
+                format_args!("must be at least {minimum}"),
+            )
+        })
+    }
+}

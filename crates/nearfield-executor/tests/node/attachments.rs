@@ -1,0 +1,118 @@
+//! Inputs that arrive with their Interest.
+
+use bytes::Bytes;
+use nearfield_wire::{Attachments, BlobReference, ErrorCode, Sha256Digest, compute_sha256};
+
+use crate::cluster::*;
+use crate::transfers::create_blob_identity;
+
+fn create_chunks() -> [(Sha256Digest, Bytes); 2] {
+    [1, 2]
+        .map(|byte| Bytes::from(vec![byte; 16 << 10]))
+        .map(|content| (compute_sha256(&content), content))
+}
+
+fn attach(inputs: &[(Sha256Digest, Bytes)]) -> Call<'_> {
+    Call {
+        attachments: Attachments::new(inputs).unwrap(),
+        ..Call::new()
+    }
+}
+
+#[test]
+fn attached_or_cached_blobs_cost_no_more_messages_than_a_request_without_blobs() {
+    let mut cluster = Cluster::new();
+    let chunks = create_chunks();
+    cluster.hosts[0]
+        .blobs
+        .insert(chunks[1].0, Some(chunks[1].1.to_vec()));
+    cluster.send_interest(0, &create_blob_identity(&[chunks[1].0, chunks[1].0]));
+    cluster.finish_execution(0, Ok(b""));
+    cluster.election_message_count = 0;
+    let requests = [
+        (create_plain_identity(1), &[][..]),
+        (create_blob_identity(&[chunks[0].0, chunks[1].0]), &chunks),
+        (create_blob_identity(&[chunks[1].0]), &[]),
+    ];
+    let message_counts = requests.map(|(identity, inputs)| {
+        cluster.advance_time(100);
+        cluster.claim_message_count = 0;
+        cluster.send_call(0, &identity, attach(inputs));
+        let message_count = cluster.claim_message_count;
+        assert_eq!(
+            cluster.hosts[0].executions.last().unwrap().identity,
+            identity
+        );
+        cluster.finish_execution(0, Ok(b""));
+        message_count
+    });
+    assert_eq!(message_counts, [2; 3]);
+    assert!(
+        chunks
+            .iter()
+            .all(|chunk| cluster.hosts[0].executions[2].blobs.contains(chunk))
+    );
+    assert_eq!(
+        (
+            cluster.hosts[0].upload_count,
+            cluster.election_message_count
+        ),
+        (1, 0)
+    );
+    cluster.assert_idle();
+}
+
+#[test]
+fn only_a_blob_that_is_absent_or_does_not_match_its_digest_is_pulled() {
+    let chunks = create_chunks();
+    let identity = create_blob_identity(&[chunks[0].0, chunks[1].0]);
+    let forged = [
+        chunks[0].clone(),
+        (chunks[1].0, Bytes::from_static(b"forged")),
+    ];
+    for inputs in [&forged[..], &chunks[..1]] {
+        let mut cluster = Cluster::new();
+        let token = cluster.send_call(0, &identity, attach(inputs));
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::MissingBlob))
+        );
+        cluster.assert_idle();
+
+        cluster.hosts[0]
+            .blobs
+            .insert(chunks[1].0, Some(chunks[1].1.to_vec()));
+        cluster.send_call(0, &identity, attach(inputs));
+        let [execution] = &cluster.hosts[0].executions[..] else {
+            panic!("expected one execution");
+        };
+        assert!(
+            execution.attempt == 1 && chunks.iter().all(|chunk| execution.blobs.contains(chunk))
+        );
+        assert_eq!(cluster.hosts[0].upload_count, 2);
+    }
+}
+
+#[test]
+fn attached_parameters_run_only_if_they_match_their_reference() {
+    let [params, forged] = ["x", "y"].map(|text| {
+        let json = format!(r#"{{"manifest": "{}"}}"#, text.repeat(10_000));
+        Bytes::from(nearfield_wire::canonical::canonicalize_json(json.as_bytes()).unwrap())
+    });
+    let reference = BlobReference::from_content(&params);
+    let identity = create_identity(PLAIN, &reference.encode());
+    let mut cluster = Cluster::new();
+    let token = cluster.send_call(0, &identity, attach(&[(reference.sha256, forged)]));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::MissingBlob))
+    );
+    cluster.send_call(0, &identity, attach(&[(reference.sha256, params.clone())]));
+    assert_eq!(
+        (
+            &cluster.hosts[0].executions[0].params,
+            cluster.hosts[0].upload_count
+        ),
+        (&params, 1)
+    );
+}

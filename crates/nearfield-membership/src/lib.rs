@@ -1,0 +1,33 @@
+//! Cluster membership: the cluster map, shard placement, leases and the controllers' decisions.
+//!
+//! Each compute node embeds an [`Agent`]. Each controller runs a [`ControllerEndpoint`] on top of a
+//! [`ReplicatedLog`] that its driver supplies.
+//!
+//! This crate is sans-IO. It reads no clock, opens no socket and may depend only on `nearfield-wire`.
+
+mod activation;
+mod agent;
+mod controller;
+pub mod function;
+mod lease;
+mod map;
+mod message;
+mod placement;
+mod rules;
+mod settings;
+
+pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
+pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
+#[cfg(feature = "simulation")]
+pub use controller::Planner;
+pub use controller::{
+    Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
+    Operation, OperationError, RecoveryError, ReplicatedLog,
+};
+pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
+pub use map::*;
+pub use message::*;
+pub use placement::DEFAULT_COPYSET_WIDTH;
+#[cfg(feature = "simulation")]
+pub use rules::{REMOVED_RULE, Rule};
+pub use settings::ControlSettings;

@@ -1,0 +1,442 @@
+//! The cluster map, which the controllers own and every compute node follows.
+
+mod controllers;
+mod copyset;
+mod deletion;
+mod draft;
+mod former_members;
+mod function;
+mod lineage;
+mod node;
+mod rebuild;
+mod record;
+mod retention;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use controllers::ControllerSet;
+pub use copyset::*;
+pub use deletion::{Deletion, MAX_DELETIONS};
+pub(crate) use draft::Draft;
+pub use former_members::FormerMembers;
+pub use function::*;
+use lineage::Lineage;
+pub use lineage::{BranchId, MapPosition};
+pub use nearfield_wire::limits::SHARD_COUNT;
+pub use node::*;
+pub(crate) use rebuild::{choose_base_map, rebuild_map};
+pub use record::MapRecord;
+pub use retention::FormerRetention;
+use serde::{Deserialize, Serialize};
+
+use crate::placement;
+use crate::rules::Rule;
+
+/// The number of replicas of a shard, in a cluster with at least that many nodes.
+pub const REPLICA_COUNT: usize = 3;
+/// The number of replicas, or of witnesses, that make a quorum.
+pub const QUORUM: usize = 2;
+
+/// A random number, created once at bootstrap, that keeps disks of different clusters apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl std::fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MapError {
+    #[error("a cluster needs 2 to 65535 compute nodes, but {0} were given")]
+    InvalidNodeCount(usize),
+    #[error("delta {delta_version} does not follow map version {map_version}")]
+    VersionGap {
+        map_version: u64,
+        delta_version: u64,
+    },
+    #[error("delta {0} belongs to a fork of this map")]
+    WrongBranch(u64),
+    #[error("delta {0} has a node, copyset or shard index that is out of range")]
+    IndexOutOfRange(u64),
+}
+
+/// The entries that changed between map versions `version - 1` and `version`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MapDelta {
+    pub version: u64,
+    #[serde(default)]
+    pub parent_branch: BranchId,
+    #[serde(default)]
+    pub branch: BranchId,
+    #[serde(default)]
+    pub controllers: Option<ControllerSet>,
+    pub nodes: Vec<Arc<Node>>,
+    pub copysets: Vec<Arc<Copyset>>,
+    pub active_versions: BTreeMap<String, String>,
+    #[serde(default)]
+    pub functions: BTreeMap<String, Arc<Function>>,
+    #[serde(default)]
+    pub deletions: Vec<Deletion>,
+    /// The result of [`ClusterMap::list_shard_holders`] has changed.
+    #[serde(default)]
+    pub changes_shard_holders: bool,
+    #[serde(default)]
+    pub former_members: Option<Vec<FormerMembers>>,
+}
+
+/// Incarnations, shard configurations and function versions.
+///
+/// Disks hold it as JSON, so a new field of this or any contained type needs `#[serde(default)]`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterMap {
+    cluster_id: ClusterId,
+    version: u64,
+    #[serde(default)]
+    lineage: Lineage,
+    #[serde(default)]
+    controllers: ControllerSet,
+    copyset_width: usize,
+    nodes: Vec<Arc<Node>>,
+    copysets: Vec<Arc<Copyset>>,
+    /// The first shard of each copyset, in ascending order.
+    shard_index: Vec<(u16, CopysetId)>,
+    active_versions: BTreeMap<String, String>,
+    #[serde(default)]
+    functions: BTreeMap<String, Arc<Function>>,
+    #[serde(default)]
+    deletions: Vec<Deletion>,
+    #[serde(default)]
+    former_retentions: Vec<FormerRetention>,
+    #[serde(default)]
+    holder_change_count: u64,
+    #[serde(default)]
+    former_members: Vec<FormerMembers>,
+}
+
+impl ClusterMap {
+    /// Creates version 1 of a map, in which no node has started. Node `i` gets `NodeId(i)`, and
+    /// shares shards with about `copyset_width` peers.
+    pub fn new(
+        cluster_id: ClusterId,
+        descriptors: Vec<NodeDescriptor>,
+        copyset_width: usize,
+    ) -> Result<Self, MapError> {
+        if !(QUORUM..=usize::from(u16::MAX)).contains(&descriptors.len()) {
+            return Err(MapError::InvalidNodeCount(descriptors.len()));
+        }
+        let nodes: Vec<_> = (0..u16::MAX)
+            .zip(descriptors)
+            .map(|(index, descriptor)| Arc::new(Node::new(NodeId(index), descriptor)))
+            .collect();
+        let copysets = placement::create_copysets(&nodes, copyset_width);
+        let mut map = Self {
+            cluster_id,
+            version: 1,
+            lineage: Lineage::default(),
+            controllers: ControllerSet::default(),
+            copyset_width,
+            nodes,
+            copysets,
+            shard_index: Vec::new(),
+            active_versions: BTreeMap::new(),
+            functions: BTreeMap::new(),
+            deletions: Vec::new(),
+            former_retentions: Vec::new(),
+            holder_change_count: 0,
+            former_members: Vec::new(),
+        };
+        map.rebuild_shard_index();
+        Ok(map)
+    }
+
+    /// Creates a map in which generation 1 of every node is active and every shard is open, for
+    /// tests and benchmarks that run without controllers.
+    pub fn new_running(
+        descriptors: Vec<NodeDescriptor>,
+        copyset_width: usize,
+    ) -> Result<Self, MapError> {
+        let mut map = Self::new(ClusterId::default(), descriptors, copyset_width)?;
+        for node in map.nodes.iter_mut().map(Arc::make_mut) {
+            node.generation = 1;
+            node.records.push(IncarnationRecord {
+                incarnation: node.get_latest_incarnation(),
+                launch: Launch::default(),
+                liveness: Liveness::Active,
+                witness_sets: Vec::new(),
+            });
+        }
+        for copyset in map.copysets.iter_mut().map(Arc::make_mut) {
+            copyset
+                .current
+                .members
+                .iter_mut()
+                .for_each(|member| member.generation = 1);
+        }
+        Ok(map)
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get_position(&self) -> MapPosition {
+        MapPosition {
+            cluster_id: self.cluster_id,
+            version: self.version,
+            branch: self.lineage.find_branch(self.version).unwrap_or_default(),
+        }
+    }
+
+    /// Returns whether the map at `position` is this one, an ancestor, or one that a recovery has
+    /// superseded.
+    pub fn descends_from(&self, position: MapPosition) -> bool {
+        let branch = self.lineage.find_branch(position.version);
+        position.cluster_id == self.cluster_id
+            && position.version <= self.version
+            && branch.is_none_or(|branch| branch == position.branch)
+    }
+
+    /// Returns whether `position` is a later version of this map, or a fork of it.
+    pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
+        position.cluster_id == self.cluster_id
+            && !self.descends_from(position)
+            && Rule::CheckMapLineage.is_enforced()
+    }
+
+    pub fn get_controllers(&self) -> &ControllerSet {
+        &self.controllers
+    }
+
+    pub fn get_copyset_width(&self) -> usize {
+        self.copyset_width
+    }
+
+    /// Returns every node that ever joined, indexed by `NodeId`.
+    pub fn get_nodes(&self) -> &[Arc<Node>] {
+        &self.nodes
+    }
+
+    pub fn get_node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(id.to_index()).map(Arc::as_ref)
+    }
+
+    /// Looks a node up by name, in linear time.
+    pub fn find_node(&self, name: &str) -> Option<&Node> {
+        self.nodes
+            .iter()
+            .map(Arc::as_ref)
+            .find(|node| node.name == name)
+    }
+
+    /// Returns whether node `id` exists and is called `name`.
+    pub(crate) fn is_named(&self, id: NodeId, name: &str) -> bool {
+        self.get_node(id).is_some_and(|node| node.name == name)
+    }
+
+    /// Returns the record of `incarnation`, or `None` if it is dead or newer than this map.
+    pub fn get_record(&self, incarnation: Incarnation) -> Option<&IncarnationRecord> {
+        self.get_node(incarnation.node)?
+            .records
+            .iter()
+            .find(|record| record.incarnation == incarnation)
+    }
+
+    /// Iterates over the incarnations that are not dead.
+    pub fn iter_records(&self) -> impl Iterator<Item = &IncarnationRecord> {
+        self.nodes.iter().flat_map(|node| &node.records)
+    }
+
+    /// Returns whether `incarnation` is proven dead. One that is newer than this map is not.
+    pub fn is_dead(&self, incarnation: Incarnation) -> bool {
+        self.get_node(incarnation.node)
+            .is_some_and(|node| incarnation.generation <= node.generation)
+            && self.get_record(incarnation).is_none()
+    }
+
+    /// Returns whether `incarnation` is in this map and neither evicting nor dead.
+    pub fn is_live(&self, incarnation: Incarnation) -> bool {
+        self.get_record(incarnation)
+            .is_some_and(|record| record.liveness != Liveness::Evicting)
+    }
+
+    /// Returns every copyset, indexed by `CopysetId`.
+    pub fn get_copysets(&self) -> &[Arc<Copyset>] {
+        &self.copysets
+    }
+
+    pub fn get_copyset(&self, id: CopysetId) -> Option<&Copyset> {
+        self.copysets.get(usize::from(id.0)).map(Arc::as_ref)
+    }
+
+    /// Returns the copyset that holds `shard`, which is below `SHARD_COUNT`.
+    pub fn get_shard_copyset(&self, shard: u16) -> &Copyset {
+        let index = self
+            .shard_index
+            .partition_point(|(first_shard, _)| *first_shard <= shard);
+        let (_, id) = self.shard_index[index.saturating_sub(1)];
+        &self.copysets[usize::from(id.0)]
+    }
+
+    /// Returns the zone of each node that has shards, alive or not.
+    pub fn list_shard_holders(&self) -> BTreeMap<NodeId, &str> {
+        self.copysets
+            .iter()
+            .flat_map(|copyset| &copyset.current.members)
+            .map(|member| (member.node, self[member.node].zone.as_str()))
+            .collect()
+    }
+
+    /// Returns how often [`Self::list_shard_holders`] has changed, so that a node which skips
+    /// versions can tell whether it has missed a value.
+    pub fn get_holder_change_count(&self) -> u64 {
+        self.holder_change_count
+    }
+
+    /// Returns whether `step` belongs to a reconfiguration or a change of members that is still pending.
+    pub(crate) fn is_pending(&self, step: &Step) -> bool {
+        if step.kind == StepKind::MembersStored {
+            return self.awaits_members_step(*step);
+        }
+        let next = self
+            .get_copyset(step.copyset)
+            .and_then(|copyset| copyset.next.as_ref());
+        next.is_some_and(|next| next.configuration.number == step.number)
+    }
+
+    /// Returns whether the nodes that satisfy `predicate` include one of every majority of members,
+    /// and so one that a starting controller hears from.
+    pub(crate) fn is_half_of_members(&self, predicate: impl Fn(&Node) -> bool) -> bool {
+        let members = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+        2 * members.clone().filter(|node| predicate(node)).count() >= members.count()
+    }
+
+    /// Counts the live members of the current configuration of `copyset`.
+    pub fn count_live_members(&self, copyset: &Copyset) -> usize {
+        copyset
+            .current
+            .members
+            .iter()
+            .filter(|member| self.is_live(**member))
+            .count()
+    }
+
+    /// Counts the shards that have an evicting or dead replica.
+    pub fn count_under_replicated_shards(&self) -> usize {
+        self.count_shards(|copyset| {
+            self.count_live_members(copyset) < copyset.current.members.len()
+        })
+    }
+
+    /// Counts the shards that have no quorum of live replicas.
+    pub fn count_unavailable_shards(&self) -> usize {
+        self.count_shards(|copyset| self.count_live_members(copyset) < QUORUM)
+    }
+
+    /// Counts the shards of the copysets that satisfy `predicate`.
+    pub fn count_shards(&self, predicate: impl Fn(&Copyset) -> bool) -> usize {
+        self.copysets
+            .iter()
+            .filter(|copyset| predicate(copyset))
+            .map(|copyset| copyset.shards.len())
+            .sum()
+    }
+
+    /// Returns the version that was activated last, by function name. It may have been retired.
+    pub fn get_active_versions(&self) -> &BTreeMap<String, String> {
+        &self.active_versions
+    }
+
+    /// Advances the map by one version. On an error the map is unchanged.
+    pub fn apply_delta(&mut self, delta: &MapDelta) -> Result<(), MapError> {
+        if delta.version != self.version + 1 {
+            return Err(MapError::VersionGap {
+                map_version: self.version,
+                delta_version: delta.version,
+            });
+        }
+        if delta.parent_branch != self.get_position().branch && Rule::CheckMapLineage.is_enforced()
+        {
+            return Err(MapError::WrongBranch(delta.version));
+        }
+        let is_in_range =
+            are_indexes_dense(self.nodes.len(), delta.nodes.iter().map(|node| node.id.0))
+                && are_indexes_dense(
+                    self.copysets.len(),
+                    delta.copysets.iter().map(|copyset| copyset.id.0),
+                )
+                && delta
+                    .copysets
+                    .iter()
+                    .all(|copyset| usize::from(copyset.shards.end) <= SHARD_COUNT);
+        if !is_in_range {
+            return Err(MapError::IndexOutOfRange(delta.version));
+        }
+        self.version = delta.version;
+        self.holder_change_count += u64::from(delta.changes_shard_holders);
+        self.lineage.append_version(delta.version, delta.branch);
+        if let Some(controllers) = &delta.controllers {
+            self.controllers = controllers.clone();
+        }
+        if let Some(former_members) = &delta.former_members {
+            self.former_members.clone_from(former_members);
+        }
+        for node in &delta.nodes {
+            replace_or_push(&mut self.nodes, node.id.0, node);
+        }
+        for copyset in &delta.copysets {
+            replace_or_push(&mut self.copysets, copyset.id.0, copyset);
+        }
+        if self.shard_index.len() != self.copysets.len() {
+            self.rebuild_shard_index();
+        }
+        self.active_versions.extend(delta.active_versions.clone());
+        for (name, function) in &delta.functions {
+            self.replace_function(name, function);
+        }
+        for deletion in &delta.deletions {
+            self.append_deletion(deletion.clone());
+        }
+        Ok(())
+    }
+
+    fn rebuild_shard_index(&mut self) {
+        self.shard_index = self
+            .copysets
+            .iter()
+            .map(|copyset| (copyset.shards.start, copyset.id))
+            .collect();
+        self.shard_index.sort_unstable();
+    }
+}
+
+/// Panics unless `id` comes from this map or an earlier version of it.
+impl std::ops::Index<NodeId> for ClusterMap {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.nodes[id.to_index()]
+    }
+}
+
+/// Returns whether writing `indexes` in order to a vector of `length` entries leaves no gap.
+fn are_indexes_dense(mut length: usize, indexes: impl Iterator<Item = u16>) -> bool {
+    indexes.map(usize::from).all(|index| {
+        length += usize::from(index == length);
+        index < length
+    })
+}
+
+fn replace_or_push<T>(entries: &mut Vec<Arc<T>>, index: u16, entry: &Arc<T>) {
+    match entries.get_mut(usize::from(index)) {
+        Some(existing) => *existing = Arc::clone(entry),
+        None => entries.push(Arc::clone(entry)),
+    }
+}

@@ -1,0 +1,150 @@
+use nearfield_membership::*;
+
+use crate::cluster::*;
+
+const NAME: &str = "/f";
+
+/// Creates a published, installed version whose digest is made of `code`.
+fn create_version(version: &str, code: u8) -> FunctionVersion {
+    FunctionVersion {
+        version: version.into(),
+        digest: [code; 32],
+        declaration: "settings".into(),
+        files_digest: Some([code; 32]),
+        retention: None,
+        error_retention: None,
+        source: CodeSource::Installed {
+            file_digests: Default::default(),
+        },
+        state: VersionState::Published,
+    }
+}
+
+fn propose_version(cluster: &mut Cluster, host_indexes: &[usize], version: &FunctionVersion) {
+    for index in host_indexes {
+        let proposal = VersionProposal {
+            function: NAME.into(),
+            version: version.clone(),
+            is_default: true,
+        };
+        cluster.hosts[*index].agent.set_proposals(vec![proposal]);
+    }
+}
+
+fn find_active(cluster: &Cluster) -> Option<&FunctionVersion> {
+    cluster.get_map().find_active_version(NAME)
+}
+
+#[test]
+fn the_first_node_to_report_does_not_define_a_version_or_the_active_one() {
+    for odd_version in [create_version("1", 9), create_version("2", 9)] {
+        let mut cluster = Cluster::start(6, 3);
+        propose_version(&mut cluster, &[0], &odd_version);
+        cluster.run_for(seconds(1));
+        propose_version(&mut cluster, &[4, 5], &create_version("1", 1));
+        cluster.run_for(seconds(10));
+        assert_eq!(find_active(&cluster), Some(&create_version("1", 1)));
+    }
+}
+
+#[test]
+fn a_majority_changes_the_settings_of_a_version_but_never_its_code() {
+    let mut cluster = Cluster::start(6, 3);
+    let pinned = create_version("1", 1);
+    let changed = FunctionVersion {
+        declaration: "other settings".into(),
+        ..pinned.clone()
+    };
+    for (host_indexes, proposed, expected) in [
+        (&[0, 1, 2, 3, 4, 5][..], &pinned, &pinned),
+        (&[0, 1, 2, 3, 4, 5], &create_version("1", 2), &pinned),
+        (&[0, 1, 2], &changed, &pinned),
+        (&[3], &changed, &changed),
+    ] {
+        propose_version(&mut cluster, host_indexes, proposed);
+        cluster.run_for(seconds(5));
+        assert_eq!(find_active(&cluster), Some(expected));
+    }
+}
+
+#[test]
+fn a_version_without_files_is_completed_once() {
+    let mut cluster = Cluster::start(3, 3);
+    let without_files = FunctionVersion {
+        files_digest: None,
+        ..create_version("1", 0)
+    };
+    for version in [
+        without_files,
+        create_version("1", 1),
+        create_version("1", 2),
+    ] {
+        propose_version(&mut cluster, &[0, 1, 2], &version);
+        cluster.run_for(seconds(5));
+    }
+    assert_eq!(find_active(&cluster), Some(&create_version("1", 1)));
+}
+
+#[test]
+fn compute_nodes_cannot_deploy_a_package() {
+    let mut cluster = Cluster::start(3, 3);
+    let package = FunctionVersion {
+        source: CodeSource::Package,
+        ..create_version("1", 1)
+    };
+    propose_version(&mut cluster, &[0, 1, 2], &package);
+    cluster.run_for(seconds(5));
+    assert!(cluster.get_map().get_functions().is_empty());
+}
+
+#[test]
+fn a_name_that_may_have_results_is_never_given_to_other_code() {
+    let mut cluster = Cluster::start(3, 3);
+    let stage = |code| {
+        FunctionChange::Deploy(Box::new(FunctionVersion {
+            source: CodeSource::Package,
+            state: VersionState::Staged,
+            ..create_version("1", code)
+        }))
+    };
+    let publish = |code| FunctionChange::Publish {
+        version: "1".into(),
+        digest: [code; 32],
+    };
+    for (change, is_accepted) in [
+        (stage(1), true),
+        (stage(2), true),
+        (publish(1), false),
+        (publish(2), true),
+        (stage(3), false),
+        (
+            FunctionChange::Retire {
+                version: "1".into(),
+                force: false,
+            },
+            true,
+        ),
+        (stage(3), false),
+        (stage(2), true),
+        (stage(3), false),
+        (
+            FunctionChange::Discard {
+                version: "1".into(),
+                digest: [2; 32],
+            },
+            true,
+        ),
+        (stage(3), false),
+    ] {
+        let operation = Operation::ChangeFunction {
+            function: NAME.into(),
+            change,
+        };
+        assert_eq!(
+            cluster.submit_operation(operation.clone()).is_ok(),
+            is_accepted,
+            "{operation:?}"
+        );
+        cluster.run_for(seconds(1));
+    }
+}

@@ -1,0 +1,269 @@
+//! Controllers that start with an old, forked or empty disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nearfield_membership::*;
+
+use crate::cluster::*;
+
+fn copy_map(cluster: &Cluster) -> Option<Arc<ClusterMap>> {
+    cluster.controller.get_map().cloned()
+}
+
+fn activate_version(cluster: &mut Cluster, version: &str) {
+    let operation = Operation::Activate {
+        function: "/f".into(),
+        version: version.into(),
+    };
+    cluster.submit_operation(operation).unwrap();
+    cluster.run_for(seconds(1));
+}
+
+fn list_incarnations(cluster: &Cluster) -> Vec<Option<Incarnation>> {
+    Vec::from_iter(
+        cluster
+            .hosts
+            .iter()
+            .map(|host| host.agent.get_incarnation()),
+    )
+}
+
+fn recover_map(cluster: &mut Cluster, offline_nodes: &[String]) -> Result<(), RecoveryError> {
+    for _ in 0..3 {
+        _ = cluster.controller.recover_map(cluster.now, offline_nodes);
+        cluster.run_for(seconds(1));
+    }
+    cluster.controller.recover_map(cluster.now, offline_nodes)
+}
+
+fn restart_exited_hosts(cluster: &mut Cluster) {
+    for index in 0..cluster.hosts.len() {
+        if cluster.hosts[index].exit_reason.is_some() {
+            cluster.restart_host(index);
+        }
+    }
+}
+
+#[test]
+fn restarted_nodes_wait_for_the_recovery_of_a_stale_map() {
+    let mut cluster = Cluster::start(6, 3);
+    let stale_map = copy_map(&cluster);
+    activate_version(&mut cluster, "2");
+    cluster.add_host(0);
+    cluster.run_until_healthy(seconds(5));
+    (0..7).for_each(|index| cluster.restart_host(index));
+    cluster.restart_controller(stale_map.clone());
+    cluster.run_for(seconds(90));
+    assert_eq!(copy_map(&cluster), stale_map);
+    assert_eq!(list_incarnations(&cluster), [None; 7]);
+    assert!(
+        cluster.hosts[0]
+            .agent
+            .get_map_problem()
+            .unwrap()
+            .contains("bootstrap --recover")
+    );
+
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(cluster.get_map().get_active_versions()["/f"], "2");
+    assert_eq!(cluster.count_claiming_hosts(), 7);
+    assert_eq!(cluster.hosts[0].agent.get_map_problem(), None);
+}
+
+#[test]
+fn running_nodes_keep_their_incarnations_and_leases_through_a_recovery() {
+    let mut cluster = Cluster::start(6, 3);
+    let incarnations = list_incarnations(&cluster);
+    cluster.restart_controller(None);
+    cluster.run_for(seconds(30));
+    assert!(matches!(
+        cluster.controller.find_map_problem(),
+        Some(MapProblem::Lost { .. })
+    ));
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster.run_for(seconds(30));
+    assert_eq!(list_incarnations(&cluster), incarnations);
+    assert_eq!(cluster.count_claiming_hosts(), 6);
+    assert_eq!(
+        cluster.hosts[5].agent.get_map(),
+        cluster.controller.get_map()
+    );
+}
+
+#[test]
+fn a_fork_is_detected_although_it_has_a_higher_version() {
+    let mut cluster = Cluster::start(6, 3);
+    let stale_map = copy_map(&cluster);
+    // Only node 0 learns of the activation.
+    (1..6).for_each(|index| cluster.hosts[index].side = 1);
+    activate_version(&mut cluster, "lost");
+    cluster.stop_hosts(&[0]);
+    (1..6).for_each(|index| cluster.hosts[index].side = 0);
+    cluster.restart_controller(stale_map);
+    cluster.run_for(seconds(1));
+    ["2", "3", "4"]
+        .iter()
+        .for_each(|version| activate_version(&mut cluster, version));
+
+    cluster.restart_host(0);
+    cluster.controller.handle_peer_up(cluster.now, "0");
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.hosts[0].agent.get_incarnation(), None);
+    assert!(matches!(
+        cluster.controller.find_map_problem(),
+        Some(MapProblem::Stale { .. })
+    ));
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(cluster.get_map().get_active_versions()["/f"], "4");
+}
+
+#[test]
+fn a_minority_with_old_maps_does_not_confirm_a_stale_controller() {
+    let mut cluster = Cluster::start(6, 3);
+    let stale_map = copy_map(&cluster);
+    cluster.stop_hosts(&[0, 1]);
+    cluster.run_for(seconds(90));
+    cluster.stop_hosts(&[2, 3, 4, 5]);
+    (0..2).for_each(|index| cluster.restart_host(index));
+    cluster.restart_controller(stale_map.clone());
+    cluster.run_for(seconds(90));
+    assert_eq!(copy_map(&cluster), stale_map);
+    assert_eq!(
+        cluster.controller.find_map_problem(),
+        Some(MapProblem::Unconfirmed {
+            heard_count: 2,
+            required_count: 5,
+            member_count: 6
+        })
+    );
+}
+
+#[test]
+fn a_recovery_waits_for_every_node_that_is_not_named_offline() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.stop_hosts(&[5]);
+    cluster.restart_controller(None);
+    assert_eq!(
+        recover_map(&mut cluster, &[]),
+        Err(RecoveryError::AwaitingNodes(vec!["5".into()]))
+    );
+    recover_map(&mut cluster, &["5".into()]).unwrap();
+    cluster.restart_host(5);
+    cluster.run_until_healthy(seconds(5));
+}
+
+#[test]
+fn a_node_whose_join_was_lost_gets_a_generation_above_those_on_its_disk() {
+    let mut cluster = Cluster::start(4, 3);
+    cluster.add_host(0);
+    cluster.hosts[4].config.disk_label = Some(DiskLabel {
+        cluster_id: cluster.get_map().get_cluster_id(),
+        node_name: "4".into(),
+        generations: vec![1, 2],
+    });
+    cluster.restart_host(4);
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(
+        cluster.hosts[4].agent.get_incarnation(),
+        Some(Incarnation::new(NodeId(4), 3))
+    );
+    assert!(cluster.get_map().is_dead(Incarnation::new(NodeId(4), 2)));
+}
+
+#[test]
+fn a_recovery_merges_the_receivers_of_a_reconfiguration_that_may_have_opened() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.add_host(0);
+    cluster.hosts[6].stalled_step = Some(StepKind::Merged);
+    cluster.run_until(seconds(5), |cluster| {
+        !cluster
+            .sealed
+            .last()
+            .unwrap()
+            .receivers
+            .iter()
+            .all(|receiver| receiver.node != NodeId(6))
+    });
+    cluster.restart_controller(None);
+    cluster.hosts[6].stalled_step = None;
+    cluster.sealed.clear();
+    recover_map(&mut cluster, &[]).unwrap();
+    restart_exited_hosts(&mut cluster);
+    cluster.run_until_healthy(seconds(5));
+    assert!(cluster.sealed.iter().any(|next| {
+        next.returned_disks
+            .iter()
+            .any(|disk| disk.node == NodeId(6))
+    }));
+}
+
+#[test]
+fn stored_changes_rebuild_the_map() {
+    let mut cluster = Cluster::start(3, 3);
+    let mut stored = None;
+    for _ in 0..4 {
+        let record = MapRecord::new(cluster.get_map(), stored.as_deref());
+        assert_eq!(record.is_whole(), stored.is_none());
+        record.apply_to(&mut stored);
+        assert_eq!(stored, copy_map(&cluster));
+        cluster.add_host(0);
+        cluster.run_for(seconds(2));
+    }
+}
+
+#[test]
+fn a_cluster_that_was_bootstrapped_by_mistake_is_replaced() {
+    let mut cluster = Cluster::start(6, 3);
+    let descriptors = Vec::from_iter((0..6).map(|index| describe_node(index, index % 3)));
+    let other_map = ClusterMap::new(ClusterId(8), descriptors, DEFAULT_COPYSET_WIDTH).unwrap();
+    (0..6).for_each(|index| cluster.restart_host(index));
+    cluster.restart_controller(Some(Arc::new(other_map)));
+    cluster.run_for(seconds(10));
+    assert!(matches!(
+        cluster.controller.find_map_problem(),
+        Some(MapProblem::Lost { .. })
+    ));
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(cluster.get_map().get_cluster_id(), ClusterId(7));
+    assert_eq!(cluster.count_claiming_hosts(), 6);
+}
+
+/// The new member may be the only node that knew of the opening, and has results of its own.
+#[test]
+fn a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.add_host(0);
+    cluster.hosts[6].stalled_step = Some(StepKind::Merged);
+    let count_sealed_shards = |cluster: &Cluster| {
+        (cluster.get_map())
+            .count_shards(|copyset| copyset.is_sealed() && copyset.depends_on(NodeId(6)))
+    };
+    cluster.run_until(seconds(5), |cluster| count_sealed_shards(cluster) > 0);
+    let sealed_count = count_sealed_shards(&cluster);
+    cluster.stop_hosts(&[6]);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.restart_controller(copy_map(&cluster));
+    cluster.run_for(seconds(90));
+    assert_eq!(count_sealed_shards(&cluster), sealed_count);
+    let waits = cluster.get_map().describe_shard_waits();
+    assert!(
+        waits[0].contains("`nearfield node remove --force 6`"),
+        "{waits:?}"
+    );
+
+    cluster.hosts[6].stalled_step = None;
+    cluster.restart_host(6);
+    cluster.run_until_healthy(seconds(5));
+}
+
+#[test]
+#[should_panic(expected = "assertion")]
+fn the_seal_is_abandoned_without_that_rule() {
+    nearfield_membership::REMOVED_RULE
+        .set(Some(nearfield_membership::Rule::KeepSealOfUnheardReceivers));
+    a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers();
+}

@@ -1,0 +1,66 @@
+//! Planned restarts, which keep the node's shards.
+
+use nearfield_membership::*;
+
+use crate::cluster::*;
+
+fn list_placement(map: &ClusterMap) -> Vec<Vec<NodeId>> {
+    let list_nodes = |members: &Members| Vec::from_iter(members.iter().map(|member| member.node));
+    Vec::from_iter(
+        map.get_copysets()
+            .iter()
+            .map(|copyset| list_nodes(copyset.get_target_members())),
+    )
+}
+
+fn wait_for_exit(cluster: &mut Cluster, index: usize) {
+    cluster.run_until(seconds(1), |cluster| {
+        cluster.hosts[index].exit_reason == Some(ExitReason::Left)
+    });
+}
+
+#[test]
+fn a_rolling_restart_moves_no_shard() {
+    let mut cluster = Cluster::start(9, 3);
+    let expected = list_placement(cluster.get_map());
+    for index in 0..9 {
+        cluster.hosts[index].agent.start_drain(cluster.now);
+        wait_for_exit(&mut cluster, index);
+        cluster.run_for(seconds(5));
+        assert_eq!(list_placement(cluster.get_map()), expected);
+        cluster.restart_host(index);
+        cluster.run_until_healthy(seconds(1));
+    }
+    assert_eq!(list_placement(cluster.get_map()), expected);
+}
+
+#[test]
+fn a_node_checks_its_quorums_after_its_work_has_finished() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.hosts[0].agent.set_has_work(true);
+    cluster.hosts[0].agent.start_drain(cluster.now);
+    cluster.run_for(seconds(60));
+    cluster.stop_hosts(&[1]);
+    cluster.run_for(seconds(5));
+    cluster.hosts[0].agent.set_has_work(false);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.hosts[0].exit_reason, None);
+    cluster.restart_host(1);
+    wait_for_exit(&mut cluster, 0);
+    assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
+}
+
+#[test]
+fn a_node_that_returns_during_its_repair_keeps_its_shards() {
+    let mut cluster = Cluster::start(9, 3);
+    let expected = list_placement(cluster.get_map());
+    cluster.is_copying_stalled = true;
+    cluster.stop_hosts(&[0]);
+    cluster.run_for(seconds(70));
+    assert_ne!(list_placement(cluster.get_map()), expected);
+    cluster.restart_host(0);
+    cluster.run_for(seconds(1));
+    assert_eq!(list_placement(cluster.get_map()), expected);
+    cluster.resume_copying();
+    cluster.run_until_healthy(seconds(1));
+}

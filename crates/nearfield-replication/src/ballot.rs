@@ -1,0 +1,72 @@
+//! Ballots, which order all claims and stores of an identity.
+
+use std::fmt;
+
+use nearfield_membership::{ConfigurationNumber, Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::rule::Rule;
+
+/// Identifies one round of one coordinator. A claim's ballot is also its sequence number.
+///
+/// A ballot is valid in one shard configuration, whose number is its most significant part. Replica
+/// state is lost only together with an incarnation, so a ballot is above every forgotten one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    pub(crate) configuration: ConfigurationNumber,
+    pub(crate) counter: u64,
+    pub(crate) owner: Incarnation,
+}
+
+impl Ballot {
+    /// Below every ballot that a coordinator creates.
+    pub(crate) const ZERO: Self = Self {
+        configuration: 0,
+        counter: 0,
+        owner: Incarnation::new(NodeId(0), 0),
+    };
+}
+
+impl fmt::Display for Ballot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}.{}.{}",
+            self.configuration, self.counter, self.owner
+        )
+    }
+}
+
+impl fmt::Debug for Ballot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A Lamport clock that creates the ballots of one incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct BallotClock {
+    owner: Incarnation,
+    counter: u64,
+}
+
+impl BallotClock {
+    pub fn new(owner: Incarnation) -> Self {
+        Self { owner, counter: 0 }
+    }
+
+    pub fn create_ballot(&mut self, configuration: ConfigurationNumber) -> Ballot {
+        if Rule::FreshBallots.is_enforced() || self.counter == 0 {
+            self.counter = self.counter.saturating_add(1);
+        }
+        Ballot {
+            configuration,
+            counter: self.counter,
+            owner: self.owner,
+        }
+    }
+
+    pub fn observe_ballot(&mut self, ballot: Ballot) {
+        self.counter = self.counter.max(ballot.counter);
+    }
+}

@@ -1,0 +1,144 @@
+//! Which cluster, node and incarnations a disk belongs to.
+
+use nearfield_membership::{ClusterId, ClusterMap, DiskLabel, Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Database, LogPosition, MetadataTag, RecentWrites, read_value};
+use crate::{Storage, StorageError, SyncId, Table};
+
+/// Version 2 adds variants of the outcome header, so it reads version 1 unchanged.
+const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION_KEY: [u8; 1] = [MetadataTag::FormatVersion as u8];
+const HEADER_KEY: [u8; 1] = [MetadataTag::DiskHeader as u8];
+/// The number of latest incarnations that a disk remembers.
+const MAX_LINEAGE_LENGTH: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "the store has format version {0}, but this release reads versions up to {FORMAT_VERSION}"
+    )]
+    UnsupportedFormat(u32),
+    #[error("the store belongs to cluster {actual}, but the controllers run cluster {expected}")]
+    WrongCluster {
+        expected: ClusterId,
+        actual: ClusterId,
+    },
+    #[error("the store was last used by incarnation {previous}, which {current} does not succeed")]
+    WrongIncarnation {
+        previous: Incarnation,
+        current: Incarnation,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct DiskHeader {
+    cluster_id: ClusterId,
+    node: NodeId,
+    node_name: String,
+    /// Each generation that opened the disk, with the end of the change log at that time.
+    pub lineage: Vec<LogPosition>,
+}
+
+/// Returns what a node tells the controllers about its disk, or `None` if the disk is new.
+pub fn read_disk_label(storage: &impl Storage) -> Result<Option<DiskLabel>, OpenError> {
+    Ok(read_header(storage)?.map(|header| DiskLabel {
+        cluster_id: header.cluster_id,
+        node_name: header.node_name,
+        generations: header
+            .lineage
+            .iter()
+            .map(|start| start.generation)
+            .collect(),
+    }))
+}
+
+fn read_header(storage: &impl Storage) -> Result<Option<DiskHeader>, OpenError> {
+    match read_value(storage, Table::Metadata, &FORMAT_VERSION_KEY)? {
+        None | Some(1..=FORMAT_VERSION) => Ok(read_value(storage, Table::Metadata, &HEADER_KEY)?),
+        Some(version) => Err(OpenError::UnsupportedFormat(version)),
+    }
+}
+
+impl<S: Storage> Database<S> {
+    /// Checks that `storage` belongs to this node, stores `map`, and appends `incarnation` to its lineage.
+    pub fn open(storage: S, map: &ClusterMap, incarnation: Incarnation) -> Result<Self, OpenError> {
+        let cluster_id = map.get_cluster_id();
+        let header = read_header(&storage)?.unwrap_or(DiskHeader {
+            cluster_id,
+            node: incarnation.node,
+            node_name: map[incarnation.node].name.clone(),
+            lineage: Vec::new(),
+        });
+        if header.cluster_id != cluster_id {
+            return Err(OpenError::WrongCluster {
+                expected: cluster_id,
+                actual: header.cluster_id,
+            });
+        }
+        if let Some(last) = header.lineage.last()
+            && (header.node != incarnation.node || last.generation >= incarnation.generation)
+        {
+            return Err(OpenError::WrongIncarnation {
+                previous: Incarnation::new(header.node, last.generation),
+                current: incarnation,
+            });
+        }
+        let mut database = Self {
+            storage,
+            header,
+            next_sequence: 0,
+            recent_writes: RecentWrites::default(),
+            buffer: Vec::new(),
+            has_uncovered_writes: false,
+            needs_sync: false,
+            requested_sync: SyncId(0),
+            completed_sync: SyncId(0),
+        };
+        database.next_sequence = database.find_log_end()?;
+        // The predecessor may have left outcomes in the log that it never synced.
+        database.recent_writes =
+            RecentWrites::new(database.next_sequence, database.schedule_sync());
+        let lineage = &mut database.header.lineage;
+        lineage.push(LogPosition {
+            generation: incarnation.generation,
+            sequence: database.next_sequence,
+        });
+        lineage.drain(..lineage.len().saturating_sub(MAX_LINEAGE_LENGTH));
+        database.write(Table::Metadata, &FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
+        // Controllers with an old map would assign the generation again if the disk lacked its map.
+        database.store_map(map, None)?;
+        database.write(Table::Metadata, &HEADER_KEY, &database.header.clone())?;
+        database.delete_unreferenced_bodies()?;
+
+        Ok(database)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::create_initial_map;
+    use crate::{MemoryStorage, read_stored_map};
+
+    #[test]
+    fn no_power_loss_leaves_a_label_without_its_map() {
+        let incarnation = Incarnation::new(NodeId(0), 1);
+        let mut storage = Database::open(MemoryStorage::new(), &create_initial_map(), incarnation)
+            .unwrap()
+            .storage;
+        storage.write_log().unwrap();
+        assert!(read_disk_label(&storage).unwrap().is_some());
+        for surviving_count in 0..=storage.get_unsynced_count() {
+            let mut storage = storage.clone();
+            storage.lose_power(surviving_count);
+            let has_label = read_disk_label(&storage).unwrap().is_some();
+            assert!(
+                !has_label || read_stored_map(&storage).unwrap().is_some(),
+                "{surviving_count} writes survive"
+            );
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The layout of a replica's data in [`Storage`], and the tracking of its syncs.
+
+mod change_log;
+mod identity;
+mod indexes;
+mod outcomes;
+mod recent_writes;
+mod salvage;
+mod segments;
+mod stored_map;
+
+use std::ops::ControlFlow;
+
+pub(crate) use change_log::LogPosition;
+use identity::DiskHeader;
+pub use identity::{OpenError, read_disk_label};
+pub(crate) use outcomes::{get_first_key, get_next_key};
+use recent_writes::RecentWrites;
+pub use salvage::repair_salvaged_outcomes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub use stored_map::read_stored_map;
+
+use crate::{Storage, StorageError, SyncId, Table};
+
+pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
+
+/// The first byte of each key in [`Table::Metadata`].
+#[derive(Clone, Copy)]
+pub(crate) enum MetadataTag {
+    FormatVersion = 0,
+    DiskHeader = 1,
+    ChangeLogCheckpoint = 2,
+    /// Followed by a node: how far this disk has copied that node's change log.
+    Cursors = 3,
+    /// Followed by a segment key prefix: segments that no record may refer to.
+    UnreferencedBody = 4,
+    /// Followed by a map version and a chunk index: a record of the cluster map.
+    ClusterMap = 16,
+    /// Followed by a gap: its latest report, until the replica has closed it.
+    GapReport = 5,
+    /// Followed by a generation: the shards in which that incarnation has polled since it joined.
+    PolledShards = 6,
+    /// How far a sweep has applied the retentions and deletions of the map.
+    Sweep = 7,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Database<S> {
+    pub storage: S,
+    header: DiskHeader,
+    /// The sequence number of the next change log entry.
+    next_sequence: u64,
+    pub recent_writes: RecentWrites,
+    /// Reused for encoding values, and empty between calls.
+    buffer: Vec<u8>,
+    /// Whether there are writes that no requested sync covers.
+    pub has_uncovered_writes: bool,
+    needs_sync: bool,
+    requested_sync: SyncId,
+    completed_sync: SyncId,
+}
+
+impl<S: Storage> Database<S> {
+    pub fn read<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> StorageResult<Option<T>> {
+        read_value(&self.storage, table, key)
+    }
+
+    /// Decodes up to `limit` entries with `start <= key < end`, whose keys are `N` bytes long.
+    pub fn read_range<const N: usize, T: DeserializeOwned>(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+    ) -> StorageResult<Vec<([u8; N], T)>> {
+        let mut entries = Vec::new();
+        if start < end {
+            self.storage.scan(table, start, end, &mut |key, value| {
+                let key = key.try_into().map_err(|_| {
+                    StorageError::Corrupt(format!("a key in {table:?} is not {N} bytes long"))
+                });
+                entries.push(key.and_then(|key| Ok((key, decode_value(table, value)?))));
+                if entries.len() < limit {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            })?;
+        }
+        entries.into_iter().collect()
+    }
+
+    pub fn write(&mut self, table: Table, key: &[u8], value: &impl Serialize) -> StorageResult {
+        postcard::to_io(value, &mut self.buffer)
+            .expect("stored types have sequences of known length");
+        self.record_write();
+        let result = self.storage.put(table, key, &self.buffer);
+        self.buffer.clear();
+        result
+    }
+
+    pub fn delete(&mut self, table: Table, key: &[u8]) -> StorageResult {
+        self.record_write();
+        self.storage.delete(table, key)
+    }
+
+    fn record_write(&mut self) {
+        self.has_uncovered_writes = true;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.storage.get_free_bytes() == 0
+    }
+
+    /// Makes the next flush sync all writes so far, and returns that sync.
+    pub fn schedule_sync(&mut self) -> SyncId {
+        self.needs_sync = true;
+        self.get_next_sync()
+    }
+
+    /// Returns the sync that will cover the writes since the last flush.
+    pub fn get_next_sync(&self) -> SyncId {
+        SyncId(self.requested_sync.0 + 1)
+    }
+
+    /// Makes the next flush request the sync `id`, unless an earlier one has.
+    pub fn require_sync(&mut self, id: SyncId) {
+        self.needs_sync |= id > self.requested_sync;
+    }
+
+    pub fn is_synced(&self, id: SyncId) -> bool {
+        id <= self.completed_sync
+    }
+
+    /// Returns whether the sync `id` was requested by an earlier flush, and has not completed.
+    pub fn is_syncing(&self, id: SyncId) -> bool {
+        id <= self.requested_sync && !self.is_synced(id)
+    }
+
+    pub fn complete_sync(&mut self, id: SyncId) {
+        self.completed_sync = self.completed_sync.max(id);
+    }
+
+    pub fn rotate_recent_writes(&mut self) {
+        self.recent_writes.rotate_if_synced(self.completed_sync);
+    }
+
+    /// Writes the log, and requests the sync that was scheduled since the last flush.
+    pub fn flush(&mut self) -> StorageResult {
+        self.storage.write_log()?;
+        if std::mem::take(&mut self.needs_sync) {
+            self.has_uncovered_writes = false;
+            self.requested_sync.0 += 1;
+            self.storage.request_sync(self.requested_sync);
+        }
+        Ok(())
+    }
+}
+
+fn read_value<T: DeserializeOwned>(
+    storage: &impl Storage,
+    table: Table,
+    key: &[u8],
+) -> StorageResult<Option<T>> {
+    storage
+        .get(table, key)?
+        .map(|value| decode_value(table, &value))
+        .transpose()
+}
+
+fn decode_value<T: DeserializeOwned>(table: Table, value: &[u8]) -> StorageResult<T> {
+    postcard::from_bytes(value).map_err(|error| {
+        StorageError::Corrupt(format!("a value in {table:?} does not decode: {error}"))
+    })
+}

@@ -1,0 +1,289 @@
+//! Windowed transfer of the segments of large outcomes, to this node's disk or into memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nearfield_membership::NodeId;
+use nearfield_wire::{Key, Time};
+
+use super::links::Links;
+use super::shared::Shared;
+use crate::Storage;
+use crate::database::{Database, StorageResult};
+use crate::limits::{
+    BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, MAX_REQUESTED_SEGMENTS,
+    SEGMENT_WINDOW,
+};
+use crate::message::{Message, SegmentMessage};
+use crate::operation::LocatedOutcome;
+use crate::outcome::{OutcomeRecord, SegmentedBody};
+
+/// What waits for a download.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Consumer {
+    /// This node's operation, which reports the content.
+    Operation,
+    /// The replica, which then answers a store.
+    Store { coordinator: NodeId },
+    /// The replica, which is copying from `source`.
+    CatchUp { source: NodeId },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DownloadId {
+    pub key: Key,
+    pub body: SegmentedBody,
+    pub is_to_disk: bool,
+}
+
+pub(super) struct Download {
+    pub source: NodeId,
+    /// The records differ at most in their ballots.
+    pub consumers: BTreeMap<Consumer, Arc<OutcomeRecord>>,
+    /// The content so far, unless it goes to the disk.
+    pub content: Vec<u8>,
+    /// The segments that are requested and have not arrived. All earlier ones have.
+    window: Range<u32>,
+    /// The store is behind, so the download takes one segment per pause. Otherwise the store would
+    /// delay every sync, including those of small outcomes.
+    is_throttled: bool,
+    deadline: Time,
+    retry_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Downloads {
+    active: BTreeMap<DownloadId, Download>,
+    /// Those that have completed or failed, until the engine hands them to their consumers.
+    pub finished: Vec<(DownloadId, Download)>,
+}
+
+impl Download {
+    pub fn is_complete(&self, id: DownloadId) -> bool {
+        self.window.start == id.body.count_segments()
+    }
+
+    /// Requests the segments from `start` to the end of the window.
+    fn request_segments(&mut self, id: DownloadId, start: u32, links: &mut Links) {
+        let window_size = if self.is_throttled { 1 } else { SEGMENT_WINDOW };
+        self.window.end = (self.window.start + window_size).min(id.body.count_segments());
+        if start < self.window.end {
+            links.send(
+                self.source,
+                Message::Segment(
+                    id.key,
+                    id.body,
+                    SegmentMessage::Fetch(start..self.window.end),
+                ),
+            );
+        }
+    }
+}
+
+impl Downloads {
+    /// Downloads the segments of `outcome`, or joins the download that is in progress. Returns false
+    /// if there is no memory for it now.
+    pub fn start_download(
+        &mut self,
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
+        key: Key,
+        outcome: LocatedOutcome,
+        consumer: Consumer,
+    ) -> StorageResult<bool> {
+        let body = outcome
+            .record
+            .get_segmented_body()
+            .expect("only segmented outcomes are downloaded");
+        let id = DownloadId {
+            key,
+            body,
+            is_to_disk: consumer != Consumer::Operation,
+        };
+        if let Some(download) = self.active.get_mut(&id) {
+            if download.retry_count > 0 {
+                download.source = outcome.source;
+            }
+            download.consumers.insert(consumer, outcome.record);
+            return Ok(true);
+        }
+        if id.is_to_disk {
+            database.mark_body(key, body)?;
+        } else {
+            let used_bytes: usize = self
+                .active
+                .values()
+                .map(|download| download.content.capacity())
+                .sum();
+            if used_bytes + body.length as usize > MAX_DELIVERY_BYTES {
+                return Ok(false);
+            }
+        }
+        let mut download = Download {
+            source: outcome.source,
+            consumers: BTreeMap::from([(consumer, outcome.record)]),
+            content: Vec::with_capacity(if id.is_to_disk {
+                0
+            } else {
+                body.length as usize
+            }),
+            window: 0..0,
+            is_throttled: false,
+            deadline: shared.wakeup.schedule_retransmission(shared.now),
+            retry_count: 0,
+        };
+        download.request_segments(id, 0, &mut shared.links);
+        self.active.insert(id, download);
+        Ok(true)
+    }
+
+    /// Stops downloading content for the operation on `key`.
+    pub fn cancel_delivery(&mut self, key: Key) {
+        self.active.retain(|id, _| id.is_to_disk || id.key != key);
+    }
+
+    pub fn count_downloads(&self) -> usize {
+        self.active.len()
+    }
+
+    /// Returns whether the segment has advanced a download.
+    pub fn handle_segment(
+        &mut self,
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
+        key: Key,
+        body: SegmentedBody,
+        index: u32,
+        content: &[u8],
+    ) -> StorageResult<bool> {
+        list_ids(key, body)
+            .into_iter()
+            .try_fold(false, |has_advanced, id| {
+                Ok(self.append_segment(shared, database, id, index, content)? || has_advanced)
+            })
+    }
+
+    /// Fails the downloads from `sender`, which does not have `body`.
+    pub fn handle_missing_body(&mut self, sender: NodeId, key: Key, body: SegmentedBody) {
+        for id in list_ids(key, body) {
+            if self
+                .active
+                .get(&id)
+                .is_some_and(|download| download.source == sender)
+            {
+                self.finish_download(id);
+            }
+        }
+    }
+
+    pub fn retransmit_downloads(&mut self, shared: &mut Shared, node: NodeId) {
+        for (id, download) in self
+            .active
+            .iter_mut()
+            .filter(|(_, download)| download.source == node)
+        {
+            download.request_segments(*id, download.window.start, &mut shared.links);
+        }
+    }
+
+    pub fn expire_download_timers(&mut self, shared: &mut Shared) {
+        let mut failed_ids = Vec::new();
+        for (id, download) in &mut self.active {
+            if !shared.wakeup.check_deadline(shared.now, download.deadline) {
+                continue;
+            }
+            if download.retry_count == MAX_DOWNLOAD_RETRIES {
+                failed_ids.push(*id);
+            } else {
+                // A throttled download with an empty window has only paused.
+                download.retry_count += u32::from(!download.window.is_empty());
+                download.deadline = shared.wakeup.schedule_retransmission(shared.now);
+                download.request_segments(*id, download.window.start, &mut shared.links);
+            }
+        }
+        failed_ids
+            .into_iter()
+            .for_each(|id| self.finish_download(id));
+    }
+
+    fn append_segment(
+        &mut self,
+        shared: &mut Shared,
+        database: &mut Database<impl Storage>,
+        id: DownloadId,
+        index: u32,
+        content: &[u8],
+    ) -> StorageResult<bool> {
+        let Some(download) = self.active.get_mut(&id) else {
+            return Ok(false);
+        };
+        if index != download.window.start || content.len() != id.body.get_segment_range(index).len()
+        {
+            return Ok(false);
+        }
+        if id.is_to_disk {
+            database.write_segment(id.key, id.body, index, content)?;
+        } else {
+            download.content.extend_from_slice(content);
+        }
+        download.window.start += 1;
+        if download.window.start >= id.body.count_segments() {
+            self.finish_download(id);
+            return Ok(true);
+        }
+        download.retry_count = 0;
+        download.deadline = shared.wakeup.schedule_retransmission(shared.now);
+        download.is_throttled = id.is_to_disk && database.storage.is_write_backlogged();
+        if download.is_throttled {
+            if download.window.is_empty() {
+                download.deadline = shared.wakeup.schedule(shared.now + BACKGROUND_PAUSE);
+            }
+        } else if download.window.len() <= SEGMENT_WINDOW as usize / 2 {
+            download.request_segments(id, download.window.end, &mut shared.links);
+        }
+        Ok(true)
+    }
+
+    fn finish_download(&mut self, id: DownloadId) {
+        self.finished.extend(self.active.remove_entry(&id));
+    }
+}
+
+fn list_ids(key: Key, body: SegmentedBody) -> [DownloadId; 2] {
+    [false, true].map(|is_to_disk| DownloadId {
+        key,
+        body,
+        is_to_disk,
+    })
+}
+
+/// Returns the segments with which a request for `indexes` is answered.
+pub(super) fn select_segments(body: SegmentedBody, indexes: &Range<u32>) -> Range<u32> {
+    let max_end = indexes.start.saturating_add(MAX_REQUESTED_SEGMENTS);
+    indexes.start..indexes.end.min(body.count_segments()).min(max_end)
+}
+
+/// Returns the messages that answer a request for the segments at `indexes`. They come from
+/// `content` if this node has it in memory, and from its disk otherwise.
+pub(super) fn read_segments(
+    database: &Database<impl Storage>,
+    content: Option<&Bytes>,
+    key: Key,
+    body: SegmentedBody,
+    indexes: Range<u32>,
+) -> StorageResult<Vec<SegmentMessage>> {
+    let mut messages = Vec::new();
+    for index in select_segments(body, &indexes) {
+        let segment = match content {
+            Some(content) => Some(content.slice(body.get_segment_range(index))),
+            None => database.read_segment(key, body, index)?,
+        };
+        let Some(segment) = segment else {
+            return Ok(vec![SegmentMessage::Missing]);
+        };
+        messages.push(SegmentMessage::Content(index, segment));
+    }
+    Ok(messages)
+}

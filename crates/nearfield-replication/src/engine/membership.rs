@@ -1,0 +1,67 @@
+//! Changes of the cluster map and of the connections to peers.
+
+use std::sync::Arc;
+
+use nearfield_membership::{ClusterMap, NodeId};
+use nearfield_wire::{FaceId, Peer, Role, Time};
+
+use super::Engine;
+use crate::Storage;
+use crate::database::StorageResult;
+
+impl<S: Storage> Engine<S> {
+    /// Installs a newer cluster map.
+    pub fn set_map(&mut self, now: Time, map: Arc<ClusterMap>) {
+        if map.get_version() > self.shared.topology.map.get_version() {
+            self.process_input(now, |engine| {
+                engine
+                    .acceptor
+                    .replica
+                    .database
+                    .store_map(&map, Some(&engine.shared.topology.map))?;
+                let previous = engine.shared.topology.replace_map(map);
+                engine.apply_map(Some(&previous))?;
+                engine.retry_parked_inputs()
+            });
+        }
+    }
+
+    /// Reports an open face. Those of peers other than compute nodes are ignored.
+    pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
+        if peer.role == Role::Compute {
+            self.shared.links.add_face(face, &peer.name);
+            self.process_input(now, Self::resolve_faces);
+        }
+    }
+
+    pub fn handle_close(&mut self, face: FaceId) {
+        if let Some(node) = self.shared.links.remove_face(self.shared.now, face) {
+            self.process_input(self.shared.now, |engine| engine.retransmit_to_node(node));
+        }
+    }
+
+    pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
+        self.acceptor.handle_map_change(&self.shared)?;
+        self.shared.links.update_dials(&self.shared.topology.map);
+        self.resolve_faces()?;
+        self.coordinator.handle_map_change(&mut self.shared);
+        self.run_repair(|repair, context| repair.handle_map_change(context, previous))
+    }
+
+    fn resolve_faces(&mut self) -> StorageResult {
+        self.shared
+            .links
+            .resolve_faces(&self.shared.topology.map)
+            .into_iter()
+            .try_for_each(|node| self.retransmit_to_node(node))
+    }
+
+    /// Repeats every request that `node` may have missed while it had no working face.
+    fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
+        self.coordinator.handle_reconnection(&mut self.shared, node);
+        self.acceptor.query_holder(&mut self.shared, node);
+        self.downloads.retransmit_downloads(&mut self.shared, node);
+        self.run_repair(|repair, context| repair.handle_reconnection(context, node));
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! The scenarios that are searched, and the rules whose removal each of them detects.
+
+use nearfield_membership::{REMOVED_RULE as REMOVED_CONTROL_RULE, Rule as ControlRule};
+
+use super::scenario::Partition::{self, Any, Only, Without};
+use super::scenario::Scenario;
+use crate::rule::{REMOVED_RULE, Rule};
+
+fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenario {
+    Scenario {
+        member_count: node_count,
+        running_count: node_count,
+        node_count,
+        partitions,
+        requires_stale_map: false,
+    }
+}
+
+#[test]
+fn three_nodes_with_one_partition() {
+    start_cluster(3, &[Any])
+        .check()
+        .check_without(&REMOVED_CONTROL_RULE, &[ControlRule::ProveTwoDisks])
+        .check_without(&REMOVED_RULE, &[Rule::DistrustReturnedDisk]);
+}
+
+#[test]
+fn first_start_of_three_nodes() {
+    let scenario = Scenario {
+        running_count: 0,
+        ..start_cluster(3, &[Any, Any])
+    };
+    let rules = [
+        ControlRule::CheckMapLineage,
+        ControlRule::ConfirmBeyondStaleDisk,
+    ];
+    scenario
+        .check()
+        .check_without(&REMOVED_CONTROL_RULE, &rules);
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn join_to_two_nodes() {
+    let scenario = Scenario {
+        node_count: 3,
+        ..start_cluster(2, &[Any, Any])
+    };
+    let rules = [
+        ControlRule::StoreSealOnHalf,
+        ControlRule::AwaitFormerMembers,
+        ControlRule::AwaitBothFormerMembers,
+    ];
+    scenario
+        .check()
+        .check_without(&REMOVED_CONTROL_RULE, &rules);
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn two_voters_of_three_nodes() {
+    let scenario = Scenario {
+        running_count: 2,
+        ..start_cluster(3, &[Any, Any])
+    };
+    scenario.check().check_without(
+        &REMOVED_CONTROL_RULE,
+        &[ControlRule::ConfirmBeyondStaleDisk],
+    );
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn three_nodes_with_two_partitions() {
+    start_cluster(3, &[Any, Any]).check();
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn four_nodes_with_one_partition() {
+    let rules = [
+        Rule::ReportEvictedReplica,
+        Rule::SyncGapReports,
+        Rule::DiscountRestartedObserver,
+    ];
+    start_cluster(4, &[Any])
+        .check()
+        .check_without(
+            &REMOVED_CONTROL_RULE,
+            &[ControlRule::ConfirmBeyondStaleDisk],
+        )
+        .check_without(&REMOVED_RULE, &rules);
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn five_nodes_of_which_two_replicas_have_the_newest_map() {
+    let scenario = Scenario {
+        requires_stale_map: true,
+        ..start_cluster(5, &[Without(&[0]), Only(&[1, 2])])
+    };
+    scenario
+        .check()
+        .check_without(&REMOVED_CONTROL_RULE, &[ControlRule::AwaitUnheardVoters]);
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn five_nodes_that_lose_two_replicas() {
+    let scenario = Scenario {
+        requires_stale_map: true,
+        ..start_cluster(5, &[Without(&[1, 2]), Only(&[0])])
+    };
+    scenario.check();
+}

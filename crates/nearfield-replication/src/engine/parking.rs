@@ -1,0 +1,198 @@
+//! Holds back each input whose data is not in memory, so that the event loop never waits for a disk,
+//! and each request that has overtaken the map which opens its configuration.
+//!
+//! This only delays inputs. An input that goes ahead without its data reads the disk itself.
+
+use std::collections::VecDeque;
+
+use nearfield_membership::Incarnation;
+use nearfield_wire::{Identity, Key, Time};
+
+use super::Engine;
+use super::downloads::select_segments;
+use crate::database::StorageResult;
+use crate::limits::{
+    LISTING_SIZE, MAX_PARKED_INPUTS, MAX_PARKING_TIME, PREFETCH_WINDOW, PREFETCHED_FETCH_KEYS,
+    PROBE_TIMEOUT,
+};
+use crate::message::{CatchUpMessage, ClaimMessage, ListRequest, Message, SegmentMessage};
+use crate::operation::Goal;
+use crate::{KeyMap, Storage};
+
+struct ParkedMessage {
+    sender: Incarnation,
+    message: Message,
+    deadline: Time,
+}
+
+struct ParkedOperation {
+    identity: Identity,
+    goal: Goal,
+    deadline: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Parking {
+    messages: VecDeque<ParkedMessage>,
+    /// The identities that have parked messages. Later ones queue behind them.
+    message_keys: KeyMap<()>,
+    operations: KeyMap<ParkedOperation>,
+}
+
+impl Parking {
+    pub fn has_operation(&self, key: Key) -> bool {
+        self.operations.contains_key(&key)
+    }
+
+    pub fn cancel_operation(&mut self, key: Key) {
+        self.operations.swap_remove(&key);
+    }
+}
+
+/// Returns the identity whose outcome the acceptor reads for `message`.
+fn get_outcome_key(message: &Message) -> Option<Key> {
+    match message {
+        Message::Claim(
+            key,
+            ClaimMessage::Request(_)
+            | ClaimMessage::Withdraw(_)
+            | ClaimMessage::Release(_)
+            | ClaimMessage::Commit(_)
+            | ClaimMessage::ThirdCopy(_),
+        ) => Some(*key),
+        _ => None,
+    }
+}
+
+impl<S: Storage> Engine<S> {
+    pub(super) fn dispatch_or_park(
+        &mut self,
+        sender: Incarnation,
+        message: Message,
+    ) -> StorageResult {
+        let deadline = self.shared.now + MAX_PARKING_TIME;
+        self.offer_message(ParkedMessage {
+            sender,
+            message,
+            deadline,
+        })
+    }
+
+    pub(super) fn start_or_park(
+        &mut self,
+        key: Key,
+        identity: Identity,
+        goal: Goal,
+    ) -> StorageResult {
+        let deadline = self.shared.now + PROBE_TIMEOUT;
+        self.offer_operation(
+            key,
+            ParkedOperation {
+                identity,
+                goal,
+                deadline,
+            },
+        )
+    }
+
+    pub(super) fn retry_parked_inputs(&mut self) -> StorageResult {
+        if self.parking.messages.is_empty() && self.parking.operations.is_empty() {
+            return Ok(());
+        }
+        let Parking {
+            messages,
+            operations,
+            ..
+        } = std::mem::take(&mut self.parking);
+        for parked in messages {
+            if !self.shared.topology.is_dead(parked.sender) {
+                self.offer_message(parked)?;
+            }
+        }
+        (operations.into_iter()).try_for_each(|(key, parked)| self.offer_operation(key, parked))
+    }
+
+    fn offer_message(&mut self, parked: ParkedMessage) -> StorageResult {
+        let key = get_outcome_key(&parked.message);
+        let is_ready = key.is_none_or(|key| !self.parking.message_keys.contains_key(&key))
+            && !self.has_overtaken_map(&parked.message)
+            && self.prefetch_message(&parked.message);
+        if is_ready
+            || parked.deadline <= self.shared.now
+            || self.parking.messages.len() >= MAX_PARKED_INPUTS
+        {
+            return self.dispatch_message(parked.sender, parked.message);
+        }
+        self.parking.message_keys.extend(key.map(|key| (key, ())));
+        self.shared.wakeup.schedule(parked.deadline);
+        self.parking.messages.push_back(parked);
+        Ok(())
+    }
+
+    fn has_overtaken_map(&self, message: &Message) -> bool {
+        match message {
+            Message::Claim(
+                key,
+                ClaimMessage::Request(request) | ClaimMessage::ThirdCopy(request),
+            ) => (self.shared.topology)
+                .is_pending(key.get_shard(), request.get_ballot().configuration),
+            _ => false,
+        }
+    }
+
+    /// If the local disk is slow, the operation asks the replicas as if this node had no copy.
+    fn offer_operation(&mut self, key: Key, parked: ParkedOperation) -> StorageResult {
+        let is_ready = !self.shared.topology.is_replica(key.get_shard())
+            || self.acceptor.replica.database.prefetch_outcome(key);
+        let local_answer = if is_ready {
+            self.acceptor.find_local_answer(&self.shared, key)?
+        } else if self.shared.now < parked.deadline {
+            self.shared.wakeup.schedule(parked.deadline);
+            self.parking.operations.insert(key, parked);
+            return Ok(());
+        } else {
+            None
+        };
+        (self.coordinator).start_operation(
+            &mut self.shared,
+            key,
+            parked.identity,
+            parked.goal,
+            local_answer,
+        );
+        Ok(())
+    }
+
+    /// Returns whether the data that `message` needs is in memory, and starts loading it otherwise.
+    fn prefetch_message(&mut self, message: &Message) -> bool {
+        let replica = &mut self.acceptor.replica;
+        if let Some(key) = get_outcome_key(message) {
+            return replica.get_record(key).is_some() || replica.database.prefetch_outcome(key);
+        }
+        let database = &mut replica.database;
+        match message {
+            Message::Segment(key, body, SegmentMessage::Fetch(indexes)) => {
+                self.coordinator.find_stored_content(*key, *body).is_some()
+                    || database.prefetch_segments(*key, *body, select_segments(*body, indexes))
+            }
+            Message::CatchUp(_, CatchUpMessage::List(request)) => match *request {
+                ListRequest::Changes { position, .. } => database.prefetch_changes(position),
+                ListRequest::Outcomes { start, end_shard } => {
+                    database.prefetch_outcome_range(start, end_shard, LISTING_SIZE)
+                }
+            },
+            Message::CatchUp(_, CatchUpMessage::Fetch(keys)) => {
+                let keys = keys.iter().copied().take(PREFETCHED_FETCH_KEYS);
+                database.prefetch_outcomes(keys, PREFETCH_WINDOW)
+            }
+            Message::CatchUp(_, CatchUpMessage::Listing { listing, .. }) => {
+                let keys: Vec<_> = (listing.entries.iter())
+                    .filter(|(key, ballot)| !database.recent_writes.contains(*key, *ballot))
+                    .map(|(key, _)| *key)
+                    .collect();
+                database.prefetch_outcomes(keys.into_iter(), PREFETCH_WINDOW)
+            }
+            _ => true,
+        }
+    }
+}

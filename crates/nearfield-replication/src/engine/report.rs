@@ -1,0 +1,194 @@
+//! What the engine tells operators about itself and about one identity.
+
+use nearfield_membership::{Incarnation, Members, NodeId, SHARD_COUNT};
+use nearfield_wire::{FaceId, Key, Shard, Time};
+
+use super::Engine;
+use crate::limits::RETRANSMIT_INTERVAL;
+use crate::outcome::Body;
+use crate::{Ballot, OutcomeKind, Storage, StorageError};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// This node's lookups, claims and resets in progress.
+    pub operations: usize,
+    /// Transfers of large outcomes to this node.
+    pub downloads: usize,
+    /// This node's upload elections, plus the identities for which it keeps announcements.
+    pub upload_entries: usize,
+    /// Identities for which this replica has a grant of a holder that is not dead.
+    pub live_grants: usize,
+    /// Identities with unfinished claims, including crashed attempts that nobody has repeated.
+    pub claim_records: usize,
+    /// Shards on which this node votes.
+    pub replica_shards: usize,
+    /// Shards that are assigned to this node, and on which it does not vote yet.
+    pub joining_shards: usize,
+    pub is_disk_full: bool,
+    /// This and the following fields are totals since the engine was created.
+    pub claims_granted: u64,
+    /// Outcomes fetched from peers by catch-up and repair.
+    pub outcomes_copied: u64,
+    pub messages_sent: u64,
+    pub malformed_messages: u64,
+}
+
+/// One node's local state for an identity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyReport {
+    pub replicas: Members,
+    /// Whether this node is a caught-up replica. Otherwise the other fields may be stale.
+    pub is_replica: bool,
+    pub is_in_doubt: bool,
+    pub grants: Vec<GrantReport>,
+    pub outcome: Option<OutcomeReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GrantReport {
+    pub holder: Incarnation,
+    pub is_holder_dead: bool,
+    pub attempt: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutcomeReport {
+    pub kind: OutcomeKind,
+    pub ballot: Ballot,
+    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
+    pub attempt: u8,
+    pub size_bytes: u64,
+    /// The message of an error.
+    pub message: Option<String>,
+}
+
+impl<S: Storage> Engine<S> {
+    /// Returns whether this node's disk has an outcome for `key`, which is then likely to be saved.
+    pub fn has_local_outcome(&self, key: Key) -> bool {
+        matches!(self.acceptor.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
+    }
+
+    /// Returns the version of the map whose deletions and retentions this node applies.
+    pub fn get_map_version(&self) -> u64 {
+        self.shared.topology.map.get_version()
+    }
+
+    /// Returns whether this node votes on every shard that the map assigns to it.
+    pub fn is_ready(&self) -> bool {
+        self.storage_error.is_none() && self.count_joining_shards() == 0
+    }
+
+    /// Lists the nodes other than this one that replicate `key`, unless they are dead.
+    pub fn iter_other_replicas(&self, key: Key) -> impl Iterator<Item = NodeId> {
+        let topology = &self.shared.topology;
+        let members = topology.get_configuration(key.get_shard()).members.iter();
+        members
+            .filter(|member| member.node != topology.local.node && !topology.is_dead(**member))
+            .map(|member| member.node)
+    }
+
+    pub fn is_replica(&self, key: Key) -> bool {
+        let topology = &self.shared.topology;
+        (topology.get_configuration(key.get_shard()).members).contains(&topology.local)
+    }
+
+    /// Returns the face on which this node sends to `node`, if one is open.
+    pub fn find_face(&self, node: NodeId) -> Option<FaceId> {
+        self.shared.links.find_face(node)
+    }
+
+    pub fn find_node(&self, face: FaceId) -> Option<NodeId> {
+        self.shared.links.find_node(face)
+    }
+
+    /// Returns whether at least half of this node's copysets have another member that is connected,
+    /// and has not left a request unanswered past a retransmission.
+    pub fn reaches_most_quorums(&self, now: Time) -> bool {
+        let (topology, links) = (&self.shared.topology, &self.shared.links);
+        let is_reachable = |member: &Incarnation| {
+            let suspicion_start = links.get_suspicion_start(member.node);
+            links.is_responsive(member.node)
+                || suspicion_start.is_some_and(|start| now - start < RETRANSMIT_INTERVAL)
+        };
+        let copysets = topology.map.get_copysets().iter();
+        let votes = copysets
+            .filter(|copyset| copyset.has_member(topology.local))
+            .map(|copyset| copyset.current.members.iter().any(is_reachable));
+        votes.map(|vote| if vote { 1 } else { -1 }).sum::<i32>() >= 0
+    }
+
+    /// Takes time in proportion to the copysets and the claim records.
+    pub fn get_statistics(&self) -> Statistics {
+        let map = &self.shared.topology.map;
+        let all_shards = 0..SHARD_COUNT as Shard;
+        let iter_records = || self.acceptor.replica.iter_records(&all_shards);
+        Statistics {
+            operations: self.coordinator.count_operations(),
+            downloads: self.downloads.count_downloads(),
+            upload_entries: self.uploads.count_entries(),
+            live_grants: iter_records()
+                .filter(|(_, record)| record.iter_live_grants(map).next().is_some())
+                .count(),
+            claim_records: iter_records().count(),
+            replica_shards: map
+                .count_shards(|copyset| copyset.has_member(self.shared.topology.local)),
+            joining_shards: self.count_joining_shards(),
+            is_disk_full: self.acceptor.replica.database.is_full(),
+            ..self.shared.counters
+        }
+    }
+
+    /// Reads the local state of `key`. It changes nothing and contacts no other node.
+    pub fn inspect_key(&self, key: Key) -> Result<KeyReport, StorageError> {
+        let shard = key.get_shard();
+        let record = self.acceptor.replica.get_record(key);
+        let grants = record
+            .iter()
+            .flat_map(|record| record.iter_grants())
+            .map(|grant| GrantReport {
+                holder: grant.ballot.owner,
+                is_holder_dead: self.shared.topology.map.is_dead(grant.ballot.owner),
+                attempt: grant.attempt,
+            });
+        let outcome = self
+            .acceptor
+            .replica
+            .read_live_outcome(key)?
+            .map(|outcome| OutcomeReport {
+                kind: outcome.header.kind,
+                ballot: outcome.header.ballot,
+                attempt: outcome.header.attempt,
+                size_bytes: outcome.get_content_length() as u64,
+                message: match (outcome.header.kind, &outcome.body) {
+                    (OutcomeKind::Error, Body::Inline(content)) => {
+                        Some(String::from_utf8_lossy(content).into_owned())
+                    }
+                    _ => None,
+                },
+            });
+        Ok(KeyReport {
+            replicas: self
+                .shared
+                .topology
+                .get_configuration(shard)
+                .members
+                .clone(),
+            is_replica: self.shared.topology.is_replica(shard),
+            is_in_doubt: self.shared.topology.has_missing_disks(shard)
+                && record.is_some_and(|record| record.is_in_doubt()),
+            grants: grants.collect(),
+            outcome,
+        })
+    }
+
+    fn count_joining_shards(&self) -> usize {
+        let local = self.shared.topology.local;
+        self.shared.topology.map.count_shards(|copyset| {
+            !copyset.has_member(local)
+                && copyset
+                    .get_target_members()
+                    .iter()
+                    .any(|member| member.node == local.node)
+        })
+    }
+}

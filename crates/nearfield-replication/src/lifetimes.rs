@@ -1,0 +1,162 @@
+//! How long outcomes live: the wall clock, and the retentions and deletions in the map.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_membership::{ClusterMap, Deletion, FormerRetention};
+use nearfield_wire::binding::strip_binding;
+use nearfield_wire::{FunctionName, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::OutcomeKind;
+use crate::limits::EXPIRY_MARGIN;
+use crate::outcome::{OutcomeRecord, Stamp};
+use crate::rule::Rule;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retention {
+    results: Option<Duration>,
+    failures: Option<Duration>,
+}
+
+/// By encoded function name, and then by version.
+pub(crate) type Retentions = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Retention>>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lifetimes {
+    /// One instant on the monotonic clock and since the Unix epoch.
+    reference: Option<(Time, Duration)>,
+    pub now: Time,
+    map_version: u64,
+    pub retentions: Retentions,
+    /// With their encoded function names.
+    former_retentions: Vec<(FunctionName, FormerRetention)>,
+    pub deletions: Vec<Deletion>,
+}
+
+impl Lifetimes {
+    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
+        (self.now, self.reference) = (now, Some((now, unix_time)));
+    }
+
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        self.map_version = map.get_version();
+        self.deletions = map.get_deletions().to_vec();
+        self.former_retentions = (map.get_former_retentions().iter())
+            .filter_map(|former| Some((former.function.parse().ok()?, former.clone())))
+            .collect();
+        let functions = map.get_functions().iter().filter_map(|(name, function)| {
+            let versions = function.versions.iter().map(|version| {
+                (
+                    version.version.clone().into_bytes(),
+                    Retention {
+                        results: version.retention,
+                        failures: version.error_retention,
+                    },
+                )
+            });
+            Some((
+                name.parse::<FunctionName>().ok()?.as_bytes().to_vec(),
+                versions.collect(),
+            ))
+        });
+        self.retentions = functions.collect();
+    }
+
+    pub fn get_unix_seconds(&self) -> Option<u64> {
+        let (reference, unix_time) = self.reference?;
+        Some(unix_time.saturating_add(self.now - reference).as_secs())
+    }
+
+    pub fn create_stamp(&self, retention: Option<Duration>) -> Stamp {
+        let saved_at = self.get_unix_seconds();
+        Stamp {
+            saved_at,
+            expires_at: saved_at
+                .zip(retention)
+                .map(|(saved_at, retention)| compute_expiry(saved_at, retention)),
+            map_version: self.map_version,
+        }
+    }
+
+    /// Returns the Unix second at which `record` expires under its version's current retention.
+    pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
+        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+        let versions = self.retentions.get(identity.function);
+        let Some((saved_at, retention)) = stamp
+            .saved_at
+            .zip(versions.and_then(|versions| versions.get(strip_binding(identity.version))))
+        else {
+            return stamp.expires_at;
+        };
+        let retention = match record.header.kind {
+            OutcomeKind::Result => retention.results,
+            _ => retention.failures,
+        };
+        Some(compute_expiry(saved_at, retention?))
+    }
+
+    pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
+        let stamp = record.header.stamp;
+        // An executor with a newer map may know of a longer retention.
+        let is_retention_known = stamp.map_version <= self.map_version
+            || self.is_due_within(stamp.expires_at, Duration::ZERO);
+        self.is_deleted(record)
+            || is_retention_known && self.is_due_within(self.get_expiry(record), Duration::ZERO)
+    }
+
+    /// Returns whether one replica may answer with `record`. Near its expiry, replicas with faster
+    /// clocks may already have let the request run again, and so may those with another map.
+    pub fn is_final(&self, record: &OutcomeRecord) -> bool {
+        let is_committed = record.header.is_committed || !Rule::ReadOnlyCommitted.is_enforced();
+        record.header.kind == OutcomeKind::Result
+            && is_committed
+            && !self.is_deleted(record)
+            && !self.is_due_within(self.find_earliest_expiry(record), EXPIRY_MARGIN)
+    }
+
+    /// Returns the expiry of the result `record` under the shortest retention that it has ever had.
+    fn find_earliest_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
+        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+        let former_expiries = (self.former_retentions.iter().rev())
+            .take_while(|(_, former)| former.number > stamp.map_version)
+            .filter(|(function, former)| {
+                function.as_bytes() == identity.function
+                    && former.version.as_bytes() == strip_binding(identity.version)
+            })
+            .filter_map(|(_, former)| Some(compute_expiry(stamp.saved_at?, former.retention)));
+        (former_expiries
+            .chain(stamp.expires_at)
+            .chain(self.get_expiry(record)))
+        .min()
+    }
+
+    /// Returns the highest age in seconds that `record` can have by any replica's clock.
+    pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
+        let stamp = record.header.stamp;
+        let Some((saved_at, now)) = stamp.saved_at.zip(self.get_unix_seconds()) else {
+            // An outcome of release 0.3.0 expires regardless of the current retention.
+            return stamp.expires_at.map(|_| u32::MAX);
+        };
+        let age = (now + EXPIRY_MARGIN.as_secs()).saturating_sub(saved_at);
+        Some(age.try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn is_deleted(&self, record: &OutcomeRecord) -> bool {
+        record.is_deleted_by(&self.deletions)
+    }
+
+    fn is_due_within(&self, expires_at: Option<u64>, margin: Duration) -> bool {
+        expires_at
+            .zip(self.get_unix_seconds())
+            .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
+    }
+}
+
+/// Returns the first Unix second that is at least `retention` after every instant of `saved_at`.
+fn compute_expiry(saved_at: u64, retention: Duration) -> u64 {
+    let seconds = retention
+        .as_secs()
+        .saturating_add(u64::from(retention.subsec_nanos() > 0));
+    saved_at.saturating_add(seconds).saturating_add(1)
+}

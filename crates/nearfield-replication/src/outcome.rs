@@ -1,0 +1,239 @@
+//! Outcomes, and the records in which replicas store them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use nearfield_membership::Deletion;
+use nearfield_wire::Identity;
+use serde::{Deserialize, Serialize};
+
+use crate::Ballot;
+use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::message::HeldClaim;
+use crate::rule::Rule;
+
+/// What an execution produced.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Result(Bytes),
+    /// The message of a function's error or timeout.
+    Error(String),
+}
+
+impl Outcome {
+    pub(crate) fn into_parts(self) -> (OutcomeKind, Bytes) {
+        match self {
+            Self::Result(content) => (OutcomeKind::Result, content),
+            Self::Error(message) => (OutcomeKind::Error, message.into()),
+        }
+    }
+
+    pub(crate) fn from_parts(kind: OutcomeKind, content: Bytes) -> Self {
+        match kind {
+            OutcomeKind::Result => Self::Result(content),
+            _ => Self::Error(String::from_utf8_lossy(&content).into_owned()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OutcomeKind {
+    Result,
+    Error,
+    /// Written by a reset or after a worker's crash. It replaces older errors and attempts, and
+    /// readers treat it as absent.
+    Tombstone,
+}
+
+/// The prefix of an encoded [`OutcomeRecord`], which decodes without allocating.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredHeader", into = "StoredHeader")]
+pub(crate) struct OutcomeHeader {
+    pub ballot: Ballot,
+    pub kind: OutcomeKind,
+    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
+    pub attempt: u8,
+    pub stamp: Stamp,
+    /// Set on a result that a coordinator has reported as saved. No other can replace it.
+    pub is_committed: bool,
+}
+
+/// When an outcome was produced. Times are Unix seconds on the executor's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Release 0.3.0 stored none.
+    pub saved_at: Option<u64>,
+    /// The expiry under the retention of that time.
+    pub expires_at: Option<u64>,
+    /// The executor's map version, or its grantors' latest deletion. Only later deletions apply.
+    pub map_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredHeader(Ballot, StoredFields);
+
+/// Release 0.3.0 wrote the first three variants: an `OutcomeKind`, the attempt and the expiry.
+#[derive(Serialize, Deserialize)]
+enum StoredFields {
+    Result(u8, Option<u64>),
+    Error(u8, Option<u64>),
+    Tombstone(u8, Option<u64>),
+    Stamped(OutcomeKind, u8, Stamp),
+    CommittedResult(u8, Stamp),
+}
+
+impl From<OutcomeHeader> for StoredHeader {
+    fn from(header: OutcomeHeader) -> Self {
+        let fields = if header.is_committed {
+            StoredFields::CommittedResult(header.attempt, header.stamp)
+        } else {
+            StoredFields::Stamped(header.kind, header.attempt, header.stamp)
+        };
+        Self(header.ballot, fields)
+    }
+}
+
+impl From<StoredHeader> for OutcomeHeader {
+    fn from(StoredHeader(ballot, fields): StoredHeader) -> Self {
+        let is_committed = matches!(fields, StoredFields::CommittedResult(..));
+        let create_stamp = |expires_at| Stamp {
+            expires_at,
+            ..Stamp::default()
+        };
+        let (kind, attempt, stamp) = match fields {
+            StoredFields::Result(attempt, expiry) => {
+                (OutcomeKind::Result, attempt, create_stamp(expiry))
+            }
+            StoredFields::Error(attempt, expiry) => {
+                (OutcomeKind::Error, attempt, create_stamp(expiry))
+            }
+            StoredFields::Tombstone(attempt, expiry) => {
+                (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
+            }
+            StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
+            StoredFields::CommittedResult(attempt, stamp) => (OutcomeKind::Result, attempt, stamp),
+        };
+        Self {
+            ballot,
+            kind,
+            attempt,
+            stamp,
+            is_committed,
+        }
+    }
+}
+
+impl OutcomeHeader {
+    pub fn new(ballot: Ballot, kind: OutcomeKind, attempt: u8, stamp: Stamp) -> Self {
+        Self {
+            ballot,
+            kind,
+            attempt,
+            stamp,
+            is_committed: false,
+        }
+    }
+
+    /// Returns whether a reset would clear something: an error, or crashed attempts.
+    pub fn is_failure(self) -> bool {
+        self.kind != OutcomeKind::Result && self.attempt > 0
+    }
+
+    /// Returns the claim whose worker has crashed, if this is its tombstone.
+    pub fn get_crashed_claim(self) -> Option<HeldClaim> {
+        let is_crash = self.kind == OutcomeKind::Tombstone && self.attempt > 0;
+        (is_crash && Rule::CountWorkerCrashes.is_enforced()).then_some(HeldClaim {
+            ballot: self.ballot,
+            attempt: self.attempt,
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct OutcomeRecord {
+    pub header: OutcomeHeader,
+    pub identity: Identity,
+    pub body: Body,
+}
+
+impl OutcomeRecord {
+    pub fn new(header: OutcomeHeader, identity: Identity, content: &Bytes) -> Self {
+        let body = if content.len() <= MAX_INLINE_BYTES {
+            Body::Inline(content.clone())
+        } else {
+            Body::Segmented(SegmentedBody {
+                origin: header.ballot,
+                length: content.len() as u32,
+            })
+        };
+        Self {
+            header,
+            identity,
+            body,
+        }
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.header.kind == OutcomeKind::Tombstone
+    }
+
+    /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
+    pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
+        let stamp = self.header.stamp;
+        deletions
+            .iter()
+            .rev()
+            .take_while(|deletion| deletion.number > stamp.map_version)
+            .any(|deletion| (deletion.selector).matches(self.identity.as_ref(), stamp.saved_at))
+    }
+
+    pub fn get_segmented_body(&self) -> Option<SegmentedBody> {
+        match self.body {
+            Body::Inline(_) => None,
+            Body::Segmented(body) => Some(body),
+        }
+    }
+
+    pub fn get_content_length(&self) -> usize {
+        match &self.body {
+            Body::Inline(content) => content.len(),
+            Body::Segmented(body) => body.length as usize,
+        }
+    }
+
+    /// Estimates the bytes that the record and its segments occupy.
+    pub fn estimate_size(&self) -> usize {
+        let identity = self.identity.as_ref();
+        size_of::<OutcomeHeader>()
+            + identity.function.len()
+            + identity.params.len()
+            + self.get_content_length()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Inline(Bytes),
+    Segmented(SegmentedBody),
+}
+
+/// Refers to content that is stored apart from its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentedBody {
+    /// The claim whose execution produced the content. Storing the record again under a higher
+    /// ballot keeps it, so no segment is transferred twice.
+    pub origin: Ballot,
+    pub length: u32,
+}
+
+impl SegmentedBody {
+    pub fn count_segments(self) -> u32 {
+        self.length.div_ceil(SEGMENT_BYTES as u32)
+    }
+
+    /// Returns the byte range of segment `index`, which must be below the segment count.
+    pub fn get_segment_range(self, index: u32) -> Range<usize> {
+        let start = index as usize * SEGMENT_BYTES;
+        start..(start + SEGMENT_BYTES).min(self.length as usize)
+    }
+}

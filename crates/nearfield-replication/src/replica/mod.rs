@@ -1,0 +1,254 @@
+//! The acceptor: the claim records and outcomes of the shards that a node replicates.
+
+mod record;
+mod removal;
+mod sweep;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nearfield_membership::{ClusterMap, ConfigurationNumber};
+use nearfield_wire::{Key, Shard};
+pub(crate) use record::ClaimRecord;
+
+use crate::database::{Database, LogPosition, StorageResult};
+use crate::lifetimes::Lifetimes;
+use crate::limits::STALE_RECORD_INTERVALS;
+use crate::outcome::OutcomeRecord;
+use crate::rule::Rule;
+use crate::{Ballot, KeyMap, OutcomeKind, Storage, SyncId, Table};
+
+/// An identity with unfinished claims. All of them are in memory.
+#[derive(Clone, Debug, Default)]
+struct Entry {
+    record: ClaimRecord,
+    /// A cache of the stored outcome, so that a claim and its store share one read.
+    outcome: Option<Arc<OutcomeRecord>>,
+    /// Maintenance intervals since the entry was created or its holders were queried.
+    age: u8,
+    /// The sync that makes `record` durable.
+    sync: SyncId,
+}
+
+impl Entry {
+    fn get_outcome_ballot(&self) -> Ballot {
+        self.outcome
+            .as_ref()
+            .map_or(Ballot::ZERO, |outcome| outcome.header.ballot)
+    }
+
+    /// Keeps the outcome with the higher ballot. That is safe even below the promise, because such
+    /// a copy is never acknowledged and no reader counts it.
+    fn merge_outcome(&mut self, outcome: &Arc<OutcomeRecord>) {
+        let get_rank =
+            |outcome: &Arc<OutcomeRecord>| (outcome.header.ballot, outcome.header.is_committed);
+        if Some(get_rank(outcome)) > self.outcome.as_ref().map(get_rank)
+            || !Rule::KeepHighestOutcome.is_enforced()
+        {
+            self.outcome = Some(Arc::clone(outcome));
+        }
+    }
+}
+
+/// What a vote needs to know about expired outcomes, including one that has just been deleted.
+struct Expiries<'a> {
+    lifetimes: &'a Lifetimes,
+    expired_counter: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Replica<S> {
+    pub database: Database<S>,
+    pub lifetimes: Lifetimes,
+    entries: KeyMap<Entry>,
+    /// The entries in which this incarnation has granted a tracked claim, each with the end of the
+    /// change log at its latest change.
+    tracked_claims: BTreeMap<Key, LogPosition>,
+    /// The highest counter of any expired or deleted outcome. New claims must exceed it, so that a copy on a
+    /// replica with a slow clock cannot override their outcomes.
+    expired_counter: u64,
+    /// The Unix second below which the expiry index is empty. Scans skip its deleted entries.
+    expiry_start: u64,
+}
+
+impl<S: Storage> Replica<S> {
+    pub fn load(database: Database<S>) -> StorageResult<Self> {
+        let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
+        let mut replica = Self {
+            database,
+            lifetimes: Lifetimes::default(),
+            entries: KeyMap::default(),
+            tracked_claims: BTreeMap::new(),
+            expired_counter: 0,
+            expiry_start: 0,
+        };
+        for (key, record) in records {
+            let key = Key(key);
+            let outcome = replica.database.read_outcome(key)?.map(Arc::new);
+            replica.entries.insert(
+                key,
+                Entry {
+                    record,
+                    outcome,
+                    ..Entry::default()
+                },
+            );
+            // A crash may have separated the write of an outcome from the deletion of its record.
+            replica.update_entry(key, |_, _| ())?;
+        }
+        Ok(replica)
+    }
+
+    pub fn get_record(&self, key: Key) -> Option<&ClaimRecord> {
+        self.entries.get(&key).map(|entry| &entry.record)
+    }
+
+    pub fn iter_records(&self, shards: &Range<Shard>) -> impl Iterator<Item = (Key, &ClaimRecord)> {
+        self.entries
+            .iter()
+            .filter(|(key, _)| shards.contains(&key.get_shard()))
+            .map(|(key, entry)| (*key, &entry.record))
+    }
+
+    /// Iterates over the records with tracked claims that a peer with `cursor` may not have copied.
+    pub fn iter_tracked_claims(
+        &self,
+        cursor: Option<LogPosition>,
+    ) -> impl Iterator<Item = (Key, &ClaimRecord)> {
+        self.tracked_claims
+            .iter()
+            .filter(move |(_, position)| Some(**position) >= cursor)
+            .filter_map(|(key, _)| Some((*key, self.get_record(*key)?)))
+    }
+
+    pub fn update_record(
+        &mut self,
+        key: Key,
+        update: impl FnOnce(&mut ClaimRecord),
+    ) -> StorageResult {
+        self.update_entry(key, |entry, _| update(&mut entry.record))
+    }
+
+    pub fn merge_records(&mut self, records: &[(Key, ClaimRecord)]) -> StorageResult {
+        records.iter().try_for_each(|(key, other)| {
+            self.update_record(*key, |record| record.merge_record(other))
+        })
+    }
+
+    /// Stores a copy of another replica's outcome, unless this one has a higher ballot.
+    pub fn merge_outcome(&mut self, key: Key, outcome: &Arc<OutcomeRecord>) -> StorageResult {
+        self.update_entry(key, |entry, _| entry.merge_outcome(outcome))
+    }
+
+    /// Marks the result under `ballot` as committed, if this replica has it.
+    pub fn commit_result(&mut self, key: Key, ballot: Ballot) -> StorageResult {
+        self.update_entry(key, |entry, _| {
+            if let Some(outcome) = &mut entry.outcome
+                && outcome.header.ballot == ballot
+                && outcome.header.kind == OutcomeKind::Result
+            {
+                Arc::make_mut(outcome).header.is_committed = true;
+            }
+        })
+    }
+
+    /// Marks every unfinished claim in `shards` as possibly saved on lost disks.
+    pub fn mark_in_doubt(
+        &mut self,
+        shards: &Range<Shard>,
+        recovery: ConfigurationNumber,
+    ) -> StorageResult {
+        self.update_records(shards, |record| record.mark_in_doubt(recovery))
+    }
+
+    /// Forgets old withdrawals, and returns the old grants whose holders should be queried.
+    pub fn age_records(&mut self, map: &ClusterMap) -> Vec<(Key, Ballot)> {
+        let mut old_grants = Vec::new();
+        self.entries.retain(|key, entry| {
+            entry.age = (entry.age + 1) % STALE_RECORD_INTERVALS;
+            if entry.age == 0 {
+                old_grants.extend(
+                    entry
+                        .record
+                        .iter_live_grants(map)
+                        .map(|ballot| (*key, ballot)),
+                );
+            }
+            entry.age != 0 || entry.record.has_promise()
+        });
+        self.tracked_claims
+            .retain(|key, _| self.entries.contains_key(key));
+        old_grants
+    }
+
+    fn update_records(
+        &mut self,
+        shards: &Range<Shard>,
+        update: impl Fn(&mut ClaimRecord),
+    ) -> StorageResult {
+        let keys: Vec<Key> = self.iter_records(shards).map(|(key, _)| key).collect();
+        keys.into_iter()
+            .try_for_each(|key| self.update_record(key, &update))
+    }
+
+    /// Applies `update` to the state of `key` and writes what it has changed.
+    fn update_entry<T>(
+        &mut self,
+        key: Key,
+        update: impl FnOnce(&mut Entry, Expiries) -> T,
+    ) -> StorageResult<T> {
+        let mut entry = match self.entries.get(&key) {
+            Some(entry) => entry.clone(),
+            None => Entry {
+                outcome: self.database.read_outcome(key)?.map(Arc::new),
+                ..Entry::default()
+            },
+        };
+        if let Some(ended) = entry
+            .outcome
+            .take_if(|outcome| self.lifetimes.has_ended(outcome))
+        {
+            self.delete_ended_outcome(key, &ended)?;
+        }
+        let previous = entry.clone();
+        let expiries = Expiries {
+            lifetimes: &self.lifetimes,
+            expired_counter: self.expired_counter,
+        };
+        let result = update(&mut entry, expiries);
+        entry.record.discard_up_to(entry.get_outcome_ballot());
+
+        // The outcome is written first, so that a crash cannot lose both it and its grant.
+        let previous_header = previous.outcome.as_ref().map(|outcome| outcome.header);
+        if let Some(outcome) = entry
+            .outcome
+            .as_deref()
+            .filter(|outcome| Some(outcome.header) != previous_header)
+        {
+            if outcome.header.ballot != previous.get_outcome_ballot() {
+                self.index_expiry(key, outcome)?;
+            }
+            self.database
+                .write_outcome(key, outcome, previous.outcome.as_deref())?;
+        }
+        if entry.record != previous.record {
+            if entry.record.has_promise() {
+                self.database.write(Table::Claims, &key.0, &entry.record)?;
+                entry.sync = self.database.get_next_sync();
+            } else if previous.record.has_promise() {
+                self.database.delete(Table::Claims, &key.0)?;
+            }
+            if let Some(position) = self.tracked_claims.get_mut(&key) {
+                *position = self.database.get_log_end();
+            }
+        }
+        if entry.record.is_empty() {
+            self.entries.swap_remove(&key);
+        } else {
+            self.entries.insert(key, entry);
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,116 @@
+//! The interface between a replica and its disk.
+
+mod memory;
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+pub use memory::MemoryStorage;
+
+/// An independent ordered key space. Keys are 1 to 64 bytes long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Table {
+    /// One entry per identity, under a random key. It is by far the largest table. Each new request
+    /// reads one absent key and writes it once. Most values are a few hundred bytes, and none
+    /// exceeds 128 KiB.
+    Outcomes,
+    /// Large results, in values of up to 64 KiB under consecutive keys, each written once.
+    Segments,
+    /// The order in which `Outcomes` was written, for catch-up. Keys ascend within each shard. It is
+    /// only scanned.
+    Changes,
+    /// Claims in progress: small values, most of which are deleted within a second. It is never read
+    /// by key, and is scanned once at startup.
+    Claims,
+    /// A few thousand small entries at most, rarely written.
+    Metadata,
+    /// Outcomes that have a retention period, ordered by expiry time, and then those that are failures.
+    /// It is only scanned.
+    Expiry,
+}
+
+impl Table {
+    /// Every table, in the order of `table as usize`.
+    pub const ALL: [Table; 6] = [
+        Table::Outcomes,
+        Table::Segments,
+        Table::Changes,
+        Table::Claims,
+        Table::Metadata,
+        Table::Expiry,
+    ];
+}
+
+/// Identifies one call of [`Storage::request_sync`]. Later calls have greater values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SyncId(pub u64);
+
+/// A storage failure. Each one is fatal for the incarnation: it stops answering and restarts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum StorageError {
+    /// Stored bytes failed a checksum or could not be decoded. The next incarnation starts with
+    /// a store that has only the outcomes that were still readable.
+    #[error("storage is corrupt: {0}")]
+    Corrupt(String),
+    /// The operating system refused a read, write or sync.
+    #[error("storage I/O failed: {0}")]
+    Io(String),
+}
+
+/// Receives the key and value of each scanned entry, and decides whether the scan continues.
+pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// An ordered byte key-value store, called from the event loop.
+///
+/// Reads observe all earlier writes at once. After a crash or a power loss, the store holds a
+/// **prefix** of all writes in call order, across tables. That prefix includes every write before
+/// the last completed [`request_sync`](Storage::request_sync). A full disk delays syncs.
+///
+/// No call waits for a disk, except a `get` or `scan` of entries that were not prefetched.
+pub trait Storage {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
+
+    fn delete(&mut self, table: Table, key: &[u8]) -> Result<(), StorageError>;
+
+    /// Visits the entries with `start <= key < end` in ascending order, until `visit` breaks.
+    fn scan(
+        &self,
+        table: Table,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<(), StorageError>;
+
+    /// Returns whether a `get` of `key` would be answered from memory. If not, the store loads it,
+    /// and the driver then runs an event batch, in which the caller asks again.
+    fn prefetch(&mut self, _table: Table, _key: &[u8]) -> bool {
+        true
+    }
+
+    /// Does what [`prefetch`](Storage::prefetch) does, for the first `limit` entries of a `scan`.
+    fn prefetch_range(&mut self, _table: Table, _start: &[u8], _end: &[u8], _limit: usize) -> bool {
+        true
+    }
+
+    /// Lets the store start logging and flushing earlier writes, and promises nothing about them.
+    /// It is called once per event batch, and so at least once a second.
+    fn write_log(&mut self) -> Result<(), StorageError>;
+
+    /// Starts syncing all writes so far, without blocking.
+    /// The driver reports completion by passing `id` to `Engine::handle_sync_completed`.
+    /// Requests may overlap and be coalesced: completing `id` completes every earlier request.
+    fn request_sync(&mut self, id: SyncId);
+
+    /// Returns the bytes that may still be written before the store's free-space floor, or 0 when
+    /// the disk counts as full. It is called per request, so it must not make a system call. Writes
+    /// must still succeed below the floor, which is the reserve for executions already granted.
+    fn get_free_bytes(&self) -> u64;
+
+    /// Returns whether writes arrive faster than the store can absorb them, so that further bulk
+    /// writes would soon delay syncs.
+    fn is_write_backlogged(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,58 @@
+//! Removes one safety rule at a time, and requires the directed test of that rule to fail.
+
+/// Defines a test `$name` that runs `$test` without `$rule`, and expects a panic with `$message`.
+macro_rules! expect_detection {
+    ($($name:ident: $owner:ident::$rule:ident, $test:path, $message:literal;)*) => {$(
+        #[test]
+        #[should_panic(expected = $message)]
+        fn $name() {
+            $owner::REMOVED_RULE.set(Some($owner::Rule::$rule));
+            $test();
+        }
+    )*};
+}
+
+expect_detection! {
+    without_deleted_store_keeps_attempts: nearfield_replication::DeletedStoreKeepsAttempts,
+        crate::deletion::late_store_of_a_deleted_result_keeps_the_attempts_made_since,
+        "right: NotFound";
+    without_ended_store_keeps_attempts: nearfield_replication::EndedStoreKeepsAttempts,
+        crate::deletion::late_store_of_an_expired_result_keeps_the_attempts_made_since,
+        "attempt: 1";
+    without_refuse_late_gap_reports: nearfield_replication::RefuseLateGapReports,
+        crate::lagging_maps::survivor_cannot_be_bypassed_once_it_has_excluded_a_gap,
+        "after it was saved";
+    without_grant_needs_voters: nearfield_replication::GrantNeedsVoters,
+        crate::lagging_maps::grant_of_a_sealed_survivor_does_not_allow_a_reply,
+        "after it was saved";
+    without_require_observers_map: nearfield_replication::RequireObserversMap,
+        crate::lagging_maps::coordinator_that_has_missed_a_join_cannot_bypass_through_former_observers,
+        "after it was saved";
+    without_reassert_claims: nearfield_replication::ReassertClaims,
+        crate::replica_loss::live_executor_reasserts_a_claim_that_the_survivor_missed,
+        "is alive";
+    without_distrust_unseen_observers: nearfield_replication::DistrustUnseenObservers,
+        crate::unseen_observers::survivor_that_has_missed_a_set_of_observers_waits,
+        "after it was saved";
+    without_outcome_ends_transient_error: nearfield_replication::OutcomeEndsTransientError,
+        crate::worker_failures::saved_result_ends_a_transient_error_that_one_replica_still_repeats,
+        "Released";
+    without_await_unheard_voters: nearfield_membership::AwaitUnheardVoters,
+        crate::stale_controllers::stale_controller_waits_for_the_replicas_that_it_has_not_heard_from,
+        "after it was saved";
+    without_discard_reports_on_reconnection: nearfield_membership::DiscardReportsOnReconnection,
+        crate::stale_controllers::lagging_controller_hears_from_the_replicas_again_after_its_peers_restart,
+        "after it was saved";
+    without_store_seal_on_half: nearfield_membership::StoreSealOnHalf,
+        crate::stale_controllers::minority_of_nodes_does_not_continue_from_a_survivor,
+        "after it was saved";
+    without_await_former_members: nearfield_membership::AwaitFormerMembers,
+        crate::stale_controllers::join_does_not_let_a_minority_continue_from_a_survivor,
+        "after it was saved";
+    without_await_both_former_members: nearfield_membership::AwaitBothFormerMembers,
+        crate::stale_controllers::join_does_not_let_one_of_two_nodes_continue,
+        "after it was saved";
+    without_confirm_beyond_stale_disk: nearfield_membership::ConfirmBeyondStaleDisk,
+        crate::stale_controllers::two_of_three_nodes_do_not_confirm_a_map_after_a_restart,
+        "after it was saved";
+}

@@ -1,0 +1,95 @@
+//! Finding outcomes without their parameters.
+
+use std::collections::BTreeSet;
+
+use nearfield_replication::{FailureReason, Match};
+use nearfield_wire::{Identity, Selector};
+
+use crate::harness::{Call, Cluster};
+use crate::node::create_identity;
+
+pub fn select_all() -> Selector {
+    Selector::new("/ocr".parse().unwrap())
+}
+
+fn search_nodes(cluster: &mut Cluster, selector: &Selector, only_failures: bool) -> Vec<Match> {
+    let mut matches = Vec::new();
+    for node in 0..cluster.nodes.len() {
+        let (engine, mut start) = (cluster.get_engine(node), None);
+        loop {
+            let page = match only_failures {
+                true => engine.search_failures(selector, start),
+                false => engine.search_outcomes(selector, start),
+            };
+            let page = page.unwrap();
+            matches.extend(page.matches);
+            start = page.next_key;
+            if start.is_none() {
+                break;
+            }
+        }
+    }
+    matches
+}
+
+fn find_failures(cluster: &mut Cluster, selector: &Selector) -> BTreeSet<Identity> {
+    search_nodes(cluster, selector, true)
+        .into_iter()
+        .map(|found| found.identity)
+        .collect()
+}
+
+#[test]
+fn each_outcome_is_counted_once() {
+    let mut cluster = Cluster::start(4);
+    cluster.expect_outcomes(Call::Claim, 0, 0..2000);
+    cluster.run_for_millis(100);
+    let matches = search_nodes(&mut cluster, &select_all(), false);
+    assert_eq!(
+        matches.iter().filter(|found| found.is_counted).count(),
+        2000
+    );
+    let other_function = Selector::new("/other".parse().unwrap());
+    assert_eq!(search_nodes(&mut cluster, &other_function, false), []);
+}
+
+#[test]
+fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
+    let mut cluster = Cluster::start(4);
+    cluster.expect_outcomes(Call::Claim, 0, 1000..1100);
+    cluster.function.result_bytes = None;
+    cluster.expect_outcomes(Call::Claim, 0, 1..1000);
+    cluster.run_for_millis(3000);
+    for _ in 0..2 {
+        cluster.start_execution(0, 0, 60);
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+    }
+    cluster.expect_failure(1, 0, FailureReason::Exhausted);
+    assert_eq!(
+        find_failures(&mut cluster, &select_all()),
+        (0..1000).map(create_identity).collect()
+    );
+
+    let recent = Selector {
+        saved_since: Some(1_800_000_002),
+        ..select_all()
+    };
+    assert_eq!(
+        find_failures(&mut cluster, &recent),
+        [create_identity(0)].into()
+    );
+    let params_sha256 = Some(create_identity(7).as_ref().compute_params_sha256());
+    let by_digest = Selector {
+        params_sha256,
+        ..select_all()
+    };
+    assert_eq!(
+        find_failures(&mut cluster, &by_digest),
+        [create_identity(7)].into()
+    );
+
+    (0..1000).for_each(|request| cluster.start_call(Call::Reset, 1, request));
+    cluster.wait_until_idle();
+    assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
+}

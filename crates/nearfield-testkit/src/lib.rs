@@ -1,0 +1,4 @@
+//! Starts a cluster on one machine, and puts checked load on any cluster.
+
+pub mod bench;
+pub mod local;

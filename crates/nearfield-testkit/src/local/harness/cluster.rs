@@ -1,0 +1,242 @@
+//! The life cycle of a temporary cluster.
+
+use std::num::NonZero;
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anstream::eprintln;
+use anyhow::{Context, Result, ensure};
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_wire::config::CLUSTER_FILE_NAME;
+use nearfield_wire::{Role, compute_sha256};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use super::Execution;
+use super::up_process::{self, UpProcess};
+use crate::local::ports::try_reserve_name;
+use crate::local::readiness::{POLL_INTERVAL, wait_for_node};
+use crate::local::{AddedRole, FaultAction, Inventory, LocalNode, process};
+
+/// Setting this environment variable keeps each cluster's directory, with its logs.
+const KEEP_VARIABLE: &str = "NEARFIELD_KEEP_DATA";
+/// Clusters that share fewer cores miss their own 3 s progress timeout.
+const CORES_PER_CLUSTER: usize = 4;
+
+/// A cluster of real processes in a temporary directory.
+///
+/// Dropping it stops the nodes, deletes the directory, and panics if any node has panicked.
+pub struct LocalCluster {
+    binary: PathBuf,
+    up: Option<UpProcess>,
+    directory: TempDir,
+    permit: Arc<UnixDatagram>,
+}
+
+impl LocalCluster {
+    /// Runs `binary up` with the options `arguments`, and returns once the cluster is ready.
+    ///
+    /// It first waits until few enough clusters of this `binary` run on the machine. A test that
+    /// needs two at once starts the second with [`start_beside`](Self::start_beside).
+    pub fn start(binary: impl AsRef<Path>, arguments: &[&str]) -> Result<Self> {
+        let binary = binary.as_ref();
+        Self::start_with_permit(binary, arguments, Arc::new(acquire_permit(binary)))
+    }
+
+    /// Starts another, independent cluster without waiting for this one to end.
+    pub fn start_beside(&self, arguments: &[&str]) -> Result<Self> {
+        Self::start_with_permit(&self.binary, arguments, Arc::clone(&self.permit))
+    }
+
+    fn start_with_permit(
+        binary: &Path,
+        arguments: &[&str],
+        permit: Arc<UnixDatagram>,
+    ) -> Result<Self> {
+        let mut directory = TempDir::with_prefix("nearfield-")?;
+        if std::env::var_os(KEEP_VARIABLE).is_some() {
+            directory.disable_cleanup(true);
+            eprintln!("keeping {}", directory.path().display());
+        }
+        let mut cluster = Self {
+            binary: binary.into(),
+            up: None,
+            directory,
+            permit,
+        };
+        cluster.resume(arguments)?;
+        Ok(cluster)
+    }
+
+    /// Sends SIGTERM to `up`, which kills every node at once. The data stays.
+    pub fn stop(&mut self) -> Result<()> {
+        let status = self
+            .up
+            .take()
+            .context("the cluster is stopped")?
+            .stop(Signal::TERM)?;
+        ensure!(
+            status.success(),
+            "`nearfield up` failed ({status}):\n{}",
+            self.read_log(up_process::LOG_NAME)
+        );
+        Ok(())
+    }
+
+    /// Sends SIGKILL to `up` alone.
+    pub fn kill_up(&mut self) -> Result<()> {
+        self.up
+            .take()
+            .context("the cluster is stopped")?
+            .stop(Signal::KILL)?;
+        Ok(())
+    }
+
+    /// Starts the stopped cluster again, with the options `arguments` added to its earlier ones.
+    pub fn resume(&mut self, arguments: &[&str]) -> Result<()> {
+        ensure!(self.up.is_none(), "the cluster is running");
+        let command = self.build_command(&[&["up"], arguments].concat());
+        self.up = Some(UpProcess::start(command, self.get_directory())?);
+        Ok(())
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn load_config(&self) -> Result<ClusterConfig> {
+        Ok(ClusterConfig::load(
+            &self.get_directory().join(CLUSTER_FILE_NAME),
+        )?)
+    }
+
+    pub fn load_inventory(&self) -> Result<Inventory> {
+        Inventory::load(self.get_directory())
+    }
+
+    pub fn get_node(&self, name: &str) -> Result<LocalNode> {
+        self.load_inventory()?
+            .find_node(name)
+            .cloned()
+            .with_context(|| format!("no node is named {name:?}"))
+    }
+
+    pub fn list_nodes(&self, role: Role) -> Result<Vec<LocalNode>> {
+        Ok(self
+            .load_inventory()?
+            .nodes
+            .into_iter()
+            .filter(|node| node.role == role)
+            .collect())
+    }
+
+    /// Builds `nearfield ARGUMENTS --data-dir DIR`.
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command
+            .args(arguments)
+            .arg("--data-dir")
+            .arg(self.get_directory());
+        command
+    }
+
+    /// Runs [`build_command`](Self::build_command), and returns its standard output if it succeeds.
+    pub fn run_command(&self, arguments: &[&str]) -> Result<String> {
+        let output = self.build_command(arguments).output()?;
+        let [stdout, stderr] =
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        ensure!(
+            output.status.success(),
+            "`nearfield {}` failed ({}):\n{stdout}{stderr}",
+            arguments.join(" "),
+            output.status
+        );
+        Ok(stdout.into())
+    }
+
+    pub fn apply_fault(&self, action: FaultAction, node: &str) -> Result<()> {
+        crate::local::apply_fault(self.get_directory(), action, node)
+    }
+
+    /// Sends SIGKILL to the process that runs `execution`. Its supervisor survives.
+    pub fn crash_executor(&self, execution: &Execution) -> Result<()> {
+        send_signal(execution.pid, Signal::KILL)
+    }
+
+    /// Sends SIGTERM to the main process of `node`, as a service manager would.
+    pub fn terminate_node(&self, node: &str) -> Result<()> {
+        let node = self.get_node(node)?;
+        ensure!(node.running, "{} is not running", node.name);
+        send_signal(node.pid, Signal::TERM)
+    }
+
+    /// Returns once the new node is ready.
+    pub fn add_node(&self, role: AddedRole, zone: Option<&str>) -> Result<LocalNode> {
+        crate::local::add_node(self.get_directory(), role, zone)
+    }
+
+    /// Waits until `/readyz` succeeds on `node`.
+    pub fn wait_until_ready(&self, node: &str) -> Result<()> {
+        wait_for_node(&self.load_config()?, node)
+    }
+
+    /// Returns the standard output and error of every start of `node`.
+    pub fn read_log(&self, node: &str) -> String {
+        process::read_log(self.get_directory(), node)
+    }
+
+    fn check_logs(&self) -> Result<()> {
+        for node in crate::local::topology::read_unresolved_config(self.get_directory())?.nodes {
+            let log = self.read_log(&node.name);
+            let excerpt = Vec::from_iter(
+                log.lines()
+                    .skip_while(|line| !line.contains("panicked at"))
+                    .take(3),
+            );
+            ensure!(
+                excerpt.is_empty(),
+                "{} panicked:\n{}",
+                node.name,
+                excerpt.join("\n")
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        let stop_result = if self.up.is_some() {
+            self.stop()
+        } else {
+            Ok(())
+        };
+        match stop_result.and_then(|()| self.check_logs()) {
+            Ok(()) => {}
+            Err(error) if std::thread::panicking() => eprintln!("{error:#}"),
+            Err(error) => panic!("{error:#}"),
+        }
+    }
+}
+
+fn send_signal(pid: u32, signal: Signal) -> Result<()> {
+    let pid = Pid::from_raw(pid.try_into()?).context("the process ID is 0")?;
+    kill_process(pid, signal).with_context(|| format!("cannot signal process {pid}"))
+}
+
+/// The limit holds across processes, because some test runners start one process per test.
+fn acquire_permit(binary: &Path) -> UnixDatagram {
+    let scope = hex::encode(&compute_sha256(binary.as_os_str().as_encoded_bytes())[..8]);
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    loop {
+        let mut indices = 0..core_count.div_ceil(CORES_PER_CLUSTER);
+        if let Some(permit) =
+            indices.find_map(|index| try_reserve_name(&format!("permit/{scope}/{index}")))
+        {
+            return permit;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

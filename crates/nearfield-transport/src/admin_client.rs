@@ -1,0 +1,175 @@
+//! The HTTP client of status and administration commands.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use nearfield_wire::Failure;
+use nearfield_wire::config::NodeConfig;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::security::{
+    CredentialsDirectory, RevokedNodes, SecurityError, create_operator_config, get_server_name,
+};
+use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream};
+use crate::tls::ClientTls;
+use crate::{BoxedStream, LocalNode, spawn_task};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("no answer from {node} at {address}: {reason}")]
+    Unreachable {
+        node: String,
+        address: String,
+        reason: String,
+        /// The host refused the connection, so the node is not running.
+        is_stopped: bool,
+    },
+    #[error("{node} answered {failure}")]
+    Refused {
+        node: String,
+        status: StatusCode,
+        failure: Failure,
+    },
+    #[error("{node} sent an unexpected response: {error}")]
+    InvalidResponse {
+        node: String,
+        error: serde_json::Error,
+    },
+}
+
+/// Sends JSON requests to the `http_address` of nodes, one connection per request.
+///
+/// It sends no token, which the node could replay to another.
+#[derive(Clone)]
+pub struct AdminClient {
+    tls: Option<ClientTls>,
+    timeout: Duration,
+}
+
+impl AdminClient {
+    /// Creates the operator's client, which presents `admin.pem` if the cluster has credentials.
+    pub fn new(credentials_directory: Option<&Path>) -> Result<Self, SecurityError> {
+        let load_tls = |path| {
+            let credentials = CredentialsDirectory::new(path);
+            let authority = credentials.read_authority()?;
+            Ok::<_, SecurityError>(ClientTls {
+                config: create_operator_config(&authority, &credentials.read_admin_certificate()?)?,
+                revoked_nodes: RevokedNodes::from_authority_pem(&authority)?.into(),
+            })
+        };
+        Ok(Self {
+            tls: credentials_directory.map(load_tls).transpose()?,
+            timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// Creates a client that presents the node's certificate. A controller's has a monitor's rights.
+    pub fn for_node(context: &LocalNode) -> Self {
+        Self {
+            tls: context
+                .authenticator
+                .as_ref()
+                .map(|authenticator| ClientTls {
+                    config: authenticator.tls.node_client.clone(),
+                    revoked_nodes: authenticator.get_revoked_nodes().clone().into(),
+                }),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+    ) -> Result<T, AdminError> {
+        parse_response(
+            node,
+            self.send_request(node, Method::GET, path, Vec::new())
+                .await?,
+        )
+    }
+
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AdminError> {
+        let body = serde_json::to_vec(body).expect("request types have text keys");
+        parse_response(
+            node,
+            self.send_request(node, Method::POST, path, body).await?,
+        )
+    }
+
+    /// Returns the status and body of the response, whatever the status.
+    pub async fn send_request(
+        &self,
+        node: &NodeConfig,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<(StatusCode, Bytes), AdminError> {
+        let exchange = async {
+            let stream =
+                connect_stream(&node.http_address, None, self.timeout, DEVICE_TCP_SETTINGS).await?;
+            let stream: BoxedStream = match &self.tls {
+                None => Box::new(stream),
+                Some(tls) => {
+                    let server_name = get_server_name(&node.name, node.role)?;
+                    Box::new(tls.connect(server_name, stream).await?)
+                }
+            };
+            let request = Request::builder()
+                .method(method)
+                .uri(path)
+                .header(header::HOST, &node.http_address)
+                .header(header::CONTENT_TYPE, "application/json")
+                .body(Full::<Bytes>::from(body))?;
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+            spawn_task(connection);
+            let response = sender.send_request(request).await?;
+            anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
+        };
+        let error = match tokio::time::timeout(self.timeout, exchange).await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => error,
+            Err(_) => anyhow::anyhow!("timed out after {:?}", self.timeout),
+        };
+        Err(AdminError::Unreachable {
+            node: node.name.clone(),
+            address: node.http_address.clone(),
+            reason: format!("{error:#}"),
+            is_stopped: error.downcast_ref().map(io::Error::kind)
+                == Some(io::ErrorKind::ConnectionRefused),
+        })
+    }
+}
+
+fn parse_response<T: DeserializeOwned>(
+    node: &NodeConfig,
+    (status, body): (StatusCode, Bytes),
+) -> Result<T, AdminError> {
+    let node = node.name.clone();
+    if !status.is_success() {
+        return Err(AdminError::Refused {
+            node,
+            status,
+            failure: Failure::from_json(&body),
+        });
+    }
+    serde_json::from_slice(&body).map_err(|error| AdminError::InvalidResponse { node, error })
+}

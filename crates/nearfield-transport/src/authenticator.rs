@@ -1,0 +1,267 @@
+//! Admits the holders of tokens, and tells connections when their peer's credential is revoked.
+
+use std::cell::{OnceCell, Ref, RefCell};
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{ErrorCode, Failure, Peer};
+use tokio::sync::{Mutex, Notify};
+
+use crate::LocalNode;
+use crate::http::Refusal;
+use crate::security::{
+    Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
+    SecurityError, TokenVerifier, write_private_file,
+};
+
+/// Keeps one faulty device from using up a node's file descriptors.
+pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
+/// Timers do not follow a step of the wall clock.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const REVOCATIONS_FILE_NAME: &str = "revocations-v1.txt";
+
+type RefusalObserver = Box<dyn Fn(&Refusal)>;
+
+pub(crate) struct Authenticator {
+    pub tls: NodeTls,
+    verifier: TokenVerifier,
+    pub revocations: RefCell<RevocationList>,
+    /// The lock orders writes, so that an older list never replaces a newer one.
+    revocations_path: Mutex<PathBuf>,
+    unannounced: RefCell<Vec<String>>,
+    has_new_revocations: Notify,
+    /// Signals every revocation to the links to other nodes.
+    link_signal: Notify,
+    /// Signals a revocation to the connections of a name, each of which holds a reference.
+    connections: RefCell<HashMap<String, Rc<Notify>>>,
+    pub handshake_observer: OnceCell<RefusalObserver>,
+}
+
+impl LocalNode {
+    /// Calls `observer` for each token that the NDN listener refuses. Only the first call counts.
+    pub fn observe_handshake_refusals(&self, observer: impl Fn(&Refusal) + 'static) {
+        if let Some(authenticator) = &self.authenticator {
+            authenticator
+                .handshake_observer
+                .get_or_init(|| Box::new(observer));
+        }
+    }
+}
+
+impl Authenticator {
+    pub fn load(
+        credentials: &CredentialsDirectory,
+        node_name: &str,
+        node_directory: &Path,
+    ) -> Result<Self, SecurityError> {
+        let verifier = credentials.load_token_verifier()?;
+        let path = node_directory.join(REVOCATIONS_FILE_NAME);
+        let saved = match std::fs::read(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                return Err(SecurityError::File { path, error });
+            }
+            saved => saved.unwrap_or_default(),
+        };
+        let mut revocations = RevocationList::new(RevokedNodes::from_authority_pem(
+            &credentials.read_authority()?,
+        )?);
+        for signed in String::from_utf8_lossy(&saved).lines() {
+            if let Err(error) = revocations.insert(&verifier, signed) {
+                tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");
+            }
+        }
+        let tls = credentials.load_node_tls(node_name)?;
+        revocations
+            .get_revoked_nodes()
+            .check_certificate(&tls.certificate)?;
+        Ok(Self {
+            tls,
+            verifier,
+            revocations: revocations.into(),
+            revocations_path: path.into(),
+            unannounced: RefCell::default(),
+            has_new_revocations: Notify::new(),
+            link_signal: Notify::new(),
+            connections: RefCell::default(),
+            handshake_observer: OnceCell::new(),
+        })
+    }
+
+    pub fn authenticate_token(self: &Rc<Self>, token: &str, ip: IpAddr) -> Result<Caller, Refusal> {
+        let grant = self
+            .verifier
+            .verify_token(token)
+            .map_err(|error| Refusal::new_anonymous(ip, to_failure(&error)))?;
+        self.admit_grant(grant)
+    }
+
+    /// Admits the holder of an authentic token or certificate.
+    pub fn admit_grant(self: &Rc<Self>, grant: Grant) -> Result<Caller, Refusal> {
+        if let Err(error) = self.revocations.borrow().check_grant(&grant) {
+            return Err(Refusal {
+                device: grant.name,
+                failure: to_failure(&error),
+            });
+        }
+        let mut connections = self.connections.borrow_mut();
+        let signal = connections.entry(grant.name.clone()).or_default();
+        if grant.access != Access::Admin
+            && count_connections(signal) >= MAX_CONNECTIONS_PER_CREDENTIAL
+        {
+            let message = format!(
+                "{} already has {MAX_CONNECTIONS_PER_CREDENTIAL} connections to this node",
+                grant.name
+            );
+            return Err(Refusal {
+                device: grant.name,
+                failure: Failure::new_busy(message, 1000),
+            });
+        }
+        let peer = grant.to_peer();
+        Ok(Caller {
+            peer,
+            credential: Some(Credential {
+                grant,
+                signal: signal.clone(),
+                authenticator: self.clone(),
+            }),
+        })
+    }
+
+    pub fn add_revocation(&self, signed: &str) -> Result<(), SecurityError> {
+        let revoked_name = self
+            .revocations
+            .borrow_mut()
+            .insert(&self.verifier, signed)?;
+        if let Some(name) = revoked_name {
+            tracing::info!(name, "credential revoked");
+            if let Some(signal) = self.connections.borrow().get(&name) {
+                signal.notify_waiters();
+            }
+            self.link_signal.notify_waiters();
+            self.unannounced.borrow_mut().push(signed.into());
+            self.has_new_revocations.notify_one();
+        }
+        Ok(())
+    }
+
+    pub fn get_revoked_nodes(&self) -> Ref<'_, RevokedNodes> {
+        Ref::map(self.revocations.borrow(), RevocationList::get_revoked_nodes)
+    }
+
+    /// Returns the reason to close the link once `certificate` is revoked.
+    pub async fn wait_until_revoked(&self, certificate: &NodeCertificate) -> SecurityError {
+        loop {
+            if let Err(error) = self.get_revoked_nodes().check_certificate(certificate) {
+                return error;
+            }
+            self.link_signal.notified().await;
+        }
+    }
+
+    /// Returns once a revocation has been added since the previous call.
+    pub async fn wait_for_revocations(&self) {
+        self.has_new_revocations.notified().await;
+    }
+
+    /// Returns the revocations that have not been sent to this node's neighbours.
+    pub fn take_unannounced(&self) -> Vec<String> {
+        self.unannounced.take()
+    }
+
+    pub async fn save_revocations(&self) -> Result<(), SecurityError> {
+        let guard = self.revocations_path.lock().await;
+        let (path, content) = (
+            guard.clone(),
+            Vec::from_iter(self.revocations.borrow().list_signed()).join("\n"),
+        );
+        tokio::task::spawn_blocking(move || write_private_file(&path, &content))
+            .await
+            .expect("writing a file does not panic")
+    }
+}
+
+/// The device or operator behind one connection.
+pub struct Caller {
+    pub peer: Peer,
+    credential: Option<Credential>,
+}
+
+struct Credential {
+    grant: Grant,
+    signal: Rc<Notify>,
+    authenticator: Rc<Authenticator>,
+}
+
+impl Caller {
+    pub(crate) fn new_anonymous(node: &NodeConfig, address: SocketAddr) -> Self {
+        Self {
+            peer: Peer {
+                prefixes: node.open_prefixes.clone(),
+                // A cluster with credentials admits anonymous devices only to its open prefixes.
+                may_use_high_priority: node.open_prefixes.is_none(),
+                may_cancel_running: node.open_prefixes.is_none(),
+                ..Peer::new_device(address.to_string())
+            },
+            credential: None,
+        }
+    }
+
+    /// Returns `None` on a listener that needs no credential.
+    pub(crate) fn get_access(&self) -> Option<&Access> {
+        self.credential
+            .as_ref()
+            .map(|credential| &credential.grant.access)
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.credential.as_ref().is_some_and(|credential| {
+            let revocations = credential.authenticator.revocations.borrow();
+            revocations.check_grant(&credential.grant).is_err()
+        })
+    }
+
+    /// Returns when the caller's credential is revoked or expires, which for an anonymous caller is never.
+    pub async fn wait_until_revoked(&self) {
+        let Some(credential) = &self.credential else {
+            return std::future::pending().await;
+        };
+        while !self.is_revoked() {
+            let revocation = credential.signal.notified();
+            match credential.grant.get_remaining_lifetime() {
+                None => revocation.await,
+                Some(lifetime) => {
+                    _ = Box::pin(tokio::time::timeout(
+                        lifetime.min(CLOCK_CHECK_INTERVAL),
+                        revocation,
+                    ))
+                    .await
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Credential {
+    fn drop(&mut self) {
+        if count_connections(&self.signal) == 1 {
+            self.authenticator
+                .connections
+                .borrow_mut()
+                .remove(&self.grant.name);
+        }
+    }
+}
+
+fn to_failure(error: &SecurityError) -> Failure {
+    Failure::new(ErrorCode::Unauthenticated, error.to_string())
+}
+
+fn count_connections(signal: &Rc<Notify>) -> usize {
+    Rc::strong_count(signal) - 1
+}

@@ -1,0 +1,86 @@
+//! The listeners and credentials of the node that this process runs.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::rc::Rc;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use nearfield_wire::config::{Listener, NodeConfig, split_address};
+use tokio::net::TcpListener;
+
+use crate::authenticator::Authenticator;
+use crate::security::CredentialsDirectory;
+use crate::socket;
+
+/// This process's end of every connection.
+pub struct LocalNode {
+    pub(crate) node: NodeConfig,
+    pub(crate) cors_origins: Vec<String>,
+    pub(crate) authenticator: Option<Rc<Authenticator>>,
+}
+
+impl LocalNode {
+    /// Loads the credentials of `node`, which stores the revocations that it receives in `node_directory`.
+    pub fn load(
+        node: NodeConfig,
+        node_directory: &Path,
+        credentials_directory: Option<&Path>,
+        cors_origins: Vec<String>,
+    ) -> anyhow::Result<Rc<Self>> {
+        let load_authenticator = |path| {
+            Authenticator::load(&CredentialsDirectory::new(path), &node.name, node_directory)
+        };
+        let authenticator = credentials_directory.map(load_authenticator).transpose()?;
+        Ok(Rc::new(Self {
+            node,
+            cors_origins,
+            authenticator: authenticator.map(Rc::new),
+        }))
+    }
+
+    /// Binds `listener`. Off loopback it needs credentials, unless `open_listeners` names it.
+    pub fn bind_listener(&self, listener: Listener) -> anyhow::Result<TcpListener> {
+        let (key, text) = (listener.as_str(), self.node.get_address(listener));
+        let is_protected =
+            self.authenticator.is_some() || self.node.open_listeners.contains(&listener);
+        let address = match self.node.listen_ip.zip(split_address(text)) {
+            Some((ip, (_, port))) => SocketAddr::new(ip, port),
+            None => resolve_listen_address(text, is_protected)
+                .with_context(|| format!("cannot resolve {key}_address {text}"))?,
+        };
+        ensure!(
+            address.ip().is_loopback() || is_protected,
+            "node {} refuses to listen on {address} without credentials: set `credentials` in the cluster file, \
+             or add {key:?} to the node's `open_listeners` to accept anyone",
+            self.node.name
+        );
+        socket::bind_listener(address)
+            .with_context(|| format!("cannot listen on {key}_address {address}"))
+    }
+
+    /// Returns `None` in a cluster without credentials.
+    pub fn get_certificate_expiry(&self) -> Option<SystemTime> {
+        self.authenticator
+            .as_ref()
+            .map(|authenticator| authenticator.tls.certificate.expiry)
+    }
+}
+
+/// Debian and Ubuntu map a host's own name to 127.0.1.1, where no other host can reach it. A
+/// protected listener then takes every interface.
+fn resolve_listen_address(text: &str, is_protected: bool) -> io::Result<SocketAddr> {
+    let mut address = text
+        .to_socket_addrs()?
+        .next()
+        .ok_or(io::ErrorKind::NotFound)?;
+    let is_host_name = text.parse::<SocketAddr>().is_err() && !text.starts_with("localhost:");
+    if is_protected && is_host_name && address.ip().is_loopback() {
+        address.set_ip(match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
+    Ok(address)
+}

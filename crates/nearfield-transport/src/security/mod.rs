@@ -1,0 +1,60 @@
+//! The credentials of a cluster: its certificate authority, node and operator certificates, bearer tokens and
+//! revocations.
+//!
+//! This crate reads and writes the credentials directory and opens no socket.
+
+mod certificates;
+mod directory;
+mod issuer;
+mod revocations;
+mod revoked_nodes;
+mod tls;
+mod tokens;
+
+use std::path::PathBuf;
+
+pub use certificates::{NODE_CERTIFICATE_LIFETIME, NodeCertificate, read_client_grant};
+pub use directory::{CredentialsDirectory, write_private_file};
+pub use issuer::TokenIssuer;
+pub use revocations::RevocationList;
+pub use revoked_nodes::RevokedNodes;
+pub use tls::{
+    NodeTls, create_client_config, create_operator_config, get_role_name, get_server_name,
+    is_cluster_name,
+};
+pub use tokens::{Access, Grant, Rights, TokenVerifier};
+
+#[derive(Debug, thiserror::Error)]
+pub enum SecurityError {
+    #[error("cannot access {}: {error}", path.display())]
+    File {
+        path: PathBuf,
+        error: std::io::Error,
+    },
+    #[error("cannot create a certificate: {0}")]
+    Generation(#[from] rcgen::Error),
+    #[error("invalid PEM file: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error("the token is malformed or was not issued by this cluster")]
+    Token(#[from] jsonwebtoken::errors::Error),
+    #[error("the credential of {0:?} is revoked")]
+    Revoked(String),
+    #[error("only an administrator or a monitor can have a certificate")]
+    DeviceCertificate,
+    #[error("the token of {0:?} has expired")]
+    Expired(String),
+    #[error("{} does not exist; run `nearfield credentials create` where the authority's key is, and copy it from there", .0.display())]
+    NotCreated(PathBuf),
+    #[error("line {0:?} of revoked-names.txt must be `NAME NUMBER`")]
+    InvalidRevokedName(String),
+    #[error("the certificate of node {0:?} is revoked")]
+    RevokedCertificate(String),
+    #[error("no certificate was issued to a node named {0:?}")]
+    UnknownNode(String),
+    #[error("the authority's line {0:?} must be `Revoked node: NAME UNIX_MICROSECONDS`")]
+    InvalidRevokedNode(String),
+    #[error("name {0:?} must be 1 to 64 ASCII letters, digits, '-', '_' or '.'")]
+    InvalidName(String),
+}

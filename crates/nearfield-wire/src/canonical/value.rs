@@ -1,0 +1,78 @@
+//! Borrowed, allocation-free access to the fields of canonical parameters.
+
+use crate::canonical::check::skip_value;
+use crate::canonical::head::{self, Head};
+use crate::canonical::{Error, validate_canonical};
+
+/// One value inside canonical parameters.
+///
+/// ```
+/// # use crate::canonical::{Value, canonicalize_json};
+/// let params = canonicalize_json(br#"{"chunks": ["ab", "cd"], "crop": {"x": 7}}"#)?;
+/// let params = Value::parse(&params)?;
+/// let x = params.get("crop").and_then(|crop| crop.get("x")).and_then(Value::as_u64);
+/// assert_eq!(x, Some(7));
+/// let chunks = params.get("chunks").and_then(Value::as_array).unwrap();
+/// assert!(chunks.filter_map(Value::as_str).eq(["ab", "cd"]));
+/// # Ok::<(), crate::canonical::Error>(())
+/// ```
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Value<'a> {
+    encoded: &'a [u8],
+}
+
+impl<'a> Value<'a> {
+    /// Returns the top-level map. Fails unless `canonical` is in canonical form.
+    pub fn parse(canonical: &'a [u8]) -> Result<Self, Error> {
+        validate_canonical(canonical).map(|()| Self { encoded: canonical })
+    }
+
+    /// Returns the field `key`, or `None` if it is absent or this value is not a map.
+    pub fn get(self, key: &str) -> Option<Self> {
+        let mut items = self.iter_items(head::MAP)?;
+        loop {
+            let (entry_key, value) = (items.next()?, items.next()?);
+            if entry_key.as_str() == Some(key) {
+                return Some(value);
+            }
+        }
+    }
+
+    pub fn as_array(self) -> Option<impl ExactSizeIterator<Item = Self>> {
+        self.iter_items(head::ARRAY)
+    }
+
+    pub fn as_str(self) -> Option<&'a str> {
+        str::from_utf8(self.split_head(head::TEXT)?.1).ok()
+    }
+
+    pub fn as_bytes(self) -> Option<&'a [u8]> {
+        Some(self.split_head(head::BYTES)?.1)
+    }
+
+    pub fn as_u64(self) -> Option<u64> {
+        Some(self.split_head(head::UNSIGNED)?.0)
+    }
+
+    /// Returns the argument and the content if this value has the type `major`.
+    fn split_head(self, major: u8) -> Option<(u64, &'a [u8])> {
+        let (head, content) = Head::split(self.encoded)?;
+        (head.get_major_type() == major).then_some((head.argument, content))
+    }
+
+    /// Iterates over an array's elements, or over a map's keys and values in turn.
+    fn iter_items(self, major: u8) -> Option<impl ExactSizeIterator<Item = Self>> {
+        let (length, mut content) = self.split_head(major)?;
+        let item_count = if major == head::MAP {
+            2 * length
+        } else {
+            length
+        };
+        Some((0..item_count as usize).map(move |_| {
+            let rest = skip_value(content, 0).expect("`parse` validated the encoding");
+            let encoded = &content[..content.len() - rest.len()];
+            content = rest;
+            Self { encoded }
+        }))
+    }
+}

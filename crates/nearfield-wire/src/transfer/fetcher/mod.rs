@@ -1,0 +1,289 @@
+//! The pulling side of a transfer.
+
+mod segments;
+mod transfers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::limits::MAX_BLOB_BYTES;
+use crate::link::{CloseReason, TransferMessage};
+use crate::transfer::fetch::{Fetch, FetchError};
+use crate::transfer::{IDLE_TIMEOUT, STALL_TIMEOUT, WorkSpawner};
+use crate::{Sha256Digest, Time};
+
+/// How often fetches are checked for a stall.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
+
+/// What happened to a fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FetchEvent<K> {
+    /// A segment arrived for one of `key`'s fetches, which counts as progress.
+    Advanced {
+        /// The owner of the fetch.
+        key: K,
+    },
+    /// The fetch has ended and its state is freed. The other fetches of `key` continue.
+    Finished {
+        /// The owner of the fetch.
+        key: K,
+        /// The content's SHA-256.
+        digest: Sha256Digest,
+        /// The verified content.
+        result: Result<Bytes, FetchError>,
+    },
+}
+
+/// Pulls content over links of type `L` for owners of type `K`, within a memory budget.
+///
+/// An owner, such as an execution or a PIT entry, may fetch several digests at once. A source is a
+/// link and the PIT token of the Interest on that link. Call [`Fetcher::poll_event`] after every
+/// `handle_*` method.
+#[derive(Debug)]
+pub struct Fetcher<L, K> {
+    fetches: BTreeMap<(K, Sha256Digest), Fetch<L>>,
+    transfers: BTreeMap<(L, u64), (K, Sha256Digest)>,
+    events: VecDeque<FetchEvent<K>>,
+    next_transfer_id: u64,
+    reserved_bytes: u64,
+    capacity_bytes: u64,
+    next_sweep: Option<Time>,
+    spawner: Option<WorkSpawner>,
+    restarts_stalled_transfers: bool,
+}
+
+impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
+    /// Creates a fetcher whose incomplete fetches hold at most `capacity_bytes`. With a `spawner`,
+    /// it assembles and hashes large content on other threads.
+    pub fn new(capacity_bytes: u64, spawner: Option<WorkSpawner>) -> Self {
+        Self {
+            fetches: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            events: VecDeque::new(),
+            next_transfer_id: 0,
+            reserved_bytes: 0,
+            capacity_bytes,
+            next_sweep: None,
+            spawner,
+            restarts_stalled_transfers: true,
+        }
+    }
+
+    /// Makes the fetcher wait for a slow transfer from its only source. An [offer](crate::transfer::Offers) ends
+    /// once its last byte is queued, so a second transfer would find nothing.
+    pub fn for_offers(mut self) -> Self {
+        self.restarts_stalled_transfers = false;
+        self
+    }
+
+    /// Numbers the transfers from `first_id` on, so that two fetchers can share a link.
+    pub fn with_first_transfer_id(mut self, first_id: u64) -> Self {
+        self.next_transfer_id = first_id;
+        self
+    }
+
+    /// Starts to fetch `digest`, of at most `max_length` bytes, for `key`, unless that fetch is
+    /// already running.
+    pub fn start(
+        &mut self,
+        now: Time,
+        key: K,
+        digest: Sha256Digest,
+        max_length: u64,
+        sources: impl IntoIterator<Item = (L, u64)>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let id = (key, digest);
+        if self.fetches.contains_key(&id) {
+            return;
+        }
+        let fetch = Fetch::new(
+            now,
+            max_length.min(MAX_BLOB_BYTES as u64),
+            sources.into_iter().collect(),
+        );
+        self.fetches.insert(id.clone(), fetch);
+        self.schedule_sweep(now + STALL_TIMEOUT);
+        self.open_transfer(now, &id, send);
+    }
+
+    /// Adds a source to every fetch of `key`, for example when another waiter joins.
+    pub fn add_source(
+        &mut self,
+        now: Time,
+        key: &K,
+        link: L,
+        token: u64,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        for id in self.list_fetches(key) {
+            let fetch = self.get_fetch(&id);
+            if !fetch.sources.contains(&(link, token)) {
+                fetch.sources.push_back((link, token));
+            }
+            if fetch.transfer.is_none() {
+                self.open_transfer(now, &id, send);
+            }
+        }
+    }
+
+    /// Ends every fetch of `key` and discards its undelivered events.
+    pub fn cancel(&mut self, key: &K, send: &mut impl FnMut(L, TransferMessage<'_>)) {
+        for id in self.list_fetches(key) {
+            self.remove_fetch(&id, send);
+        }
+        self.events.retain(|event| {
+            let (FetchEvent::Advanced { key: owner } | FetchEvent::Finished { key: owner, .. }) =
+                event;
+            owner != key
+        });
+    }
+
+    /// Handles a message from `link`. Messages for a source or for an ended transfer are ignored.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        link: L,
+        message: &TransferMessage<'_>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let Some(id) = self.transfers.get(&(link, message.get_transfer())).cloned() else {
+            return;
+        };
+        match message {
+            _ if self.get_fetch(&id).is_fully_received() => {}
+            TransferMessage::Segment(segment) => self.handle_segment(now, id, segment, send),
+            TransferMessage::Missing { .. } => {
+                self.take_transfer(&id);
+                let fetch = self.get_fetch(&id);
+                if fetch.sources.is_empty() {
+                    let error = fetch.final_error;
+                    return self.finish_fetch(id, Err(error), send);
+                }
+                self.open_transfer(now, &id, send);
+            }
+            TransferMessage::Interrupted { .. } => {
+                self.rotate_source(now, &id, CloseReason::Finished, send)
+            }
+            TransferMessage::Request(_) | TransferMessage::Close { .. } => {}
+        }
+    }
+
+    /// Moves the transfers on a closed link to other sources. A fetch without one waits for
+    /// [`Fetcher::add_source`].
+    pub fn handle_close(
+        &mut self,
+        now: Time,
+        link: L,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        for fetch in self.fetches.values_mut() {
+            fetch.sources.retain(|source| source.0 != link);
+        }
+        let ids: Vec<_> = self
+            .transfers
+            .range((link, 0)..=(link, u64::MAX))
+            .map(|(_, id)| id.clone())
+            .collect();
+        for id in ids {
+            self.take_transfer(&id);
+            self.open_transfer(now, &id, send);
+        }
+    }
+
+    /// Continues fetches that waited for their assembly, moves stalled transfers and fails idle
+    /// fetches. It does nothing before [`Fetcher::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: Time, send: &mut impl FnMut(L, TransferMessage<'_>)) {
+        if self.next_sweep.is_none_or(|time| now < time) {
+            return;
+        }
+        self.next_sweep = Some(now + SWEEP_INTERVAL);
+        let may_restart = self.restarts_stalled_transfers;
+        for id in self.fetches.keys().cloned().collect::<Vec<_>>() {
+            let fetch = self.get_fetch(&id);
+            if fetch.last_advance + IDLE_TIMEOUT <= now {
+                self.finish_fetch(id, Err(FetchError::Stalled), send);
+            } else if (may_restart || !fetch.sources.is_empty())
+                && !fetch.is_waiting_for_assembly()
+                && fetch
+                    .transfer
+                    .is_some_and(|transfer| transfer.last_activity + STALL_TIMEOUT <= now)
+            {
+                self.rotate_source(now, &id, CloseReason::Stalled, send);
+            } else {
+                self.continue_fetch(now, id, send);
+            }
+        }
+        self.next_sweep.take_if(|_| self.fetches.is_empty());
+    }
+
+    /// When [`Fetcher::handle_timeout`] is due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next_sweep
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<FetchEvent<K>> {
+        self.events.pop_front()
+    }
+
+    /// The number of fetches that have not ended.
+    pub fn get_fetch_count(&self) -> usize {
+        self.fetches.len()
+    }
+
+    /// The bytes that incomplete fetches have reserved.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
+    }
+
+    fn schedule_sweep(&mut self, time: Time) {
+        self.next_sweep = Some(
+            self.next_sweep
+                .map_or(time, |scheduled| scheduled.min(time)),
+        );
+    }
+
+    fn finish_fetch(
+        &mut self,
+        id: (K, Sha256Digest),
+        result: Result<Bytes, FetchError>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        self.remove_fetch(&id, send);
+        self.events.push_back(FetchEvent::Finished {
+            key: id.0,
+            digest: id.1,
+            result,
+        });
+    }
+
+    fn remove_fetch(
+        &mut self,
+        id: &(K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        self.close_transfer(id, CloseReason::Finished, send);
+        self.reserved_bytes -= self
+            .fetches
+            .remove(id)
+            .and_then(|fetch| fetch.total_length)
+            .unwrap_or(0);
+    }
+
+    fn get_fetch(&mut self, id: &(K, Sha256Digest)) -> &mut Fetch<L> {
+        self.fetches.get_mut(id).expect("the fetch is running")
+    }
+
+    fn list_fetches(&self, key: &K) -> Vec<(K, Sha256Digest)> {
+        let range: RangeInclusive<(K, Sha256Digest)> =
+            (key.clone(), [0; 32])..=(key.clone(), [u8::MAX; 32]);
+        self.fetches
+            .range(range)
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+}

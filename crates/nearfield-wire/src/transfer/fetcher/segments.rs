@@ -1,0 +1,106 @@
+//! Accepts segments, and verifies the completed content.
+
+use std::time::Duration;
+
+use super::{FetchEvent, Fetcher};
+use crate::link::{CloseReason, Segment, TransferMessage};
+use crate::transfer::FetchError;
+use crate::{Sha256Digest, Time};
+
+/// A fetch fails after this many invalid copies, even if more sources remain.
+const MAX_DISCARD_COUNT: u32 = 64;
+/// How often a fetch that waits for another thread checks it. That thread hashes 256 KiB meanwhile.
+const ASSEMBLY_POLL_INTERVAL: Duration = Duration::from_micros(200);
+
+impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
+    pub(super) fn handle_segment(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        segment: &Segment<'_>,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self
+            .fetches
+            .get_mut(&id)
+            .expect("a transfer belongs to a fetch");
+        let transfer = fetch
+            .transfer
+            .expect("an indexed transfer is its fetch's current one");
+        let (length, max_length) = (segment.total_length, fetch.max_length);
+        if length > max_length {
+            return self.discard_content(
+                now,
+                id,
+                FetchError::TooLarge { length, max_length },
+                send,
+            );
+        }
+        if !fetch.is_continued_by(&transfer, segment) {
+            return self.discard_content(now, id, FetchError::Corrupt, send);
+        }
+        if fetch.total_length.is_none() {
+            if self.reserved_bytes + length > self.capacity_bytes {
+                return self.finish_fetch(id, Err(FetchError::OutOfMemory { length }), send);
+            }
+            self.reserved_bytes += length;
+            fetch.total_length = Some(length);
+        }
+        fetch.append_segment(now, segment, self.spawner.as_ref());
+        if !fetch.is_fully_received() {
+            let key = id.0.clone();
+            self.events.push_back(FetchEvent::Advanced { key });
+        }
+        self.continue_fetch(now, id, send);
+    }
+
+    /// Verifies complete content, or requests more unless the assembly is behind.
+    pub(super) fn continue_fetch(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.get_fetch(&id);
+        match fetch.poll_content() {
+            Some((content, digest)) if digest == id.1 => self.finish_fetch(id, Ok(content), send),
+            Some(_) => self.discard_content(now, id, FetchError::Corrupt, send),
+            None if fetch.is_waiting_for_assembly() => {
+                self.schedule_sweep(now + ASSEMBLY_POLL_INTERVAL)
+            }
+            None => {
+                if let Some((link, request)) = fetch.poll_request(id.1) {
+                    send(link, TransferMessage::Request(request));
+                }
+            }
+        }
+    }
+
+    /// Restarts a fetch from its first byte after invalid content.
+    fn discard_content(
+        &mut self,
+        now: Time,
+        id: (K, Sha256Digest),
+        error: FetchError,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.fetches.get_mut(&id).expect("the fetch is running");
+        self.reserved_bytes -= fetch.total_length.take().unwrap_or(0);
+        fetch.discard_content();
+        fetch.final_error = error;
+        fetch.discard_count += 1;
+        if fetch.discard_count > MAX_DISCARD_COUNT {
+            return self.finish_fetch(id, Err(error), send);
+        }
+        // After a takeover the invalid bytes may have come from an earlier device.
+        let is_only_source = fetch
+            .transfer
+            .is_some_and(|transfer| transfer.start_offset == 0);
+        let reason = if is_only_source {
+            CloseReason::Corrupt
+        } else {
+            CloseReason::Finished
+        };
+        self.rotate_source(now, &id, reason, send);
+    }
+}

@@ -1,0 +1,63 @@
+//! Pulls content that is too large for one packet: large parameters, attached blobs and large
+//! results.
+//!
+//! Content is named by its SHA-256 and belongs to one Interest, which a link knows by its PIT
+//! token.
+//!
+//! - [`Fetcher`] pulls content through a window, verifies it, and resumes from another source when
+//!   one fails. A compute node fetches inputs with it; routers and clients fetch large results.
+//! - [`serve_range`] answers one request from bytes in memory. Devices serve their blobs with it.
+//! - [`Offers`] holds a large result until each requester has pulled it.
+//!
+//! The crate is sans-IO and depends only on `nearfield-wire`. It is generic over the link
+//! identifier, and emits messages through a closure; [`send_to`] builds that closure from an
+//! [`Outbox`]. It starts no thread, and is deterministic unless the driver supplies a
+//! [`WorkSpawner`].
+
+mod assembly;
+mod fetch;
+mod fetcher;
+mod source;
+
+use std::time::Duration;
+
+pub use assembly::WorkSpawner;
+pub use fetch::FetchError;
+pub use fetcher::{FetchEvent, Fetcher};
+pub use source::{Offers, serve_range};
+
+use crate::limits::PROGRESS_TIMEOUT;
+use crate::link::{LinkMessage, TransferMessage};
+use crate::{FaceId, Outbox};
+
+/// The largest segment. A small packet waits for at most one segment in a sender's queue.
+///
+/// With its headers it fits in one of the kernel's 64 KiB packets. A full 64 KiB would need two.
+pub const SEGMENT_BYTES: usize = (64 << 10) - 512;
+
+/// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
+/// relaying routers.
+pub const WINDOW_BYTES: u32 = 512 << 10;
+
+/// The most bytes of one fetch that are requested and not yet assembled.
+const MAX_UNASSEMBLED_BYTES: u32 = 4 * WINDOW_BYTES;
+
+/// The window is refilled once it has room for this much.
+const REFILL_BYTES: u32 = 4 * SEGMENT_BYTES as u32;
+
+/// A transfer that receives no segment for this long moves to another source.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A fetch or an offer that does not advance for this long is abandoned. By then its waiters have
+/// had a failure notice.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+const _: () = assert!(2 * STALL_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis());
+const _: () = assert!(IDLE_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis());
+const _: () = assert!(REFILL_BYTES as usize >= SEGMENT_BYTES);
+const _: () = assert!(2 * REFILL_BYTES <= WINDOW_BYTES);
+
+/// Returns the `send` argument of this crate's functions for an endpoint's outbox.
+pub fn send_to(out: &mut impl Outbox) -> impl FnMut(FaceId, TransferMessage<'_>) {
+    move |face, message| LinkMessage::Transfer(message).send(face, out)
+}

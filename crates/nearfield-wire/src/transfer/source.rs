@@ -1,0 +1,184 @@
+//! The serving side of a transfer.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bytes::Bytes;
+
+use crate::link::{RangeRequest, Segment, TransferMessage};
+use crate::transfer::{IDLE_TIMEOUT, SEGMENT_BYTES, STALL_TIMEOUT, WINDOW_BYTES};
+use crate::{Sha256Digest, Time};
+
+/// Answers `request` with segments of `content`, or with [`TransferMessage::Missing`] if `content`
+/// is `None`.
+///
+/// Sends at most one window, and returns whether that included the end of the content.
+pub fn serve_range<L: Copy>(
+    link: L,
+    request: &RangeRequest,
+    content: Option<&[u8]>,
+    send: &mut impl FnMut(L, TransferMessage<'_>),
+) -> bool {
+    let transfer = request.transfer;
+    let Some(content) = content else {
+        send(link, TransferMessage::Missing { transfer });
+        return false;
+    };
+    let mut offset = request.offset.min(content.len() as u64) as usize;
+    let end = content
+        .len()
+        .min(offset + request.length.min(WINDOW_BYTES) as usize);
+    // An empty range also gets a segment, which tells the fetcher the total length.
+    loop {
+        let bytes = &content[offset..end.min(offset + SEGMENT_BYTES)];
+        let segment = Segment {
+            transfer,
+            offset: offset as u64,
+            total_length: content.len() as u64,
+            bytes,
+        };
+        send(link, TransferMessage::Segment(segment));
+        offset += bytes.len();
+        if offset == end {
+            return end == content.len();
+        }
+    }
+}
+
+/// Large results that requesters have been told about and have not finished pulling.
+///
+/// An offer is made to one Interest on one link, so a peer can pull only the results that it was
+/// sent. It ends when its last byte has been served, when its link closes, or after a few seconds
+/// without a request.
+#[derive(Debug)]
+pub struct Offers<L> {
+    /// The expiry time of each offer.
+    offers: BTreeMap<(L, u64, Sha256Digest), Time>,
+    contents: BTreeMap<Sha256Digest, SharedContent>,
+    held_bytes: u64,
+    capacity_bytes: u64,
+    next_sweep: Option<Time>,
+}
+
+#[derive(Debug)]
+struct SharedContent {
+    bytes: Bytes,
+    offer_count: usize,
+}
+
+impl<L: Copy + Ord> Offers<L> {
+    /// Creates a table that holds at most `capacity_bytes` of distinct content.
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            offers: BTreeMap::new(),
+            contents: BTreeMap::new(),
+            held_bytes: 0,
+            capacity_bytes,
+            next_sweep: None,
+        }
+    }
+
+    /// Lets the Interest with `token` on `link` pull `content`. Returns false if the table is full.
+    #[must_use = "a refused offer needs a busy reply"]
+    pub fn insert(
+        &mut self,
+        now: Time,
+        link: L,
+        token: u64,
+        digest: Sha256Digest,
+        content: &Bytes,
+    ) -> bool {
+        let shared = match self.contents.entry(digest) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(_) if self.held_bytes + content.len() as u64 > self.capacity_bytes => {
+                return false;
+            }
+            Entry::Vacant(entry) => {
+                self.held_bytes += content.len() as u64;
+                entry.insert(SharedContent {
+                    bytes: content.clone(),
+                    offer_count: 0,
+                })
+            }
+        };
+        if self
+            .offers
+            .insert((link, token, digest), now + IDLE_TIMEOUT)
+            .is_none()
+        {
+            shared.offer_count += 1;
+        }
+        self.next_sweep.get_or_insert(now + IDLE_TIMEOUT);
+        true
+    }
+
+    /// Whether `request` from `link` is for an offer.
+    pub fn contains(&self, link: L, request: &RangeRequest) -> bool {
+        self.offers
+            .contains_key(&(link, request.token, request.digest))
+    }
+
+    /// Answers a request from `link`.
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        link: L,
+        request: &RangeRequest,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let key = (link, request.token, request.digest);
+        let content = self.offers.get_mut(&key).map(|expiry| {
+            *expiry = now + IDLE_TIMEOUT;
+            &self.contents[&request.digest].bytes[..]
+        });
+        if serve_range(link, request, content, send) {
+            self.remove(key);
+        }
+    }
+
+    /// Ends the offers to a closed link.
+    pub fn handle_close(&mut self, link: L) {
+        let range = (link, 0, [0; 32])..=(link, u64::MAX, [u8::MAX; 32]);
+        while let Some((&key, _)) = self.offers.range(range.clone()).next() {
+            self.remove(key);
+        }
+    }
+
+    /// Ends idle offers. It does nothing before [`Offers::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.next_sweep.is_none_or(|time| now < time) {
+            return;
+        }
+        let expired: Vec<_> = self
+            .offers
+            .iter()
+            .filter(|(_, expiry)| **expiry <= now)
+            .map(|(key, _)| *key)
+            .collect();
+        for key in expired {
+            self.remove(key);
+        }
+        self.next_sweep = (!self.offers.is_empty()).then(|| now + STALL_TIMEOUT);
+    }
+
+    /// When [`Offers::handle_timeout`] is due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next_sweep
+    }
+
+    /// The bytes of distinct content that are held.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    fn remove(&mut self, key: (L, u64, Sha256Digest)) {
+        self.offers.remove(&key);
+        let Entry::Occupied(mut shared) = self.contents.entry(key.2) else {
+            unreachable!("every offer has content");
+        };
+        shared.get_mut().offer_count -= 1;
+        if shared.get().offer_count == 0 {
+            self.held_bytes -= shared.remove().bytes.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The listeners of one function process.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::OsString;
+use std::io;
+use std::rc::{Rc, Weak};
+
+use nearfield_transport::{BoxedStream, LoopbackListener, LoopbackTls, Task, spawn_scoped_task};
+use nearfield_wire::{ErrorCode, Failure};
+use tokio::task::JoinSet;
+
+use crate::gateway::parent::{CallRequest, ChildCall};
+use crate::gateway::{Gateway, ParentRun, http, ndn};
+
+/// Each leads to another edge router, so that a client can leave one that is silent or draining.
+const NDN_LISTENER_COUNT: usize = 2;
+
+/// Dropping it closes the listeners and their connections.
+pub struct Endpoint {
+    session: Rc<Session>,
+    variables: Vec<(&'static str, OsString)>,
+    _tasks: Vec<Task<()>>,
+}
+
+/// What the connections of one process share.
+pub(crate) struct Session {
+    pub gateway: Rc<Gateway>,
+    /// With TLS, it keeps the host's other processes out.
+    token: String,
+    run: RefCell<Weak<ParentRun>>,
+    /// The latest forbidden call. A worker without `calls` gets its next request early, so the call
+    /// may belong to the next run.
+    forbidden_call: Cell<Option<Failure>>,
+}
+
+impl Session {
+    /// Returns the certificate and the expected token, in a cluster with credentials.
+    pub fn get_credentials(&self) -> Option<(&LoopbackTls, &str)> {
+        Some((&self.gateway.tls.as_ref()?.0, &self.token))
+    }
+
+    pub fn begin_call(&self, request: CallRequest) -> Result<ChildCall, Failure> {
+        let call = self.get_run().and_then(|run| run.begin_call(request));
+        call.inspect_err(|failure| {
+            if failure.code == ErrorCode::Forbidden {
+                self.forbidden_call.set(Some(failure.clone()));
+            }
+        })
+    }
+
+    fn get_run(&self) -> Result<Rc<ParentRun>, Failure> {
+        self.run.borrow().upgrade().ok_or_else(|| {
+            let message = "a function may call another only while it runs a request, which binds the versions of its `calls`";
+            Failure::new(ErrorCode::Forbidden, message)
+        })
+    }
+}
+
+impl Endpoint {
+    pub fn open(gateway: &Rc<Gateway>) -> io::Result<Self> {
+        let session = Rc::new(Session {
+            gateway: gateway.clone(),
+            token: hex::encode(rand::random::<[u8; 32]>()),
+            run: RefCell::default(),
+            forbidden_call: Cell::default(),
+        });
+        let (mut tasks, mut ndn_addresses) = (Vec::new(), Vec::new());
+        for edge_index in 0..NDN_LISTENER_COUNT {
+            let (listener, session) = (LoopbackListener::bind()?, session.clone());
+            ndn_addresses.push(listener.get_address()?.to_string());
+            let relay = move |stream| ndn::relay_connection(session.clone(), stream, edge_index);
+            tasks.push(spawn_scoped_task(accept_connections(listener, relay)));
+        }
+        let (listener, http_session) = (LoopbackListener::bind()?, session.clone());
+        let mut variables = vec![
+            ("NEARFIELD_EDGES", ndn_addresses.join(",").into()),
+            (
+                "NEARFIELD_HTTP_EDGES",
+                listener.get_address()?.to_string().into(),
+            ),
+        ];
+        let relay = move |stream| http::relay_connection(http_session.clone(), stream);
+        tasks.push(spawn_scoped_task(accept_connections(listener, relay)));
+        if let Some((_, authority_path)) = &gateway.tls {
+            variables.push(("NEARFIELD_CA_FILE", authority_path.into()));
+            variables.push(("NEARFIELD_TOKEN", session.token.clone().into()));
+        }
+        Ok(Self {
+            session,
+            variables,
+            _tasks: tasks,
+        })
+    }
+
+    /// Returns the environment variables that direct the process's calls here.
+    pub fn get_variables(&self) -> &[(&'static str, OsString)] {
+        &self.variables
+    }
+
+    /// Attributes the process's calls to the run of `execution_id`, until that run ends.
+    pub fn set_execution(&self, execution_id: u64) {
+        let runs = self.session.gateway.runs.borrow();
+        let run = runs.get(&execution_id).inspect(|run| run.restart_clock());
+        if let Some((run, failure)) = run.zip(self.session.forbidden_call.take()) {
+            run.record_early_call(&failure);
+        }
+        (self.session.run).replace(run.map(Rc::downgrade).unwrap_or_default());
+    }
+}
+
+async fn accept_connections<F>(listener: LoopbackListener, relay: impl Fn(BoxedStream) -> F)
+where
+    F: Future<Output = io::Result<()>> + 'static,
+{
+    let mut connections = JoinSet::new();
+    loop {
+        let connection = relay(listener.accept().await);
+        connections.spawn_local(async {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "a function's connection has ended");
+            }
+        });
+        while connections.try_join_next().is_some() {}
+    }
+}

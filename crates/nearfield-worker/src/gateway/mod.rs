@@ -1,0 +1,56 @@
+//! A compute node's proxy for the calls that its functions make.
+//!
+//! Each function process gets loopback listeners of its own, which it takes for edge routers. The
+//! listener identifies the run, so no client needs to know about runs. The gateway gives each call
+//! the run's binding, priority, caller and remaining time, and sees each reply before the function
+//! does. See `journal/calls-from-functions.md`.
+//!
+//! This crate knows neither the scheduler nor how processes run.
+
+mod edges;
+mod endpoint;
+mod event_stream;
+mod http;
+mod ndn;
+mod parent;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use nearfield_transport::LoopbackTls;
+
+pub use crate::gateway::edges::Edges;
+pub use crate::gateway::endpoint::Endpoint;
+pub use crate::gateway::parent::{ParentRun, UnsettledCall};
+
+pub struct Gateway {
+    edges: Edges,
+    /// In a cluster with credentials: the listeners' certificate, and the file of its authority.
+    tls: Option<(LoopbackTls, PathBuf)>,
+    /// By execution ID. The members of a batch share one.
+    runs: RefCell<HashMap<u64, Rc<ParentRun>>>,
+}
+
+impl Gateway {
+    pub fn new(edges: Edges, tls: Option<(LoopbackTls, PathBuf)>) -> Rc<Self> {
+        let runs = RefCell::default();
+        Rc::new(Self { edges, tls, runs })
+    }
+
+    pub fn begin_run(&self, execution_ids: impl IntoIterator<Item = u64>, run: ParentRun) {
+        let run = Rc::new(run);
+        let entries = execution_ids.into_iter().map(|id| (id, run.clone()));
+        self.runs.borrow_mut().extend(entries);
+    }
+
+    /// Returns a call that may have caused the execution's failure, and need not do so again.
+    pub fn end_execution(&self, execution_id: u64) -> Option<UnsettledCall> {
+        let run = self.runs.borrow_mut().remove(&execution_id)?;
+        let unsettled_call = run.find_unsettled_call();
+        // The other members of a batch have `max_runtime` from the latest reply.
+        run.restart_clock();
+        unsettled_call
+    }
+}

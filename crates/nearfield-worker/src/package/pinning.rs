@@ -1,0 +1,383 @@
+//! Compares a node's own declarations with the versions in the cluster map.
+
+use std::collections::BTreeMap;
+
+use nearfield_membership::function::FunctionConfig;
+use nearfield_membership::{
+    ClusterMap, CodeSource, FunctionVersion, VersionProposal, VersionState,
+};
+use nearfield_wire::Sha256Digest;
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::limits::MAX_VERSION_BYTES;
+
+use crate::package::{FileScanner, Manifest, Requirements, format_short_digest};
+
+/// The most files of one version whose own digests are in the map.
+const MAX_LISTED_FILES: usize = 64;
+
+/// A table of a functions file, with the files that it pins on this machine.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LocalDeclaration {
+    pub config: FunctionConfig,
+    pub manifest: Result<Manifest, String>,
+    /// A requirement without a hash. Only a version that release 0.4.0 pinned may have one.
+    pub unpinned_requirement: Option<String>,
+}
+
+/// Where the files of an [`Assignment`] come from.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Origin {
+    /// The function's `directory` on this node.
+    Installed(Manifest),
+    /// Other nodes, or nowhere for a package without files.
+    Package(Option<Sha256Digest>),
+}
+
+/// A version that the node runs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    /// Has the map's version and settings.
+    pub config: FunctionConfig,
+    pub digest: Sha256Digest,
+    pub origin: Origin,
+}
+
+#[derive(Debug, Default)]
+pub struct FunctionPlan {
+    pub assignments: Vec<Assignment>,
+    pub proposals: Vec<VersionProposal>,
+    /// Each way in which the node differs from the map, and so does not serve a version.
+    pub differences: Vec<String>,
+    /// Whether a version that the node will run is still to be pinned.
+    pub awaits_pinning: bool,
+}
+
+impl Assignment {
+    /// Returns whether the two differ at most in their settings.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        (&self.config.name, &self.config.version, self.digest)
+            == (&other.config.name, &other.config.version, other.digest)
+    }
+
+    /// Returns whether the version runs from the files that `local` declares.
+    pub fn is_from(&self, local: &LocalDeclaration) -> bool {
+        matches!(&self.origin, Origin::Installed(manifest) if self.config.name == local.config.name
+            && self.digest == local.config.compute_digest(manifest.compute_digest()))
+    }
+}
+
+impl LocalDeclaration {
+    /// Reads the files of `config`. It blocks.
+    pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
+        let requirements = Requirements::load(&config).ok().flatten();
+        Self {
+            manifest: (scanner.scan_function(&config)).map_err(|error| error.to_string()),
+            unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
+            config,
+        }
+    }
+
+    /// Returns the installed version that the declaration defines.
+    pub fn to_version(&self) -> Result<FunctionVersion, String> {
+        let manifest = self.manifest.as_ref()?;
+        let files_digest = manifest.compute_digest();
+        let digest = self.config.compute_digest(files_digest);
+        let listed_files = manifest.files.iter().take(MAX_LISTED_FILES);
+        let file_digests = listed_files.map(|(path, entry)| (path.clone(), entry.compute_digest()));
+        Ok(FunctionVersion {
+            version: match self.config.version.as_str() {
+                "" => format_short_digest(&digest),
+                version => version.into(),
+            },
+            digest,
+            declaration: self.config.without_node_settings().to_declaration(),
+            files_digest,
+            retention: self.config.retention,
+            error_retention: self.config.get_error_retention(),
+            source: CodeSource::Installed {
+                file_digests: file_digests.collect(),
+            },
+            state: VersionState::Published,
+        })
+    }
+
+    /// Returns the declaration as a package that `function deploy` stages.
+    pub fn to_package_version(&self) -> Result<FunctionVersion, String> {
+        Ok(FunctionVersion {
+            declaration: self.config.to_declaration(),
+            source: CodeSource::Package,
+            state: VersionState::Staged,
+            ..self.to_version()?
+        })
+    }
+
+    /// Returns the version that `nearfield up` gives the declaration in `map`. Edited code under an
+    /// unchanged `version` becomes `VERSION+DIGEST`.
+    pub fn to_development_version(&self, map: &ClusterMap) -> Result<FunctionVersion, String> {
+        let mut new = self.to_version()?;
+        let function = map.get_functions().get(&self.config.name.to_string());
+        let Some(pinned) = function.and_then(|function| function.find_version(&new.version)) else {
+            return Ok(new);
+        };
+        if self.match_files(pinned).is_ok() {
+            return Ok(self.apply_settings(pinned));
+        }
+        if pinned.digest != new.digest {
+            let suffix = format!("+{}", format_short_digest(&new.digest));
+            new.version.truncate(MAX_VERSION_BYTES - suffix.len());
+            new.version += &suffix;
+        }
+        Ok(new)
+    }
+
+    /// Returns the installed version `pinned` with the settings of this declaration.
+    fn apply_settings(&self, pinned: &FunctionVersion) -> FunctionVersion {
+        let config = self.config.without_node_settings();
+        FunctionVersion {
+            declaration: config.to_redeclaration(&pinned.declaration),
+            retention: self.config.retention,
+            error_retention: self.config.get_error_retention(),
+            ..pinned.clone()
+        }
+    }
+
+    /// Returns this node's files of `pinned`, or how the declaration or the files differ.
+    fn match_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
+        let CodeSource::Installed { file_digests } = &pinned.source else {
+            return Err("it was deployed as a package".into());
+        };
+        if pinned.state == VersionState::Retired {
+            return Err("it is retired".into());
+        }
+        let pinned_config = decode_declaration(pinned)?;
+        if let Some(key) = self.config.find_differing_key(&pinned_config) {
+            return Err(format!("`{key}` differs"));
+        }
+        let mut manifest = self.manifest.clone()?;
+        // A file that `command` names and that did not exist at first is an output, such as a log.
+        if self.config.files.is_none() && (1..MAX_LISTED_FILES).contains(&file_digests.len()) {
+            manifest
+                .files
+                .retain(|path, _| file_digests.contains_key(path));
+        }
+        match manifest.compute_digest() == pinned.files_digest {
+            true => Ok(manifest),
+            false => Err(describe_file_difference(&manifest, file_digests)),
+        }
+    }
+}
+
+fn describe_file_difference(
+    manifest: &Manifest,
+    pinned: &BTreeMap<String, Sha256Digest>,
+) -> String {
+    let changed = pinned
+        .iter()
+        .find_map(|(path, digest)| match manifest.files.get(path) {
+            None => Some(format!("the file {path:?} is missing")),
+            Some(entry) => {
+                (entry.compute_digest() != *digest).then(|| format!("the file {path:?} differs"))
+            }
+        });
+    let mut paths = manifest.files.keys().take(MAX_LISTED_FILES);
+    changed
+        .or_else(|| {
+            Some(format!(
+                "the file {:?} is new",
+                paths.find(|path| !pinned.contains_key(*path))?
+            ))
+        })
+        .unwrap_or_else(|| "the files that `files` matches differ".into())
+}
+
+fn decode_declaration(version: &FunctionVersion) -> Result<FunctionConfig, String> {
+    FunctionConfig::from_declaration(&version.declaration)
+        .map_err(|error| format!("this release cannot read its declaration: {error}"))
+}
+
+/// Decides what `node`, whose functions file has `declarations`, runs and proposes under `map`.
+pub fn plan_functions(
+    map: &ClusterMap,
+    node: &NodeConfig,
+    declarations: &[LocalDeclaration],
+) -> FunctionPlan {
+    let mut plan = FunctionPlan::default();
+    for (index, local) in declarations.iter().enumerate() {
+        let is_default =
+            (declarations[..index].iter()).all(|other| other.config.name != local.config.name);
+        plan.add_settings_proposals(map, local);
+        if local.config.is_placed_on(node) {
+            plan.add_installed_version(map, local, is_default);
+        }
+    }
+    for (name, function) in map.get_functions() {
+        let versions = function.versions.iter();
+        for version in versions
+            .filter(|version| version.is_package() && version.state != VersionState::Retired)
+        {
+            match decode_declaration(version) {
+                Ok(config) if config.is_placed_on(node) => {
+                    plan.add_assignment(config, version, Origin::Package(version.files_digest));
+                }
+                Ok(_) => {}
+                Err(problem) => plan.add_difference(name, &version.version, &problem),
+            }
+        }
+        plan.check_active_version(map, name, node, declarations);
+    }
+    plan
+}
+
+impl FunctionPlan {
+    fn add_installed_version(
+        &mut self,
+        map: &ClusterMap,
+        local: &LocalDeclaration,
+        is_default: bool,
+    ) {
+        let name = local.config.name.to_string();
+        let versions = map
+            .get_functions()
+            .get(&name)
+            .map_or(&[][..], |function| &function.versions);
+        let matched = versions.iter().find_map(|pinned| {
+            Some((
+                pinned,
+                decode_declaration(pinned).ok()?,
+                local.match_files(pinned).ok()?,
+            ))
+        });
+        if let Some((pinned, settings, manifest)) = matched {
+            let config = local.config.with_cluster_settings(&settings);
+            return self.add_assignment(config, pinned, Origin::Installed(manifest));
+        }
+        let own = local.to_version();
+        let own_name = own
+            .as_ref()
+            .map_or(&local.config.version, |own| &own.version)
+            .clone();
+        match (
+            versions.iter().find(|pinned| pinned.version == own_name),
+            own,
+        ) {
+            (Some(pinned), _) if pinned.is_package() => {}
+            (Some(pinned), Ok(own)) if pinned.digest == own.digest => {}
+            (Some(pinned), Ok(own))
+                if pinned.files_digest.is_none() && pinned.declaration == own.declaration =>
+            {
+                self.add_proposal(name, own, is_default);
+            }
+            (Some(pinned), _) => {
+                let problem = local
+                    .match_files(pinned)
+                    .expect_err("no version has matched");
+                self.add_difference(&name, &own_name, &problem);
+            }
+            (None, Ok(own)) => match &local.unpinned_requirement {
+                None => self.add_proposal(name, own, is_default),
+                Some(line) => self.differences.push(format!(
+                    "cannot pin {name}: the requirement {line:?} needs a `--hash`, which `uv pip compile --generate-hashes` adds"
+                )),
+            },
+            (None, Err(problem)) => self
+                .differences
+                .push(format!("cannot pin {name}: {problem}")),
+        }
+    }
+
+    /// A node votes on a version's settings even if it does not run the version.
+    fn add_settings_proposals(&mut self, map: &ClusterMap, local: &LocalDeclaration) {
+        let function = local.config.name.to_string();
+        let config = local.config.without_node_settings();
+        for pinned in map
+            .get_functions()
+            .get(&function)
+            .iter()
+            .flat_map(|function| &function.versions)
+        {
+            if !pinned.is_package()
+                && pinned.declaration != config.to_redeclaration(&pinned.declaration)
+                && decode_declaration(pinned)
+                    .is_ok_and(|config| config.find_differing_key(&local.config).is_none())
+            {
+                let version = local.apply_settings(pinned);
+                self.proposals.push(VersionProposal {
+                    function: function.clone(),
+                    version,
+                    is_default: false,
+                });
+            }
+        }
+    }
+
+    /// Reports a node that declares the function `name`, but not the version that gets its requests.
+    fn check_active_version(
+        &mut self,
+        map: &ClusterMap,
+        name: &str,
+        node: &NodeConfig,
+        declarations: &[LocalDeclaration],
+    ) {
+        let Some(active) = map
+            .find_active_version(name)
+            .filter(|active| !active.is_package())
+        else {
+            return;
+        };
+        let Ok(pinned) = decode_declaration(active) else {
+            return;
+        };
+        let own = Vec::from_iter(
+            declarations
+                .iter()
+                .filter(|local| local.config.name == pinned.name),
+        );
+        let problem = match own
+            .iter()
+            .find(|local| local.config.version == pinned.version)
+        {
+            // `add_installed_version` has compared a declaration of the same version.
+            Some(local)
+                if !local.config.is_placed_on(node) || local.config.version == active.version =>
+            {
+                None
+            }
+            Some(local) => local.match_files(active).err(),
+            None => (own.iter().any(|local| local.config.is_placed_on(node))).then(|| {
+                "it is active, but the functions file declares only other versions".into()
+            }),
+        };
+        if let Some(problem) = problem {
+            self.add_difference(name, &active.version, &problem);
+        }
+    }
+
+    fn add_assignment(
+        &mut self,
+        mut config: FunctionConfig,
+        pinned: &FunctionVersion,
+        origin: Origin,
+    ) {
+        config.version.clone_from(&pinned.version);
+        self.assignments.push(Assignment {
+            config,
+            digest: pinned.digest,
+            origin,
+        });
+    }
+
+    fn add_proposal(&mut self, function: String, version: FunctionVersion, is_default: bool) {
+        self.awaits_pinning = true;
+        self.proposals.push(VersionProposal {
+            function,
+            version,
+            is_default,
+        });
+    }
+
+    fn add_difference(&mut self, name: &str, version: &str, problem: &str) {
+        self.differences.push(format!(
+            "does not serve version {version} of {name}: {problem}"
+        ));
+    }
+}

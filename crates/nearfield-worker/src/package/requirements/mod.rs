@@ -1,0 +1,184 @@
+//! A function's Python requirements: which wheels they pin, and for which interpreter.
+
+mod lock;
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Component, Path};
+
+use nearfield_membership::function::FunctionConfig;
+use nearfield_wire::{Sha256Digest, compute_sha256};
+
+pub use self::lock::write_lock_file;
+use crate::package::{Manifest, PackageError, describe_io};
+
+/// uv would otherwise look for settings in directories that functions can write.
+const SYSTEM_SETTINGS_PATH: &str = "/etc/uv/uv.toml";
+const MAX_SHEBANG_BYTES: u64 = 256;
+
+/// A pip requirements file, or the lock file that is current for it.
+pub struct Requirements {
+    /// Relative to the function's directory.
+    pub path: String,
+    text: String,
+}
+
+impl Requirements {
+    /// Returns `None` if `config` has no `requirements`.
+    pub fn load(config: &FunctionConfig) -> Result<Option<Self>, PackageError> {
+        let read = |path: String| {
+            let full_path = config.directory.join(&path);
+            let text = std::fs::read_to_string(&full_path).map_err(describe_io(&full_path))?;
+            Ok(Self { path, text })
+        };
+        let Some(source) = config.requirements.clone().map(read).transpose()? else {
+            return Ok(None);
+        };
+        source.check_versions()?;
+        let lock = read(source.get_lock_path()).ok();
+        let lock = lock.filter(|lock| lock.text.starts_with(&source.format_lock_header()));
+        Ok(Some(lock.unwrap_or(source)))
+    }
+
+    /// Returns a line that could install other bytes on another node or on another day.
+    pub fn find_unpinned_line(&self) -> Option<String> {
+        (self.list_lines().into_iter())
+            .map(|(_, line)| line)
+            .find(|line| !self.is_pinned(line))
+    }
+
+    /// Returns whether every wheel comes from the function's own files.
+    pub fn is_self_contained(&self) -> bool {
+        let is_own = |location: &String| is_own_path(location) && !location.ends_with(".html");
+        (self.list_lines().iter()).any(|(_, line)| line == "--no-index")
+            && self.list_wheel_locations().iter().all(is_own)
+    }
+
+    /// Covers everything in the package of `manifest` that decides what is installed.
+    pub fn compute_digest(&self, manifest: &Manifest) -> Sha256Digest {
+        let mut inputs = manifest.clone();
+        if self.find_unpinned_line().is_none() {
+            inputs.files.retain(|path, _| path.ends_with(".whl"));
+        }
+        compute_sha256(&[inputs.encode(), self.text.clone().into()].concat())
+    }
+
+    /// Returns the option with which uv reads only the machine's own settings, or none at all.
+    pub fn get_settings_option(&self) -> String {
+        match !self.is_self_contained() && Path::new(SYSTEM_SETTINGS_PATH).exists() {
+            true => format!("--config-file={SYSTEM_SETTINGS_PATH}"),
+            false => "--no-config".into(),
+        }
+    }
+
+    fn get_lock_path(&self) -> String {
+        format!("{}.lock", self.path)
+    }
+
+    fn format_lock_header(&self) -> String {
+        let digest = hex::encode(compute_sha256(self.text.as_bytes()));
+        format!("# Nearfield generated this file from requirements with the SHA-256\n# {digest}\n")
+    }
+
+    /// Lists the lines with their numbers. It joins continued ones, and drops comments.
+    fn list_lines(&self) -> Vec<(usize, String)> {
+        let mut lines = Vec::<(usize, String)>::new();
+        let mut is_continued = false;
+        for (number, line) in (1..).zip(self.text.trim_start_matches('\u{feff}').lines()) {
+            let words = line.split_whitespace();
+            let line = Vec::from_iter(words.take_while(|word| !word.starts_with('#'))).join(" ");
+            let content = line.trim_end_matches('\\');
+            match lines.last_mut().filter(|_| is_continued) {
+                Some((_, previous)) => previous.push_str(content),
+                None => lines.push((number, content.into())),
+            }
+            is_continued = line.ends_with('\\');
+        }
+        lines.retain(|(_, line)| !line.is_empty());
+        lines
+    }
+
+    fn list_wheel_locations(&self) -> Vec<String> {
+        let locations = self.list_lines().into_iter().filter_map(|(_, line)| {
+            let value = line.strip_prefix("--find-links")?;
+            Some(value.trim_matches([' ', '=', '"', '\'']).to_owned())
+        });
+        locations.collect()
+    }
+
+    fn check_versions(&self) -> Result<(), PackageError> {
+        for (number, line) in self.list_lines() {
+            let requirement = remove_marker(&line);
+            let is_exact = requirement.contains("==") && !requirement.contains('*');
+            if !(is_exact || requirement.starts_with("--") || requirement.contains(".whl")) {
+                return Err(PackageError::Invalid(format!(
+                    "{}:{number}: {requirement:?} must be NAME==VERSION or a wheel; `uv pip compile` writes such a file",
+                    self.path
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn is_pinned(&self, line: &str) -> bool {
+        let requirement = remove_marker(line);
+        if line.starts_with("--") {
+            !(line.starts_with("--requirement") || line.starts_with("--editable"))
+        } else if line.contains("--hash") {
+            true
+        } else if requirement.contains(".whl") {
+            is_own_path(
+                requirement
+                    .split_once('@')
+                    .map_or(requirement, |pair| pair.1.trim()),
+            )
+        } else {
+            !requirement.contains('@') && self.is_self_contained()
+        }
+    }
+}
+
+fn remove_marker(line: &str) -> &str {
+    line.split(';').next().unwrap_or_default().trim()
+}
+
+/// Returns whether `text` is no URL, and can only name one of the function's own files.
+fn is_own_path(text: &str) -> bool {
+    !text.contains([':', '$', '~'])
+        && (Path::new(text).components())
+            .all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+}
+
+/// Returns the first Python interpreter that `command` names, also inside a shell's argument or on
+/// the `#!` line of a script, or else `python3`.
+pub fn find_interpreter(config: &FunctionConfig) -> String {
+    let find_in_text = |text: &str| {
+        let words = text.split([' ', '\t', '\n', ';', '"', '\'']);
+        [text]
+            .into_iter()
+            .chain(words)
+            .find(|word| is_interpreter(config, word))
+            .map(String::from)
+    };
+    let find_in_shebang = |argument: &String| {
+        let path = Some(config.directory.join(argument)).filter(|path| path.is_file())?;
+        let file = std::fs::File::open(path).ok()?.take(MAX_SHEBANG_BYTES);
+        find_in_text(
+            BufReader::new(file)
+                .lines()
+                .next()?
+                .ok()?
+                .strip_prefix("#!")?,
+        )
+    };
+    (config.command.iter())
+        .find_map(|argument| find_in_text(argument).or_else(|| find_in_shebang(argument)))
+        .unwrap_or_else(|| "python3".into())
+}
+
+/// Accepts names such as `python`, `pypy3` and `/opt/bin/python3.13t`.
+fn is_interpreter(config: &FunctionConfig, word: &str) -> bool {
+    let name = word.rsplit('/').next().unwrap_or_default();
+    let version = name.strip_prefix("python").or(name.strip_prefix("pypy"));
+    version.is_some_and(|version| version.chars().all(|c| "0123456789.t".contains(c)))
+        && (name == word || config.directory.join(word).is_file())
+}

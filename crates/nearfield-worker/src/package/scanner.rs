@@ -1,0 +1,127 @@
+//! Hashes the files that a declaration pins.
+
+use std::collections::HashMap;
+use std::fs::{File, Metadata};
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Duration, UNIX_EPOCH};
+
+use nearfield_membership::function::FunctionConfig;
+use nearfield_wire::compute_sha256;
+
+use crate::package::manifest::HexDigest;
+use crate::package::privacy::{MAX_CREDENTIAL_BYTES, contains_credential};
+use crate::package::selection::list_pinned_paths;
+use crate::package::{
+    CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io,
+};
+
+/// Cryptographic libraries embed keys for their self-tests.
+const ELF_MAGIC: &[u8] = b"\x7fELF";
+
+/// Every write to a file changes its `ctime`, which no program can set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Stamp {
+    file_id: (u64, u64),
+    length: u64,
+    changed_at: Duration,
+}
+
+impl Stamp {
+    /// Returns the time until which the file could change again without getting another stamp.
+    fn get_ambiguity_end(&self) -> Duration {
+        // The kernel's clock ticks at least every 10 ms, but some file systems keep whole seconds.
+        let is_whole_seconds = self.changed_at.subsec_nanos() == 0;
+        self.changed_at + Duration::from_millis(if is_whole_seconds { 2000 } else { 20 })
+    }
+
+    fn from_metadata(metadata: &Metadata) -> Self {
+        Self {
+            file_id: (metadata.dev(), metadata.ino()),
+            length: metadata.len(),
+            changed_at: Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32),
+        }
+    }
+}
+
+/// Hashes a file again only if it has changed. Every method blocks.
+#[derive(Default)]
+pub struct FileScanner {
+    entries: Mutex<HashMap<PathBuf, (Stamp, FileEntry)>>,
+}
+
+impl FileScanner {
+    /// Returns the manifest of the files that `config` pins in its directory.
+    pub fn scan_function(&self, config: &FunctionConfig) -> Result<Manifest, PackageError> {
+        let mut manifest = Manifest::default();
+        for path in list_pinned_paths(config)? {
+            let entry = self.scan_file(&config.directory.join(&path))?;
+            manifest.files.insert(path, entry);
+        }
+        if manifest.encode().len() as u64 > MAX_MANIFEST_BYTES {
+            return Err(PackageError::Invalid(format!(
+                "`files` matches {} files of {} bytes, and their manifest exceeds {MAX_MANIFEST_BYTES} bytes",
+                manifest.files.len(),
+                manifest.get_total_length()
+            )));
+        }
+        Ok(manifest)
+    }
+
+    fn scan_file(&self, path: &Path) -> Result<FileEntry, PackageError> {
+        let mut entries = self.entries.lock().expect("hashing does not panic");
+        let scanned_at = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let metadata = path.metadata().map_err(describe_io(path))?;
+        let stamp = Stamp::from_metadata(&metadata);
+        if let Some((_, entry)) = entries.get(path).filter(|(cached, _)| *cached == stamp) {
+            return Ok(entry.clone());
+        }
+        let entry = hash_public_file(path)?;
+        if stamp.get_ambiguity_end() < scanned_at {
+            entries.insert(path.into(), (stamp, entry.clone()));
+        }
+        Ok(entry)
+    }
+}
+
+/// Searches the bytes that it hashes, so a manifest never pins a credential.
+fn hash_public_file(path: &Path) -> Result<FileEntry, PackageError> {
+    let (mut window, mut is_elf, mut is_private) = (Vec::new(), None, false);
+    let entry = hash_file(path, |chunk| {
+        if !*is_elf.get_or_insert(chunk.starts_with(ELF_MAGIC)) {
+            window.drain(..window.len().saturating_sub(MAX_CREDENTIAL_BYTES));
+            window.extend_from_slice(chunk);
+            is_private |= contains_credential(&window);
+        }
+    });
+    match is_private {
+        true => Err(PackageError::Private(path.into())),
+        false => entry.map_err(describe_io(path)),
+    }
+}
+
+pub(crate) fn hash_file(
+    path: &Path,
+    mut inspect_chunk: impl FnMut(&[u8]),
+) -> std::io::Result<FileEntry> {
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    let mut entry = FileEntry {
+        length: 0,
+        is_executable: metadata.mode() & 0o111 != 0,
+        chunks: Vec::new(),
+    };
+    let mut chunk = Vec::with_capacity(metadata.len().min(CHUNK_BYTES) as usize);
+    // A short chunk is the last, even if the file grows meanwhile.
+    while entry.length.is_multiple_of(CHUNK_BYTES)
+        && (&file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0
+    {
+        entry.length += chunk.len() as u64;
+        entry.chunks.push(HexDigest(compute_sha256(&chunk)));
+        inspect_chunk(&chunk);
+        chunk.clear();
+    }
+    Ok(entry)
+}

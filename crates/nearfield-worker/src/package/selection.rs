@@ -1,0 +1,152 @@
+//! Lists the files that a declaration pins.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io::ErrorKind;
+use std::path::{Component, Path, PathBuf};
+
+use glob::Pattern;
+use nearfield_membership::function::FunctionConfig;
+use walkdir::{DirEntry, WalkDir};
+
+use crate::package::privacy::PrivatePaths;
+use crate::package::{PackageError, Requirements};
+
+/// Python writes these directories, and their content differs between machines.
+const BYTECODE_DIRECTORY: &str = "__pycache__";
+
+/// Returns paths relative to `config.directory`.
+pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
+    let directory = &config.directory;
+    let mut private_paths = PrivatePaths::default();
+    let mut paths = BTreeSet::new();
+    if config.files.as_ref().is_none_or(|globs| !globs.is_empty()) {
+        paths.extend(list_command_paths(config));
+    }
+    let (exclusions, inclusions): (Vec<_>, Vec<_>) =
+        (config.files.iter().flatten()).partition(|glob| glob.starts_with('!'));
+    for glob in inclusions {
+        let matches = expand_glob(directory, glob, &mut private_paths)?;
+        if matches.is_empty() {
+            return Err(PackageError::Invalid(format!(
+                "`files`: {glob:?} matches no file in {}; wildcards skip hidden files, credentials and node data",
+                directory.display()
+            )));
+        }
+        paths.extend(matches);
+    }
+    for glob in exclusions {
+        paths = &paths - &expand_glob(directory, &glob[1..], &mut private_paths)?;
+    }
+    let installed_path = Requirements::load(config)?.map(|requirements| requirements.path);
+    let requirements = config.requirements.iter().chain(&installed_path);
+    paths.extend(requirements.filter_map(|path| make_relative(directory, Path::new(path))));
+    let check_path = |path: PathBuf| {
+        if private_paths.is_private(&directory.join(&path)) {
+            return Err(PackageError::Private(directory.join(path)));
+        }
+        path.into_os_string().into_string().map_err(|path| {
+            PackageError::Invalid(format!(
+                "`files` matches {path:?}, whose name is not UTF-8; rename or exclude it"
+            ))
+        })
+    };
+    paths.into_iter().map(check_path).collect()
+}
+
+/// Returns whether the executable of `config` is a file of its directory. An interpreter on the
+/// search path, or linked from a virtual environment, is not.
+pub(crate) fn has_own_executable(config: &FunctionConfig) -> bool {
+    config.command.first().is_some_and(|executable| {
+        let path = config.directory.join(executable).canonicalize().ok();
+        let paths = path.zip(config.directory.canonicalize().ok());
+        executable.contains('/')
+            && paths.is_some_and(|(path, directory)| path.starts_with(directory))
+    })
+}
+
+/// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
+fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> {
+    let directory = &config.directory;
+    (config.command.iter())
+        .skip(usize::from(!has_own_executable(config)))
+        .flat_map(|argument| {
+            [
+                Some(argument.as_str()),
+                argument.split_once('=').map(|pair| pair.1),
+            ]
+        })
+        .filter_map(|text| make_relative(directory, Path::new(text?)))
+        .filter(|path| directory.join(path).is_file())
+}
+
+/// Returns `None` if `path` is outside `directory`.
+pub(crate) fn make_relative(directory: &Path, path: &Path) -> Option<PathBuf> {
+    (path.strip_prefix(directory).unwrap_or(path).components())
+        .filter(|part| *part != Component::CurDir)
+        .map(|part| matches!(part, Component::Normal(_)).then_some(part))
+        .collect()
+}
+
+/// A directory stands for the files below it. Only a literal name matches a hidden file.
+///
+/// The `glob` crate's own traversal panics on a name that is not UTF-8, and cannot skip node data.
+fn expand_glob(
+    directory: &Path,
+    glob: &str,
+    private_paths: &mut PrivatePaths,
+) -> Result<BTreeSet<PathBuf>, PackageError> {
+    let refuse = |error: &dyn std::fmt::Display| {
+        PackageError::Invalid(format!("`files`: {glob:?}: {error}"))
+    };
+    let mut walk = |roots: &BTreeSet<PathBuf>, max_depth| {
+        let mut entries = Vec::new();
+        for root in roots {
+            let walker = WalkDir::new(root).follow_links(true).max_depth(max_depth);
+            let is_visited = |entry: &DirEntry| {
+                entry.depth() == 0
+                    || !(is_hidden(entry.file_name()) || private_paths.is_skipped(entry.path()))
+            };
+            for entry in walker.into_iter().filter_entry(is_visited) {
+                match entry {
+                    Ok(entry) => entries.push(entry),
+                    Err(error) if denotes_no_file(&error) => {}
+                    Err(error) => return Err(refuse(&error)),
+                }
+            }
+        }
+        Ok(entries.into_iter())
+    };
+    let mut roots = BTreeSet::from([directory.to_owned()]);
+    for part in glob.split('/').filter(|part| !matches!(*part, "" | ".")) {
+        let pattern = Pattern::new(part).map_err(|error| refuse(&error.msg))?;
+        roots = if part == "**" {
+            let directories = walk(&roots, usize::MAX)?.filter(|entry| entry.file_type().is_dir());
+            directories.map(DirEntry::into_path).collect()
+        } else if part.contains(['*', '?', '[']) {
+            walk(&roots, 1)?
+                .filter(|entry| entry.depth() == 1)
+                .filter(|entry| pattern.matches(&entry.file_name().to_string_lossy()))
+                .map(DirEntry::into_path)
+                .collect()
+        } else {
+            let paths = roots.iter().map(|root| root.join(part));
+            paths.filter(|path| path.exists()).collect()
+        };
+    }
+    let max_depth = if glob.ends_with("**") { 1 } else { usize::MAX };
+    let files = walk(&roots, max_depth)?.filter(|entry| entry.file_type().is_file());
+    Ok(files
+        .filter_map(|entry| make_relative(directory, entry.path()))
+        .filter(|path| path.iter().all(|part| part != BYTECODE_DIRECTORY))
+        .collect())
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b".")
+}
+
+/// A dangling link, such as an editor's lock, and a link to an ancestor add no file.
+fn denotes_no_file(error: &walkdir::Error) -> bool {
+    (error.io_error()).is_none_or(|error| error.kind() == ErrorKind::NotFound)
+}

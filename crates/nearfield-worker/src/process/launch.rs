@@ -1,0 +1,185 @@
+//! Starts a function's command under a reaper.
+
+use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{env, io};
+
+use nearfield_membership::function::FunctionConfig;
+use nix::sys::signal::kill;
+use nix::unistd::{Pid, getpgrp};
+use tokio::process::{Child, Command};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use super::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
+use super::{home, reaper};
+use crate::runner::{FunctionContext, RunnerContext};
+
+/// Its presence makes the clients mark their calls as nested.
+const FUNCTION_VARIABLE: &str = "NEARFIELD_FUNCTION";
+/// The node may have inherited an operator's token.
+const TOKEN_VARIABLE: &str = "NEARFIELD_TOKEN";
+/// Names systemd's socket, through which a function could change the state of its node's unit.
+pub const NOTIFY_SOCKET_VARIABLE: &str = "NOTIFY_SOCKET";
+/// OpenMP, OpenBLAS, MKL and PyTorch read this variable.
+const THREAD_COUNT_VARIABLE: &str = "OMP_NUM_THREADS";
+/// Their libraries ignore [`THREAD_COUNT_VARIABLE`].
+const OTHER_THREAD_COUNT_VARIABLES: [&str; 3] = [
+    "OPENCV_FOR_THREADS_NUM",
+    "RAYON_NUM_THREADS",
+    "TF_NUM_INTRAOP_THREADS",
+];
+
+pub(super) static CORE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+
+/// The threads that spawn reapers. A reaper takes its parent thread's exit for the node's death, so
+/// these never exit by themselves, and do no disk I/O that could delay their exit after SIGKILL.
+static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .thread_name("reaper-parent")
+        .thread_keep_alive(Duration::MAX)
+        .build()
+        .expect("a runtime without drivers needs no resources")
+});
+
+/// Returns a command that runs the function's command under a reaper.
+pub(super) fn build_command(function: &FunctionContext) -> Command {
+    let (config, options) = (&function.config, &function.runner.options);
+    let mut command = Command::new(&options.reaper_executable);
+    command
+        .arg0("nearfield")
+        .arg(reaper::SUBCOMMAND)
+        .arg(format!("--node-pid={}", std::process::id()))
+        .arg(format!("--process-group={}", getpgrp()))
+        .arg("--")
+        .args(&config.command)
+        .current_dir(&config.directory)
+        .env_remove(TOKEN_VARIABLE)
+        .env_remove(SANDBOX_VARIABLE)
+        .env_remove(NOTIFY_SOCKET_VARIABLE)
+        .envs(list_thread_counts(config, options.slot_count))
+        .envs(home::list_variables(function))
+        .envs(options.environment.iter().cloned())
+        .env(FUNCTION_VARIABLE, config.name.to_string())
+        .envs(&config.environment)
+        // A signal that stops or kills the node's process group must spare the reaper.
+        .process_group(0);
+    command
+}
+
+/// Numerical libraries start a thread for each core in each process. Their threads spin while they
+/// wait for each other, so oversubscription costs most of the throughput.
+fn list_thread_counts(
+    config: &FunctionConfig,
+    slot_count: u32,
+) -> impl Iterator<Item = (&'static str, String)> {
+    let thread_count = (config.environment.get(THREAD_COUNT_VARIABLE).cloned())
+        .or_else(|| env::var(THREAD_COUNT_VARIABLE).ok())
+        .unwrap_or_else(|| (*CORE_COUNT / slot_count as usize).max(1).to_string());
+    (OTHER_THREAD_COUNT_VARIABLES.into_iter())
+        .chain([THREAD_COUNT_VARIABLE])
+        .filter(|name| env::var_os(name).is_none())
+        .map(move |name| (name, thread_count.clone()))
+}
+
+/// A process that fails to set up a user namespace cannot leave it, so another process tries first.
+async fn choose_mechanism(
+    runner: &RunnerContext,
+    sandbox: &Sandbox,
+) -> Result<SandboxMechanism, String> {
+    let probe_namespace = || async {
+        if let Some(mechanism) = sandbox.mechanism {
+            return Ok(mechanism);
+        }
+        let output = Command::new(&runner.options.reaper_executable)
+            .arg(reaper::PROBE_SUBCOMMAND)
+            .env(SANDBOX_VARIABLE, sandbox.to_json()?)
+            .current_dir("/")
+            .output()
+            .await
+            .map_err(|error| format!("cannot test the sandbox: {error}"))?;
+        if output.status.success() {
+            return Ok(SandboxMechanism::Namespace);
+        }
+        let error = String::from_utf8_lossy(&output.stderr);
+        tracing::info!(
+            error = error.trim(),
+            "functions use Landlock instead of a user namespace"
+        );
+        Ok(SandboxMechanism::Landlock)
+    };
+    (runner
+        .sandbox_mechanism
+        .get_or_try_init(probe_namespace)
+        .await)
+        .copied()
+}
+
+pub(super) fn describe_spawn_error(
+    config: &FunctionConfig,
+    error: impl std::fmt::Display,
+) -> String {
+    let (executable, directory) = (&config.command[0], config.directory.display());
+    format!("cannot start {executable:?} in {directory}: {error}")
+}
+
+/// A function's process and all of its descendants. Dropping it kills them.
+pub(super) struct ProcessTree {
+    pub reaper: Child,
+    pub reaper_pid: Pid,
+}
+
+impl ProcessTree {
+    /// Spawns a command from [`build_command`].
+    pub async fn spawn(
+        function: &FunctionContext,
+        mut command: Command,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<Self, String> {
+        let home_directory = home::create_directory(function).await?;
+        if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
+            sandbox.mechanism = Some(choose_mechanism(&function.runner, &sandbox).await?);
+            sandbox.writable_directories.push(home_directory);
+            sandbox.writable_directories.extend(blob_directory);
+            command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
+        }
+        let runtime = Handle::current();
+        let process = PARENT_THREADS.spawn_blocking(move || {
+            let _context = runtime.enter();
+            let reaper = command.spawn()?;
+            let pid = reaper.id().expect("nothing has waited for the reaper");
+            io::Result::Ok(Self {
+                reaper,
+                reaper_pid: Pid::from_raw(pid.cast_signed()),
+            })
+        });
+        (process.await.expect("spawning does not panic"))
+            .map_err(|error| describe_spawn_error(&function.config, error))
+    }
+
+    /// Waits until the function's process has exited and no descendant can run.
+    pub async fn wait_for_exit(&mut self) -> io::Result<ExitStatus> {
+        self.reaper.wait().await
+    }
+
+    pub async fn kill_and_wait(&mut self) {
+        self.request_kill();
+        let _ = self.wait_for_exit().await;
+    }
+
+    fn request_kill(&self) {
+        if self.reaper.id().is_some() {
+            for signal in reaper::KILL_SIGNALS {
+                let _ = kill(self.reaper_pid, signal);
+            }
+        }
+    }
+}
+
+impl Drop for ProcessTree {
+    fn drop(&mut self) {
+        self.request_kill();
+    }
+}

@@ -1,0 +1,37 @@
+//! Functions that run in child processes.
+
+mod activity;
+mod batch;
+mod calls;
+mod diagnostics;
+mod gpus;
+mod groups;
+mod health;
+mod home;
+pub(crate) mod launch;
+mod pool;
+mod program;
+mod protocol;
+pub(crate) mod reaper;
+mod request;
+pub(crate) mod sandbox;
+mod seccomp;
+mod sentinel;
+mod startup;
+mod successor;
+mod watchdog;
+mod worker;
+mod worker_state;
+
+use bytes::Bytes;
+use nearfield_transport::offload_if_large;
+pub(crate) use pool::WorkerPool;
+pub(crate) use program::Program;
+pub(crate) use startup::StartupLimiter;
+
+async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
+    let json = offload_if_large(params.len(), move || {
+        nearfield_wire::canonical::to_json(&params)
+    });
+    (json.await).map_err(|error| format!("the parameters are not canonical: {error}"))
+}

@@ -1,0 +1,259 @@
+//! An unmodified program as a function: parameters as JSON on stdin, the result on stdout.
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::rc::Rc;
+use std::time::Duration;
+use std::{env, fs, io};
+
+use bytes::Bytes;
+use nearfield_membership::function::{FunctionConfig, ProgressMode};
+use nearfield_transport::{YieldingStream, grow_buffer, offload_if_large};
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{ChildStdout, Command};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use super::calls::open_endpoint;
+use super::diagnostics::Diagnostics;
+use super::gpus::GpuAssignment;
+use super::launch::{ProcessTree, build_command, describe_spawn_error};
+use super::watchdog::{Assignment, watch_process};
+use super::{convert_params_to_json, reaper};
+use crate::run::Run;
+use crate::runner::FunctionContext;
+use crate::{ExecutionResult, StartError};
+
+/// Names the directory that holds each blob of an execution under its hexadecimal digest.
+const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
+const MIN_READ_BYTES: usize = 1024;
+const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// `EX_TEMPFAIL` of `sysexits.h`.
+const TRANSIENT_EXIT_CODE: i32 = 75;
+/// A shell exits with these after its command has died of SIGABRT, SIGKILL or SIGSEGV.
+const CRASH_EXIT_CODES: [i32; 3] = [134, 137, 139];
+
+pub(crate) struct Program {
+    function: Rc<FunctionContext>,
+    start_failed: Notify,
+}
+
+struct ProgramRun<'a> {
+    run: &'a Run,
+    progress_mode: ProgressMode,
+    runtime: Cell<Duration>,
+}
+
+impl Assignment for ProgramRun<'_> {
+    fn handle_live_process(&self, elapsed: Duration) {
+        self.runtime.update(|runtime| runtime + elapsed);
+        if self.progress_mode == ProgressMode::Automatic {
+            self.run.report_progress(None);
+        }
+    }
+
+    fn get_runtime(&self) -> Duration {
+        self.runtime.get()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.run.is_cancelled()
+    }
+
+    fn is_unread(&self) -> bool {
+        false
+    }
+}
+
+impl Program {
+    pub fn new(function: Rc<FunctionContext>) -> Self {
+        Self {
+            function,
+            start_failed: Notify::new(),
+        }
+    }
+
+    /// Marks the function as unavailable while it is not installed.
+    pub async fn monitor_availability(self: Rc<Self>) {
+        loop {
+            let outcome = check_executable(&self.function.config);
+            self.function.set_start_error(outcome.clone().err());
+            match outcome {
+                Ok(()) => self.start_failed.notified().await,
+                Err(_) => tokio::time::sleep(AVAILABILITY_CHECK_INTERVAL).await,
+            }
+        }
+    }
+
+    pub async fn run_execution(self: Rc<Self>, run: Run) {
+        let scratch_directory = &self.function.runner.options.scratch_directory;
+        let blob_directory = (!run.blobs.is_empty())
+            .then(|| scratch_directory.join(format!("{:016x}", rand::random::<u64>())));
+        let outcome = self.run_process(&run, blob_directory.clone()).await;
+        if let Some(blob_directory) = blob_directory {
+            spawn_blocking(|| fs::remove_dir_all(blob_directory));
+        }
+        run.end(outcome.unwrap_or_else(|error| {
+            self.start_failed.notify_one();
+            ExecutionResult::NotStarted(error)
+        }));
+    }
+
+    async fn run_process(
+        &self,
+        run: &Run,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<ExecutionResult, StartError> {
+        let mut command = build_command(&self.function);
+        let gpus = GpuAssignment::acquire(&self.function);
+        gpus.set_variable(&mut command);
+        let endpoint = open_endpoint(&self.function, &mut command)?;
+        if let Some(endpoint) = &endpoint {
+            endpoint.set_execution(run.id);
+        }
+        let startup = self.start_process(command, run, blob_directory);
+        let (mut process, input) = run.report_during(startup).await?;
+        let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
+        let assignment = ProgramRun {
+            run,
+            progress_mode: config.progress,
+            runtime: Cell::default(),
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.exchange_data(&mut process, input, run) => outcome,
+            ending = watch_process(config, reaper_pid, &assignment) => Ok(ending),
+        };
+        process.kill_and_wait().await;
+        outcome
+    }
+
+    /// Returns the process and the text for its stdin.
+    async fn start_process(
+        &self,
+        mut command: Command,
+        run: &Run,
+        blob_directory: Option<PathBuf>,
+    ) -> Result<(ProcessTree, String), StartError> {
+        let input = convert_params_to_json(run.params.clone()).await? + "\n";
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
+        if let Some(directory) = blob_directory.clone() {
+            let blobs = run.blobs.clone();
+            let directory = spawn_blocking(move || write_blobs(&directory, &blobs))
+                .await
+                .expect("`write_blobs` does not panic")
+                .map_err(convert_write_error)?;
+            command.env(BLOB_DIRECTORY_VARIABLE, directory);
+        }
+        let process = ProcessTree::spawn(&self.function, command, blob_directory).await?;
+        Ok((process, input))
+    }
+
+    async fn exchange_data(
+        &self,
+        process: &mut ProcessTree,
+        input: String,
+        run: &Run,
+    ) -> Result<ExecutionResult, StartError> {
+        let stdin = process.reaper.stdin.take().expect("stdin is a pipe");
+        let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
+        let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
+        let diagnostics = Diagnostics::default();
+        diagnostics.set_requests([run]);
+        let transfer = tokio::try_join!(
+            async move {
+                // A program may exit without reading its input.
+                let _ = YieldingStream::new(stdin).write_all(input.as_bytes()).await;
+                Ok(())
+            },
+            read_result(stdout),
+            async {
+                (diagnostics.read_output(stderr, &self.function, Some(run))).await;
+                Ok(())
+            },
+        );
+        let result = match transfer {
+            Ok(((), result, ())) => result,
+            Err(message) => return Ok(ExecutionResult::Error(message)),
+        };
+        let status = process.wait_for_exit().await;
+        let exit_code = status.as_ref().ok().and_then(|status| status.code());
+        let create_ending = match exit_code {
+            Some(0) => return Ok(ExecutionResult::Result(result)),
+            Some(code) if reaper::is_start_failure(code, &diagnostics.get_tail()) => {
+                return Err(diagnostics.get_tail().into());
+            }
+            Some(TRANSIENT_EXIT_CODE) => ExecutionResult::Transient,
+            Some(code) if !CRASH_EXIT_CODES.contains(&code) => ExecutionResult::Error,
+            _ => ExecutionResult::Crashed,
+        };
+        Ok(create_ending(
+            diagnostics.describe_exit("the program", status),
+        ))
+    }
+}
+
+async fn read_result(stdout: ChildStdout) -> Result<Bytes, String> {
+    let (mut stdout, mut result) = (YieldingStream::new(stdout), Vec::new());
+    while result.len() <= MAX_BLOB_BYTES {
+        grow_buffer(&mut result, MIN_READ_BYTES, MAX_BLOB_BYTES + 1);
+        match stdout.read_buf(&mut result).await {
+            Ok(0) => {
+                // The node's limits count length, so spare capacity is returned.
+                let shrunk = offload_if_large(result.len(), || result.into_boxed_slice());
+                return Ok(shrunk.await.into());
+            }
+            Ok(_) => {}
+            Err(error) => return Err(format!("cannot read the program's stdout: {error}")),
+        }
+    }
+    Err(format!(
+        "the result exceeds the limit of {MAX_BLOB_BYTES} bytes"
+    ))
+}
+
+/// Returns the absolute path of `directory`, since the program has another working directory.
+fn write_blobs(directory: &Path, blobs: &[([u8; 32], Bytes)]) -> io::Result<PathBuf> {
+    fs::create_dir_all(directory)?;
+    for (digest, content) in blobs {
+        fs::write(directory.join(hex::encode(digest)), content)?;
+    }
+    std::path::absolute(directory)
+}
+
+fn convert_write_error(error: io::Error) -> StartError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StartError::DiskFull,
+        _ => format!("cannot write the program's blobs: {error}").into(),
+    }
+}
+
+fn check_executable(config: &FunctionConfig) -> Result<(), String> {
+    fs::read_dir(&config.directory).map_err(|error| describe_spawn_error(config, error))?;
+    let search_path =
+        (config.environment.get("PATH").map(Into::into)).or_else(|| env::var_os("PATH"));
+    which::which_in(&config.command[0], search_path, &config.directory)
+        .map(drop)
+        .map_err(|_| describe_spawn_error(config, "no executable file has that name"))
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::errno::Errno;
+
+    use super::*;
+
+    #[test]
+    fn only_a_write_without_space_reports_a_full_disk() {
+        let is_disk_full = |errno: Errno| convert_write_error(errno.into()) == StartError::DiskFull;
+        assert_eq!(
+            [Errno::ENOSPC, Errno::EDQUOT, Errno::EIO].map(is_disk_full),
+            [true, true, false]
+        );
+    }
+}

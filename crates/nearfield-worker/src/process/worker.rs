@@ -1,0 +1,339 @@
+//! One persistent worker process.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::rc::Rc;
+use std::time::Duration;
+
+use nearfield_transport::{Task, spawn_scoped_task};
+use tokio::net::unix::pipe;
+use tokio::process::Command;
+use tokio::sync::SemaphorePermit;
+use tokio::time::timeout;
+
+use super::batch::PendingBatch;
+use super::calls::open_endpoint;
+use super::diagnostics::Diagnostics;
+use super::launch::{ProcessTree, describe_spawn_error};
+use super::protocol::{
+    MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
+    create_connection, describe_oversized_result,
+};
+use super::request::EncodedRequest;
+use super::startup::hold_permit_while_busy;
+use super::successor::{Successor, SuccessorSlot};
+use super::watchdog::watch_process;
+use crate::ExecutionResult;
+use crate::gateway::Endpoint;
+use crate::run::Run;
+use crate::runner::FunctionContext;
+
+/// How long a worker that shut down its socket has to exit before it is killed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Worker {
+    function: Rc<FunctionContext>,
+    process: ProcessTree,
+    endpoint: Option<Endpoint>,
+    /// Shared with `output_task`. It is replaced at most once, before the worker is ready.
+    writer: Rc<RefCell<Rc<RequestWriter>>>,
+    reader: MessageReader,
+    diagnostics: Rc<Diagnostics>,
+    output_task: Option<Task<()>>,
+    /// The id of the latest request. Each reply must repeat its request's, so that a worker's extra
+    /// reply never answers the next request.
+    pub request_count: u64,
+    /// The worker retires once `request_count` has reached this.
+    pub request_limit: u64,
+    pub accepts_batches: bool,
+    /// It reads nothing between a request and its reply, so the next can wait in its socket.
+    accepts_early_requests: bool,
+}
+
+/// Requests that are ready for one worker, of which `sent_bytes` have been written.
+pub(super) struct EncodedBatch {
+    runs: Vec<Run>,
+    requests: Vec<EncodedRequest>,
+    sent_bytes: usize,
+}
+
+/// How a batch ended. Its earlier replies have been reported.
+pub(super) enum BatchEnd {
+    /// The last reply. The worker is idle.
+    Answered(Run, ExecutionResult),
+    /// The worker is dead, and these requests have no reply.
+    Interrupted(Vec<Run>, ExecutionResult),
+    /// The worker is dead for this reason, and never read the batch.
+    Unread(Vec<Run>, String),
+}
+
+impl Worker {
+    /// Starts a worker and waits until it is ready.
+    pub async fn start(
+        function: &Rc<FunctionContext>,
+        command: Command,
+        permit: SemaphorePermit<'_>,
+    ) -> Result<Self, String> {
+        let mut worker = Self::spawn(function, command).await?;
+        let startup_timeout = function.config.startup_timeout;
+        let reaper_pid = worker.process.reaper_pid;
+        let first_message = timeout(startup_timeout, worker.read_first_message());
+        let reason = match hold_permit_while_busy(permit, reaper_pid, first_message).await {
+            Ok(Ok(WorkerMessage::Ready {
+                protocol: PROTOCOL_VERSION,
+                batch,
+                pipeline,
+            })) => {
+                worker.accepts_batches = batch;
+                // The gateway would take the calls of an early request for its predecessor's.
+                worker.accepts_early_requests = pipeline && function.config.calls.is_empty();
+                return Ok(worker);
+            }
+            Ok(Ok(_)) => format!(
+                r#"the first message must be {{"type":"ready","protocol":{PROTOCOL_VERSION}}}"#
+            ),
+            Ok(Err(error)) => return Err(worker.stop_after_error(error).await),
+            Err(_) => format!("it was not ready within its startup_timeout of {startup_timeout:?}"),
+        };
+        let message = (worker.stop_after_error(ProtocolError::Violation(reason))).await;
+        Err(worker.diagnostics.append_tail(message))
+    }
+
+    async fn spawn(function: &Rc<FunctionContext>, mut command: Command) -> Result<Self, String> {
+        let (writer, reader, output) = redirect_streams(&mut command)
+            .map_err(|error| describe_spawn_error(&function.config, error))?;
+        let writer = Rc::new(RefCell::new(Rc::new(writer)));
+        let diagnostics = Rc::<Diagnostics>::default();
+        Ok(Self {
+            function: function.clone(),
+            endpoint: open_endpoint(function, &mut command)?,
+            process: ProcessTree::spawn(function, command, None).await?,
+            writer: writer.clone(),
+            reader,
+            diagnostics: diagnostics.clone(),
+            output_task: Some(spawn_scoped_task({
+                let function = function.clone();
+                async move {
+                    // The reaper keeps the pipe open until the worker's last descendant is dead.
+                    diagnostics.read_output(output, &function, None).await;
+                    writer.borrow().disconnect_worker();
+                }
+            })),
+            request_count: 0,
+            request_limit: u64::MAX,
+            accepts_batches: false,
+            accepts_early_requests: false,
+        })
+    }
+
+    async fn read_first_message(&mut self) -> Result<WorkerMessage, ProtocolError> {
+        let first_writer = self.writer.borrow().clone();
+        if let Some((writer, reader)) = first_writer.receive_replacement().await? {
+            first_writer.disconnect_worker();
+            if self.output_task.as_ref().is_some_and(Task::is_finished) {
+                return Err(ProtocolError::Disconnected);
+            }
+            self.writer.replace(Rc::new(writer));
+            self.reader = reader;
+        }
+        self.reader.read_message().await
+    }
+
+    /// Ends the runs whose parameters are invalid, and returns `None` if that leaves none.
+    pub async fn encode_batch(&self, candidates: Vec<Run>) -> Option<EncodedBatch> {
+        let mut members = Vec::with_capacity(candidates.len());
+        for run in candidates {
+            match super::convert_params_to_json(run.params.clone()).await {
+                Ok(params_json) => members.push((run, params_json)),
+                Err(message) => run.end(ExecutionResult::NotStarted(message.into())),
+            }
+        }
+        let batch_size = members.len();
+        let encode_request = |(id, (run, params_json)): (u64, (Run, String))| {
+            let request = EncodedRequest::new(id, batch_size, params_json, &run);
+            (run, request)
+        };
+        let ids = self.request_count + 1..;
+        let (runs, requests) = ids.zip(members).map(encode_request).unzip();
+        (batch_size > 0).then_some(EncodedBatch {
+            runs,
+            requests,
+            sent_bytes: 0,
+        })
+    }
+
+    pub async fn encode_successor(&self, successor: Successor) -> Option<EncodedBatch> {
+        let Some((request, sent_bytes)) = successor.sent else {
+            return self.encode_batch(vec![successor.run]).await;
+        };
+        Some(EncodedBatch {
+            runs: vec![successor.run],
+            requests: vec![request],
+            sent_bytes,
+        })
+    }
+
+    /// Passes each reply but the last to `on_reply` as it arrives. `slot` can be left with a
+    /// successor only if the batch is answered. One is sent early only if the pool's queue is empty.
+    pub async fn run_batch(
+        &mut self,
+        EncodedBatch {
+            runs,
+            requests,
+            sent_bytes,
+        }: EncodedBatch,
+        slot: &SuccessorSlot,
+        is_queue_empty: bool,
+        on_reply: impl Fn(Run, ExecutionResult),
+    ) -> BatchEnd {
+        let (first_id, batch_size) = (self.request_count + 1, runs.len());
+        (slot.predecessor_id).set((batch_size == 1).then(|| runs[0].id));
+        self.request_count += batch_size as u64;
+        self.diagnostics.set_requests(&runs);
+        if let Some((endpoint, run)) = self.endpoint.as_ref().zip(runs.first()) {
+            endpoint.set_execution(run.id);
+        }
+        let config = &self.function.config;
+        let batch = PendingBatch {
+            runs: RefCell::new((first_id..).zip(runs).collect()),
+            writer: self.writer.borrow().clone(),
+            progress_mode: config.progress,
+            has_batch_mates: batch_size > 1,
+            runtime: Cell::default(),
+        };
+        let may_send_early = is_queue_empty
+            && self.accepts_early_requests
+            && self.request_count < self.request_limit;
+        let early_request_id = may_send_early.then_some(self.request_count + 1);
+        let exchange = async {
+            tokio::select! {
+                biased;
+                outcome = batch.writer.write_batch(&requests, sent_bytes) => outcome?,
+                never = slot.serve_successors(&batch.writer, None) => match never {},
+            }
+            drop(requests);
+            tokio::select! {
+                biased;
+                outcome = batch.read_replies(&mut self.reader, on_reply) => outcome,
+                never = slot.serve_successors(&batch.writer, early_request_id) => match never {},
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = exchange => Ok(outcome),
+            ending = watch_process(config, self.process.reaper_pid, &batch) => Err(ending),
+        };
+        if !matches!(outcome, Ok(Ok(_))) {
+            slot.withdraw_successor(&batch.writer);
+        }
+        let ending = match outcome {
+            Ok(Ok((run, ending))) => {
+                slot.predecessor_id.take();
+                return BatchEnd::Answered(run, ending);
+            }
+            Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
+                ExecutionResult::Error(self.stop_after_error(error).await)
+            }
+            Ok(Err(error)) => ExecutionResult::Crashed(self.stop_after_error(error).await),
+            Err(ending) => {
+                self.kill_and_wait().await;
+                ending
+            }
+        };
+        slot.predecessor_id.take();
+        if !self.withdraw_successor(slot)
+            && let Some(Successor { run, .. }) = slot.take_successor()
+        {
+            run.end(ExecutionResult::Crashed(
+                "the worker was killed for an earlier request".into(),
+            ));
+        }
+        let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
+        match ending {
+            ending if runs.len() == batch_size && batch.writer.is_unread() => {
+                self.request_count -= batch_size as u64;
+                BatchEnd::Unread(runs, describe_ending(ending))
+            }
+            // The fault may be a batch mate's. A second attempt runs alone.
+            ExecutionResult::Error(message) if batch_size > 1 => {
+                BatchEnd::Interrupted(runs, ExecutionResult::Crashed(message))
+            }
+            // The worker read the request between the watchdog's check and its death.
+            ending @ ExecutionResult::NotStarted(_) => {
+                BatchEnd::Interrupted(runs, ExecutionResult::Crashed(describe_ending(ending)))
+            }
+            ending => BatchEnd::Interrupted(runs, ending),
+        }
+    }
+
+    /// Returns whether `slot` is empty afterwards.
+    pub fn withdraw_successor(&self, slot: &SuccessorSlot) -> bool {
+        let writer = self.writer.borrow().clone();
+        slot.withdraw_successor(&writer)
+    }
+
+    pub async fn wait_for_idle_failure(&mut self) -> ProtocolError {
+        self.reader.wait_for_idle_failure().await
+    }
+
+    pub async fn kill_and_wait(&mut self) {
+        self.process.kill_and_wait().await;
+    }
+
+    /// Sends an idle worker end of file, and gives it a moment to clean up and exit.
+    pub async fn retire(&mut self) {
+        self.writer.borrow().disconnect_worker();
+        self.stop_after_error(ProtocolError::Disconnected).await;
+    }
+
+    /// Waits until the worker and its descendants are gone, and returns what went wrong.
+    pub async fn stop_after_error(&mut self, error: ProtocolError) -> String {
+        let reason = match error {
+            ProtocolError::Violation(reason) => reason,
+            ProtocolError::OversizedResult(length) => describe_oversized_result(length),
+            ProtocolError::Disconnected => {
+                match timeout(EXIT_TIMEOUT, self.process.wait_for_exit()).await {
+                    Ok(status) => {
+                        if let Some(output_task) = self.output_task.take() {
+                            let _ = timeout(EXIT_TIMEOUT, output_task).await;
+                        }
+                        return self.diagnostics.describe_exit("the worker", status);
+                    }
+                    Err(_) => "it shut down its socket".into(),
+                }
+            }
+        };
+        self.kill_and_wait().await;
+        format!("the worker was killed: {reason}")
+    }
+}
+
+pub(super) fn describe_ending(ending: ExecutionResult) -> String {
+    match ending {
+        ExecutionResult::Error(message)
+        | ExecutionResult::Transient(message)
+        | ExecutionResult::Crashed(message) => message,
+        ExecutionResult::NotStarted(error) => error.to_string(),
+        ExecutionResult::Result(_) | ExecutionResult::Cancelled => {
+            "its request was cancelled".into()
+        }
+    }
+}
+
+/// Makes stdin the protocol's socket, which leaves stdout and stderr free for any library to print
+/// to. Returns the node's end of the socket and of the pipe that those two share.
+fn redirect_streams(
+    command: &mut Command,
+) -> io::Result<(RequestWriter, MessageReader, pipe::Receiver)> {
+    let (socket, worker_socket) = UnixStream::pair()?;
+    let (writer, reader) = create_connection(socket, worker_socket.try_clone()?)?;
+    let (output_reader, output_writer) = io::pipe()?;
+    command
+        .stdin(OwnedFd::from(worker_socket))
+        .stdout(output_writer.try_clone()?)
+        .stderr(output_writer);
+    let output = pipe::Receiver::from_owned_fd(output_reader.into())?;
+    Ok((writer, reader, output))
+}

@@ -1,0 +1,278 @@
+//! The interface between a compute node and its functions.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
+
+use crate::gateway::Gateway;
+use crate::process::{Program, StartupLimiter, WorkerPool};
+use crate::run::Run;
+use crate::stand_in::{self, StandIn, StandInHost};
+use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
+
+pub struct RunnerOptions {
+    pub node_name: String,
+    /// The file to which stand-ins append a line as they start. It is created only if there is one.
+    pub execution_log_path: PathBuf,
+    /// A directory for the blobs of running programs. The runner deletes its contents.
+    pub scratch_directory: PathBuf,
+    /// An absolute path. It holds each function's `HOME`, which outlasts versions and restarts.
+    pub homes_directory: PathBuf,
+    /// An executable that has this crate's [`Command`](crate::Command), normally `/proc/self/exe`.
+    pub reaper_executable: PathBuf,
+    /// How many executions the node runs at once. They share its cores.
+    pub slot_count: u32,
+    /// The node's devices, as `CUDA_VISIBLE_DEVICES` names them.
+    pub gpus: Vec<String>,
+    /// Variables for every function. A function's own `environment` overrides them.
+    pub environment: Vec<(&'static str, OsString)>,
+    pub sandbox: Option<Sandbox>,
+    /// Relays the calls that functions make.
+    pub gateway: Option<Rc<Gateway>>,
+}
+
+pub struct Execution {
+    /// Chosen by the caller, to match events with executions.
+    pub id: u64,
+    /// The complete canonical parameters.
+    pub params: Bytes,
+    /// The SHA-256 digest and verified content of each blob that the parameters name.
+    pub blobs: Vec<([u8; 32], Bytes)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot prepare {}: {error}", path.display())]
+pub struct RunnerError {
+    path: PathBuf,
+    error: std::io::Error,
+}
+
+/// What all functions of a runner share.
+pub(crate) struct RunnerContext {
+    pub options: RunnerOptions,
+    pub on_event: Box<dyn Fn(Event)>,
+    /// Has an entry for each execution that has not ended.
+    pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
+    pub startup_limiter: StartupLimiter,
+    /// For each of the node's GPUs, the function index of each process that has it.
+    pub gpu_users: RefCell<Vec<Vec<usize>>>,
+    pub sandbox_mechanism: tokio::sync::OnceCell<SandboxMechanism>,
+}
+
+/// What all processes of one function version share.
+pub(crate) struct FunctionContext {
+    pub runner: Rc<RunnerContext>,
+    pub config: FunctionConfig,
+    pub index: usize,
+    status: RefCell<WorkerStatus>,
+    counters: Cell<FunctionCounters>,
+}
+
+impl FunctionContext {
+    pub fn set_status(&self, status: WorkerStatus) {
+        let previous = self.status.replace(status.clone());
+        if previous == status {
+            return;
+        }
+        let FunctionConfig { name, version, .. } = &self.config;
+        let is_unavailable = |status: &WorkerStatus| status.ready == 0 && status.error.is_some();
+        if is_unavailable(&status) && (previous.ready > 0 || previous.error != status.error) {
+            tracing::error!(function = %name, version, error = status.error, "function is unavailable");
+        } else if is_unavailable(&previous) && status.ready > 0 {
+            tracing::info!(function = %name, version, "function is available again");
+        }
+        (self.runner.on_event)(Event::Workers {
+            function_index: self.index,
+            status,
+        });
+    }
+
+    pub fn report_start(&self, run: &Run) {
+        let (id, function_index) = (run.id, self.index);
+        (self.runner.on_event)(Event::Started { id, function_index });
+    }
+
+    /// Sets the status of a function that has no workers.
+    pub fn set_start_error(&self, error: Option<String>) {
+        let concurrency = self.config.concurrency.unwrap_or(u32::MAX);
+        self.set_status(WorkerStatus {
+            ready: if error.is_some() { 0 } else { concurrency },
+            error,
+            ..WorkerStatus::default()
+        });
+    }
+
+    pub fn get_counters(&self) -> FunctionCounters {
+        self.counters.get()
+    }
+
+    pub fn update_counters(&self, update: impl FnOnce(&mut FunctionCounters)) {
+        let mut counters = self.counters.get();
+        update(&mut counters);
+        self.counters.set(counters);
+    }
+}
+
+enum Implementation {
+    StandIn(Rc<StandIn>),
+    Workers(Rc<WorkerPool>),
+    Program(Rc<Program>),
+}
+
+struct Function {
+    context: Rc<FunctionContext>,
+    implementation: Implementation,
+    /// Dropping them kills the function's workers.
+    _tasks: Vec<Task<()>>,
+}
+
+/// Runs executions as tasks of the current local runtime. Its processes end with that runtime.
+pub struct Runner {
+    context: Rc<RunnerContext>,
+    functions: HashMap<usize, Function>,
+}
+
+impl Runner {
+    /// `on_event` is only ever called from the runner's own tasks.
+    pub fn new(
+        options: RunnerOptions,
+        on_event: impl Fn(Event) + 'static,
+    ) -> Result<Self, RunnerError> {
+        let scratch_directory = &options.scratch_directory;
+        if scratch_directory.exists() {
+            std::fs::remove_dir_all(scratch_directory).map_err(|error| RunnerError {
+                path: scratch_directory.clone(),
+                error,
+            })?;
+        }
+        Ok(Self {
+            context: Rc::new(RunnerContext {
+                gpu_users: RefCell::new(vec![Vec::new(); options.gpus.len()]),
+                options,
+                on_event: Box::new(on_event),
+                is_cancelled_by_id: RefCell::default(),
+                startup_limiter: StartupLimiter::new(),
+                sandbox_mechanism: Default::default(),
+            }),
+            functions: HashMap::new(),
+        })
+    }
+
+    /// Starts the function's workers. The caller chooses `function_index`, and never reuses it.
+    pub fn add_function(
+        &mut self,
+        function_index: usize,
+        config: FunctionConfig,
+    ) -> Result<(), RunnerError> {
+        let context = Rc::new(FunctionContext {
+            runner: self.context.clone(),
+            config,
+            index: function_index,
+            status: RefCell::default(),
+            counters: Cell::default(),
+        });
+        let create_stand_in = |plan_execution, cpu_share| {
+            let options = &self.context.options;
+            let path = options.execution_log_path.clone();
+            let host = StandInHost::open(&options.node_name, &context.config, &path)
+                .map_err(|error| RunnerError { path, error })?;
+            let stand_in = Rc::new(StandIn::new(host, plan_execution, cpu_share));
+            let context = context.clone();
+            let task = spawn_scoped_task(async move { context.set_start_error(None) });
+            Ok((Implementation::StandIn(stand_in), vec![task]))
+        };
+        let (implementation, tasks) = match context.config.kind {
+            FunctionKind::Worker => {
+                let (pool, tasks) = WorkerPool::start(context.clone());
+                (Implementation::Workers(pool), tasks)
+            }
+            FunctionKind::Program => {
+                let program = Rc::new(Program::new(context.clone()));
+                let task = spawn_scoped_task(program.clone().monitor_availability());
+                (Implementation::Program(program), vec![task])
+            }
+            FunctionKind::Fault => create_stand_in(stand_in::fault::plan_execution, 0.0)?,
+            FunctionKind::OcrStandIn { cpu_share } => {
+                create_stand_in(stand_in::ocr::plan_execution, cpu_share)?
+            }
+            FunctionKind::StackPlanStandIn { cpu_share } => {
+                create_stand_in(stand_in::stack_plan::plan_execution, cpu_share)?
+            }
+        };
+        let function = Function {
+            context,
+            implementation,
+            _tasks: tasks,
+        };
+        self.functions.insert(function_index, function);
+        Ok(())
+    }
+
+    /// Kills the workers of a function, all of whose executions must have ended.
+    pub fn remove_function(&mut self, function_index: usize) {
+        self.functions.remove(&function_index);
+    }
+
+    /// A function that is not in the runner has no workers.
+    pub fn get_status(&self, function_index: usize) -> WorkerStatus {
+        let function = self.functions.get(&function_index);
+        function.map_or_else(Default::default, |function| {
+            function.context.status.borrow().clone()
+        })
+    }
+
+    pub fn get_counters(&self, function_index: usize) -> FunctionCounters {
+        let function = self.functions.get(&function_index);
+        function.map_or_else(Default::default, |function| function.context.counters.get())
+    }
+
+    /// Gives `executions` to one worker as a batch. Other kinds of function run each by itself.
+    pub fn start(&self, function_index: usize, executions: impl IntoIterator<Item = Execution>) {
+        let runs =
+            (executions.into_iter()).map(|execution| Run::new(execution, self.context.clone()));
+        match &self.functions[&function_index].implementation {
+            Implementation::Workers(pool) => pool.submit_batch(runs.collect()),
+            Implementation::Program(program) => {
+                runs.for_each(|run| spawn_task(program.clone().run_execution(run)))
+            }
+            Implementation::StandIn(stand_in) => {
+                runs.for_each(|run| spawn_task(stand_in.clone().run_execution(run)))
+            }
+        }
+    }
+
+    /// Makes `execution` the next of the worker that runs `predecessor_id`. It ends as `NotStarted`,
+    /// before that one ends, if the worker dies, retires or does not get to it within `timeout`. If
+    /// `predecessor_id` has ended, this is like [`Self::start`].
+    pub fn start_after(
+        &self,
+        function_index: usize,
+        execution: Execution,
+        predecessor_id: u64,
+        timeout: Duration,
+    ) {
+        let is_pending = (self.context.is_cancelled_by_id.borrow()).contains_key(&predecessor_id);
+        match &self.functions[&function_index].implementation {
+            Implementation::Workers(pool) if is_pending => {
+                let run = Run::new(execution, self.context.clone());
+                pool.submit_successor(run, predecessor_id, timeout)
+            }
+            _ => self.start(function_index, [execution]),
+        }
+    }
+
+    /// Ends an execution as `Cancelled`. Its process is killed within 200 ms, unless it is also
+    /// running an execution that is not cancelled. The ending then follows the function's reply.
+    pub fn cancel(&self, id: u64) {
+        if let Some(is_cancelled) = self.context.is_cancelled_by_id.borrow_mut().get_mut(&id) {
+            *is_cancelled = true;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! No package contains a cluster's credentials or node data.
+
+use std::os::unix::fs::symlink;
+
+use nearfield_transport::security::CredentialsDirectory;
+use nearfield_worker::package::CHUNK_BYTES;
+
+use super::*;
+
+#[track_caller]
+fn assert_refused(directory: &Path, files: &[&str]) {
+    let error = list_paths(directory, files).unwrap_err();
+    assert!(error.contains("credentials"), "{files:?}: {error}");
+}
+
+#[test]
+fn wildcards_skip_credentials_and_node_data_and_names_are_refused() {
+    let root = create_directory(&[
+        "app/main.py",
+        "app/logs/format.py",
+        "app/data/cluster.toml",
+        "app/data/logs/edge-0.log",
+        "app/data/nodes/edge-0/notes",
+        "app/old-controller/raft-state",
+        "app/copy/format",
+        "app/copy/log-0",
+        "app/copy/tree/tables/1",
+        "disk/host-lock.json",
+        "disk/store/log-1",
+    ]);
+    let directory = root.path().join("app");
+    let credentials = CredentialsDirectory::new(directory.join("renamed"));
+    credentials.create(&[], false).unwrap();
+    symlink("../disk/store", directory.join("linked")).unwrap();
+    symlink("renamed/admin.token", directory.join("notes.txt")).unwrap();
+    for glob in ["**", "*", "**/*"] {
+        let paths = list_paths(&directory, &[glob]).unwrap();
+        assert_eq!(paths, "logs/format.py main.py", "{glob}");
+    }
+    for glob in [
+        "renamed",
+        "renamed/token.key",
+        "linked/log-1",
+        "notes.txt",
+        "data/logs",
+    ] {
+        assert_refused(&directory, &[glob]);
+    }
+    // A function's directory may be the cluster's own.
+    assert_eq!(
+        list_paths(&directory.join("data"), &["**"]).unwrap(),
+        "cluster.toml"
+    );
+}
+
+#[test]
+fn a_key_or_token_is_refused_under_any_name_and_at_any_offset() {
+    let (source, directory) = (TempDir::new().unwrap(), create_directory(&["main.py"]));
+    let credentials = CredentialsDirectory::new(source.path());
+    credentials.create(&[], false).unwrap();
+    let path = directory.path().join("model.bin");
+    for name in [
+        "authority.key",
+        "token.key",
+        "admin.pem",
+        "admin.token",
+        "call.token",
+    ] {
+        let text = fs::read_to_string(source.path().join(name)).unwrap();
+        let padding = " ".repeat(CHUNK_BYTES as usize - 40);
+        for content in [format!("KEY = {text:?}"), padding + &text, text] {
+            fs::write(&path, content).unwrap();
+            assert_refused(directory.path(), &["**"]);
+        }
+    }
+    assert_eq!(
+        list_paths(directory.path(), &["**", "!*.bin"]).unwrap(),
+        "main.py"
+    );
+
+    let other_token = format!("eyJhbGciOiJFZERTQSJ9.eyJzdWIiOiJhIn0.{}", "A".repeat(86));
+    let parser_source = "HEADER = '-----BEGIN PRIVATE KEY-----'".to_owned();
+    for content in [
+        credentials.read_authority().unwrap(),
+        other_token,
+        parser_source,
+    ] {
+        fs::write(&path, content).unwrap();
+        assert_eq!(
+            list_paths(directory.path(), &["*.bin"]).unwrap(),
+            "model.bin"
+        );
+    }
+}

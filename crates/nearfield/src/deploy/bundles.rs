@@ -1,0 +1,139 @@
+//! Writes the credentials, the Prometheus targets and one directory of files for each host.
+
+use std::path::Path;
+
+use anyhow::Context;
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_transport::security::{CredentialsDirectory, write_private_file};
+use nearfield_wire::Role;
+use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
+use serde_json::json;
+
+use crate::deploy::layout::get_host_address;
+
+pub(crate) const CREDENTIALS_DIRECTORY: &str = "credentials";
+const TARGETS_FILE_NAME: &str = "prometheus-targets.json";
+const GPU_SETUP: &str = "\
+# CUDA creates missing device files with a setuid program, which NoNewPrivileges disables.
+ExecStartPre=-+/usr/bin/nvidia-smi --list-gpus
+ExecStartPre=-+/usr/bin/nvidia-modprobe --unified-memory --create-nvidia-device-file=0
+";
+
+pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
+    let directory = output_directory.join(CREDENTIALS_DIRECTORY);
+    CredentialsDirectory::list_node_files(name)
+        .iter()
+        .all(|file| directory.join(file).exists())
+}
+
+pub(crate) fn write_bundles(
+    output_directory: &Path,
+    config: &ClusterConfig,
+    previous_nodes: &[NodeConfig],
+) -> anyhow::Result<()> {
+    let directory = std::path::absolute(output_directory)?;
+    CredentialsDirectory::new(directory.join(CREDENTIALS_DIRECTORY))
+        .create(&config.nodes, false)?;
+    write_private_file(&directory.join(TARGETS_FILE_NAME), &format_targets(config))?;
+
+    let mut shared_files = vec![Path::new(CLUSTER_FILE_NAME)];
+    if let Some(path) = &config.functions_file {
+        shared_files.push(path.strip_prefix(&directory)?);
+    }
+    let get_bundle = |node| directory.join("hosts").join(get_host_address(node));
+    for bundle in previous_nodes
+        .iter()
+        .map(get_bundle)
+        .filter(|bundle| bundle.join("install.sh").exists())
+    {
+        std::fs::remove_dir_all(&bundle)
+            .with_context(|| format!("cannot replace {}", bundle.display()))?;
+    }
+    let data_directory = config.data_directory.to_string_lossy();
+    let quoted_directory = format!("'{}'", data_directory.replace('\'', r"'\''"));
+    for node in &config.nodes {
+        let bundle = get_bundle(node);
+        let has_gpus = (config.nodes.iter())
+            .any(|other| get_bundle(other) == bundle && !other.gpus.is_empty());
+        write_private_file(
+            &bundle.join("install.sh"),
+            &include_str!("../../templates/install.sh")
+                .replace("@DATA_DIRECTORY@", &quoted_directory)
+                .replace(
+                    "@DEVICE_GROUPS@",
+                    if has_gpus { "video render" } else { "" },
+                ),
+        )?;
+        write_private_file(
+            &bundle.join(format!("nearfield-{}.service", node.name)),
+            &format_unit(node, config),
+        )?;
+        // A host gets its own nodes' keys, and never the authority's key or an operator's.
+        let node_files = CredentialsDirectory::list_node_files(&node.name)
+            .map(|file| Path::new(CREDENTIALS_DIRECTORY).join(file));
+        for file in node_files
+            .iter()
+            .map(Path::new)
+            .chain(shared_files.iter().copied())
+        {
+            let (source, destination) = (directory.join(file), bundle.join("etc").join(file));
+            let content = std::fs::read_to_string(&source)
+                .with_context(|| format!("cannot read {}", source.display()))?;
+            write_private_file(&destination, &content)?;
+        }
+    }
+    Ok(())
+}
+
+fn format_targets(config: &ClusterConfig) -> String {
+    let targets = config.nodes.iter().map(|node| {
+        let labels = json!({"instance": node.name, "role": node.role, "zone": node.zone});
+        json!({"targets": [node.http_address], "labels": labels})
+    });
+    format!("{:#}\n", serde_json::Value::from_iter(targets))
+}
+
+/// Returns the units on the host of `node` that its drain needs, each preceded by a space.
+fn format_dependencies(node: &NodeConfig, config: &ClusterConfig) -> String {
+    let roles: &[Role] = match node.role {
+        Role::Compute => &[Role::Controller, Role::ZoneRouter],
+        Role::Edge => &[Role::ZoneRouter],
+        _ => &[],
+    };
+    roles
+        .iter()
+        .flat_map(|&role| config.list_nodes(role))
+        .filter(|other| get_host_address(other) == get_host_address(node))
+        .map(|other| format!(" nearfield-{}.service", other.name))
+        .collect()
+}
+
+fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
+    let (command, stop_timeout) = match node.role {
+        Role::Compute => {
+            // A drain waits for the running executions and then moves shards.
+            let max_runtime = config
+                .functions
+                .iter()
+                .map(|function| function.max_runtime)
+                .max();
+            ("compute", max_runtime.unwrap_or_default().as_secs() + 600)
+        }
+        Role::Controller => ("controller", 30),
+        _ => ("router", config.router.drain_timeout.as_secs() + 60),
+    };
+    format!(
+        include_str!("../../templates/node.service"),
+        name = node.name,
+        command = command,
+        stop_timeout = stop_timeout,
+        notify_access = if node.role == Role::Compute {
+            "all"
+        } else {
+            "none"
+        },
+        gpu_setup = if node.gpus.is_empty() { "" } else { GPU_SETUP },
+        dependencies = format_dependencies(node, config),
+        data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),
+    )
+}

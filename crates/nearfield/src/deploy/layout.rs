@@ -1,0 +1,221 @@
+//! Decides which nodes run on each host, and gives them names and ports.
+//!
+//! A node's name ties it to its disk and certificate, so existing nodes never change.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::ensure;
+use nearfield_wire::Role;
+use nearfield_wire::config::{NodeConfig, split_address};
+
+use crate::deploy::hosts::{Host, NODE_ROLES};
+
+const ZONE_ROUTERS_PER_ZONE: usize = 2;
+const HTTP_PORT_OFFSET: u16 = 2000;
+
+/// Returns the nodes that `hosts` call for. `was_issued` says whether any node ever had a name.
+pub(crate) fn assign_nodes(
+    mut hosts: Vec<Host>,
+    previous_nodes: &[NodeConfig],
+    was_issued: impl Fn(&str) -> bool,
+) -> anyhow::Result<Vec<NodeConfig>> {
+    let controller_count = match count_controllers(previous_nodes) {
+        0 if hosts.len() >= 5 => 5,
+        0 => 3,
+        previous_count => previous_count,
+    };
+    add_default_role(
+        hosts.iter_mut().collect(),
+        Role::Controller,
+        controller_count,
+        previous_nodes,
+    );
+    for zone in BTreeSet::from_iter(hosts.iter().map(|host| host.zone.clone())) {
+        let zone_hosts = hosts.iter_mut().filter(|host| host.zone == zone).collect();
+        add_default_role(
+            zone_hosts,
+            Role::ZoneRouter,
+            ZONE_ROUTERS_PER_ZONE,
+            previous_nodes,
+        );
+    }
+
+    let mut nodes = Vec::new();
+    for node in previous_nodes {
+        let host = hosts.iter_mut().find(|host| is_on_host(node, host));
+        if let Some(count @ 1..) = host.and_then(|host| host.node_counts.get_mut(&node.role)) {
+            *count -= 1;
+            nodes.push(node.clone());
+        }
+    }
+
+    let mut addresses: HashSet<_> = previous_nodes
+        .iter()
+        .flat_map(|node| [node.ndn_address.clone(), node.http_address.clone()])
+        .collect();
+    for role in NODE_ROLES {
+        // The controllers are a fixed set of names, so a replacement takes over the vacant one.
+        let is_controller = role == Role::Controller;
+        let named_nodes = if is_controller {
+            &nodes
+        } else {
+            previous_nodes
+        };
+        let used_names: HashSet<_> = named_nodes.iter().map(|node| node.name.clone()).collect();
+        let names = (0..)
+            .map(|index| format!("{role}-{index}"))
+            .filter(|name| !used_names.contains(name) && (is_controller || !was_issued(name)));
+        let new_hosts = hosts.iter().flat_map(|host| {
+            std::iter::repeat_n(host, host.node_counts.get(&role).copied().unwrap_or(0))
+        });
+        for (host, name) in new_hosts.zip(names) {
+            let ndn_port = get_first_ndn_port(role);
+            let [ndn_address, http_address] = [ndn_port, ndn_port + HTTP_PORT_OFFSET]
+                .map(|port| allocate_address(&host.address, port, &mut addresses));
+            nodes.push(NodeConfig::new(
+                name,
+                role,
+                host.zone.clone(),
+                ndn_address,
+                http_address,
+            ));
+        }
+    }
+    ensure!(
+        previous_nodes.is_empty() || count_controllers(&nodes) == controller_count,
+        "the cluster has {controller_count} controllers and the hosts file lists {}; the number cannot change",
+        count_controllers(&nodes)
+    );
+    Ok(nodes)
+}
+
+/// Gives `role` to `count` of `hosts`, spread over their zones, unless one of them lists the role.
+fn add_default_role(
+    mut hosts: Vec<&mut Host>,
+    role: Role,
+    count: usize,
+    previous_nodes: &[NodeConfig],
+) {
+    if hosts
+        .iter()
+        .any(|host| host.node_counts.contains_key(&role))
+    {
+        return;
+    }
+    let mut zone_counts = HashMap::<String, usize>::new();
+    for host in &mut hosts {
+        let kept_count = previous_nodes
+            .iter()
+            .filter(|node| node.role == role && is_on_host(node, host))
+            .count();
+        host.node_counts.insert(role, kept_count);
+        *zone_counts.entry(host.zone.clone()).or_default() += kept_count;
+    }
+    for _ in zone_counts.values().sum()..count {
+        let host = hosts
+            .iter_mut()
+            .min_by_key(|host| (zone_counts[&host.zone], host.node_counts[&role]))
+            .expect("every zone has a host");
+        *host.node_counts.entry(role).or_default() += 1;
+        *zone_counts.entry(host.zone.clone()).or_default() += 1;
+    }
+}
+
+pub(crate) fn get_host_address(node: &NodeConfig) -> &str {
+    split_address(&node.ndn_address)
+        .expect("the cluster file is validated")
+        .0
+}
+
+fn is_on_host(node: &NodeConfig, host: &Host) -> bool {
+    node.zone == host.zone && get_host_address(node) == host.address
+}
+
+fn count_controllers(nodes: &[NodeConfig]) -> usize {
+    nodes
+        .iter()
+        .filter(|node| node.role == Role::Controller)
+        .count()
+}
+
+fn get_first_ndn_port(role: Role) -> u16 {
+    match role {
+        Role::ZoneRouter => 7400,
+        Role::Compute => 7500,
+        Role::Controller => 7700,
+        // The port registered for NDN.
+        _ => 6363,
+    }
+}
+
+fn allocate_address(host: &str, first_port: u16, used_addresses: &mut HashSet<String>) -> String {
+    let host = if host.contains(':') {
+        &format!("[{host}]")
+    } else {
+        host
+    };
+    (first_port..=u16::MAX)
+        .map(|port| format!("{host}:{port}"))
+        .find(|address| used_addresses.insert(address.clone()))
+        .expect("a host has fewer listeners than ports")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::deploy::hosts::parse_hosts;
+
+    const HOSTS: &str = "a quay\nb quay\nc quay\nd yard\ne yard\nf gate\ng gate\n";
+
+    fn assign_from_text(
+        text: &str,
+        previous_nodes: &[NodeConfig],
+    ) -> anyhow::Result<Vec<NodeConfig>> {
+        assign_nodes(parse_hosts(text)?, previous_nodes, |_| false)
+    }
+
+    fn list_hosts(nodes: &[NodeConfig], role: Role) -> String {
+        nodes
+            .iter()
+            .filter(|node| node.role == role)
+            .map(get_host_address)
+            .collect()
+    }
+
+    #[test]
+    fn default_roles_survive_the_loss_of_any_zone() {
+        let nodes = assign_from_text(HOSTS, &[]).unwrap();
+        assert_eq!(list_hosts(&nodes, Role::Controller), "abdef");
+        assert_eq!(list_hosts(&nodes, Role::ZoneRouter), "abdefg");
+        assert_eq!(list_hosts(&nodes, Role::Compute), "abcdefg");
+    }
+
+    #[test]
+    fn replacing_a_host_changes_no_other_node() {
+        let before = assign_from_text(HOSTS, &[]).unwrap();
+        let after = assign_from_text(
+            &format!("h yard\n{}", HOSTS.replace("e yard\n", "")),
+            &before,
+        )
+        .unwrap();
+
+        let (added, kept): (Vec<_>, Vec<_>) =
+            after.iter().partition(|node| get_host_address(node) == "h");
+        assert_eq!(
+            kept,
+            Vec::from_iter(before.iter().filter(|node| get_host_address(node) != "e"))
+        );
+        let added_names = Vec::from_iter(added.iter().map(|node| &*node.name));
+        assert_eq!(
+            added_names,
+            ["controller-3", "zone-router-6", "compute-7", "edge-7"]
+        );
+    }
+
+    #[test]
+    fn the_number_of_controllers_cannot_change() {
+        let before = assign_from_text(HOSTS, &[]).unwrap();
+        let error = assign_from_text(&format!("{HOSTS}h gate controller"), &before).unwrap_err();
+        assert!(error.to_string().contains("has 5 controllers"), "{error}");
+    }
+}

@@ -1,0 +1,95 @@
+//! `nearfield init`: turns a list of hosts and zones into a cluster file, credentials and systemd units.
+//!
+//! This crate only reads and writes local files. It depends on no node crate.
+
+mod bundles;
+mod cluster_file;
+mod hosts;
+mod layout;
+mod rows;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstream::println;
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
+
+use crate::deploy::cluster_file::ClusterFile;
+use crate::deploy::hosts::NODE_ROLES;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create or update a cluster file, credentials and systemd units from a list of hosts
+    Init(InitArguments),
+}
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// Text or CSV file with one `HOST ZONE [ROLE[*COUNT]]...` per line
+    hosts_file: PathBuf,
+    /// Output directory. Running again keeps its node names, settings and credentials
+    #[arg(long, value_name = "DIR", default_value = "nearfield-cluster")]
+    output: PathBuf,
+    /// Functions file to deploy. A new cluster without one runs the stand-in functions
+    #[arg(long, value_name = "FILE")]
+    functions: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self::Init(InitArguments {
+            hosts_file,
+            output,
+            functions,
+        }) = self;
+        let hosts = hosts::read_hosts(&hosts_file)?;
+        let (cluster_file, previous_nodes) = ClusterFile::open(&output, functions.is_none())?;
+        let nodes = layout::assign_nodes(hosts, &previous_nodes, |name| {
+            bundles::has_certificate(&output, name)
+        })?;
+        let config = cluster_file.save(&nodes, functions.as_deref())?;
+        bundles::write_bundles(&output, &config, &previous_nodes)?;
+
+        print_nodes(&config, &previous_nodes);
+        let (directory, config_path) = (output.display(), output.join(CLUSTER_FILE_NAME));
+        println!(
+            "\nNext, copy {directory}/hosts/HOST to each host and run `sudo sh install.sh` in it."
+        );
+        if previous_nodes.is_empty() {
+            println!(
+                "Then run once: nearfield bootstrap --config {}",
+                config_path.display()
+            );
+        }
+        println!("Back up {directory}/credentials and keep it private: it controls the cluster.");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn print_nodes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
+    for zone in BTreeSet::from_iter(config.nodes.iter().map(|node| &node.zone)) {
+        let counts = NODE_ROLES.map(|role| {
+            format!(
+                "{} {role}",
+                config
+                    .list_nodes(role)
+                    .filter(|node| node.zone == *zone)
+                    .count()
+            )
+        });
+        println!("Zone {zone}: {}", counts.join(", "));
+    }
+    if previous_nodes.is_empty() {
+        return;
+    }
+    for (verb, nodes, other_nodes) in [
+        ("Added", &config.nodes[..], previous_nodes),
+        ("Dropped", previous_nodes, &config.nodes[..]),
+    ] {
+        for node in nodes.iter().filter(|node| !other_nodes.contains(node)) {
+            println!("{verb} {} at {}", node.name, node.ndn_address);
+        }
+    }
+}
