@@ -9,8 +9,8 @@ use std::sync::Arc;
 use nearfield_wire::Sha256Digest;
 use walkdir::WalkDir;
 
+use crate::package::content::{FILES_DIRECTORY, seal_file};
 use crate::package::disk::{Disk, list_directory};
-use crate::package::package::{FILES_DIRECTORY, seal_file};
 use crate::package::scanner::hash_file;
 use crate::package::{Package, PackageError, describe_io, format_short_digest};
 

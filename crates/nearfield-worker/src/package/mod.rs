@@ -11,10 +11,10 @@
 //!
 //! The crate reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
 
+mod content;
 mod disk;
 mod installations;
 mod manifest;
-mod package;
 mod pinning;
 mod privacy;
 mod relay;
@@ -27,9 +27,9 @@ mod store;
 
 use std::path::{Path, PathBuf};
 
+pub use content::Package;
 pub use installations::{Installation, get_installation_link};
 pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
-pub use package::Package;
 pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
 pub use relay::{Relay, RelayEvent};
 pub use relocation::relocate_function;

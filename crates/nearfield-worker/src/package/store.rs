@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
+use crate::package::content::MANIFEST_FILE_NAME;
 use crate::package::disk::{Disk, list_directory};
 use crate::package::installations::delete_unlinked_installations;
-use crate::package::package::MANIFEST_FILE_NAME;
 use crate::package::{Package, PackageError, describe_io};
 
 /// Every method blocks.
