@@ -57,9 +57,10 @@ class AsyncClient(BaseClient):
         priority: Priority = "normal",
         detach: bool = False,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> Result:
         """Like :meth:`Client.call`. Cancelling the task ends the wait, but no started execution."""
-        options = Options(deadline, version, priority, detach)
+        options = Options(deadline, version, traceparent, priority, detach)
         call = self._start_call("call", function, params, options, blobs)
         return cast("Result", await _wait_for_reply(call, on_progress))
 
@@ -70,10 +71,11 @@ class AsyncClient(BaseClient):
         *,
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> Result | Status:
         """Like :meth:`Client.lookup`."""
         return await _wait_for_reply(
-            self._start_call("lookup", function, params, Options(deadline, version))
+            self._start_call("lookup", function, params, Options(deadline, version, traceparent))
         )
 
     async def cancel(
@@ -83,10 +85,11 @@ class AsyncClient(BaseClient):
         *,
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> None:
         """Like :meth:`Client.cancel`."""
         await _wait_for_reply(
-            self._start_call("cancel", function, params, Options(deadline, version))
+            self._start_call("cancel", function, params, Options(deadline, version, traceparent))
         )
 
     async def __aenter__(self) -> Self:

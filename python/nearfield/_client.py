@@ -26,6 +26,7 @@ class Options(NamedTuple):
 
     deadline: float
     version: str | None
+    traceparent: str | None
     priority: Priority = "normal"
     detach: bool = False
 
@@ -121,6 +122,7 @@ class Client(BaseClient):
         priority: Priority = "normal",
         detach: bool = False,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> Result:
         """Return the result of ``function`` for ``params``.
 
@@ -131,10 +133,11 @@ class Client(BaseClient):
         :param priority: the order of service under contention. ``high`` needs a token right.
         :param detach: keep the work queued after this call has ended without a result.
         :param version: a deployed version, which need not be active.
+        :param traceparent: a W3C trace context, for the request log and the function.
         :raises BusyError: if the network has no capacity for the call.
         :raises CallError: for any other reply than a result.
         """
-        options = Options(deadline, version, priority, detach)
+        options = Options(deadline, version, traceparent, priority, detach)
         call = self._start_call("call", function, params, options, blobs)
         return cast("Result", _wait_for_reply(call, on_progress))
 
@@ -145,13 +148,14 @@ class Client(BaseClient):
         *,
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> Result | Status:
         """Return the saved result, or the state of pending work. It never starts work.
 
         :raises CallError: with the saved error, or with the code ``not-found``.
         """
         return _wait_for_reply(
-            self._start_call("lookup", function, params, Options(deadline, version))
+            self._start_call("lookup", function, params, Options(deadline, version, traceparent))
         )
 
     def cancel(
@@ -161,13 +165,14 @@ class Client(BaseClient):
         *,
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
+        traceparent: str | None = None,
     ) -> None:
         """Cancel pending work. Its callers get the error ``cancelled``.
 
         :raises CallError: with ``not-found`` if no work is pending, and with ``forbidden`` if it is
             running or has another caller, unless the token has that right.
         """
-        _wait_for_reply(self._start_call("cancel", function, params, Options(deadline, version)))
+        _wait_for_reply(self._start_call("cancel", function, params, Options(deadline, version, traceparent)))
 
     def __enter__(self) -> Self:
         return self

@@ -1,18 +1,25 @@
 """What a call returns, reports and raises."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 
 @dataclass(frozen=True, slots=True)
 class Result:
-    """A function's output, with the identity that it was computed from."""
+    """A function's output, with the identity that it was computed from.
+
+    ``node`` ran the function, read the stored result, or had it cached. If ``source`` is ``run`` or
+    ``merged``, ``stage_times`` has the seconds in upload, queue, claim, run and store.
+    """
 
     content: bytes
     function: str
     version: str
     params_sha256: str
+    source: Literal["run", "merged", "stored", "cached"] = field(default="run", compare=False)
+    node: str = field(default="", compare=False)
+    stage_times: dict[str, float] = field(default_factory=dict, compare=False)
 
     def parse_json(self) -> Any:
         """Return ``content`` decoded as JSON."""

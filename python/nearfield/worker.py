@@ -66,12 +66,14 @@ class Request:
         blobs: The content of each blob that the parameters name, by hexadecimal SHA-256.
         on_progress: Receives each call of ``report_progress``.
         heartbeat_timeout: The seconds for which each report counts as progress.
+        traceparent: The W3C trace context of the first caller that sent one.
     """
 
     params: dict[str, Any]
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     on_progress: Callable[[float | None], None] | None = field(default=None, repr=False)
     heartbeat_timeout: float = field(default=0.0, init=False, repr=False)
+    traceparent: str | None = None
 
     def report_progress(self, fraction: float | None = None) -> None:
         """Reports that the execution advances. Callers see ``fraction``, from 0 to 1."""
@@ -383,6 +385,7 @@ class _RequestMessage:
     line: str
     blobs: dict[str, bytes]
     unused_params: dict[str, Any] | None
+    traceparent: str | None
 
 
 class _Connection:
@@ -428,7 +431,8 @@ class _Connection:
                 content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
                 if len(content) < blob["length"]:
                     return []
-            batch.append(_RequestMessage(header["id"], text, blobs, header["params"]))
+            params, traceparent = header["params"], header.get("traceparent")
+            batch.append(_RequestMessage(header["id"], text, blobs, params, traceparent))
         self._next_step_report_time = time.monotonic() + _STEP_REPORT_INTERVAL
         return batch
 
@@ -438,7 +442,7 @@ class _Connection:
         if params is None:
             params = _decode_json(message.line)[0]["params"]
         on_progress = partial(self.send_progress, message.request_id)
-        request = Request(params, _Blobs(message.blobs), on_progress)
+        request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
         self._requests[message.request_id] = request
         return request
 

@@ -10,8 +10,8 @@ use nearfield_wire::limits::{
 };
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
-    InterestOptions, Method, OutgoingInterest, Priority, Sha256Digest, compute_parameters_digest,
-    compute_sha256,
+    InterestOptions, Method, OutgoingInterest, Priority, Sha256Digest, Source, StageTimes,
+    Traceparent, compute_parameters_digest, compute_sha256,
 };
 
 /// About 49 days. It keeps deadline arithmetic from saturating.
@@ -74,6 +74,7 @@ pub struct Request {
     pub(crate) method: Method,
     priority: Priority,
     is_detached: bool,
+    traceparent: Option<Traceparent>,
     /// A running function makes the call.
     pub(crate) is_child: bool,
     pub(crate) is_uploaded_on_demand: bool,
@@ -111,6 +112,7 @@ impl Request {
             method: Method::Call,
             priority: Priority::Normal,
             is_detached: false,
+            traceparent: None,
             is_child: false,
             is_uploaded_on_demand: false,
             version: Bytes::new(),
@@ -131,6 +133,14 @@ impl Request {
     /// allows it.
     pub fn with_priority(self, priority: Priority) -> Self {
         Self { priority, ..self }
+    }
+
+    /// Sets the W3C trace context, which the request log records and the function receives.
+    pub fn with_traceparent(self, traceparent: Option<Traceparent>) -> Self {
+        Self {
+            traceparent,
+            ..self
+        }
     }
 
     /// With `true`, queued work is kept after its callers have left.
@@ -239,6 +249,7 @@ impl Request {
                 options: InterestOptions {
                     method: self.method,
                     priority: self.priority,
+                    traceparent: self.traceparent,
                     version: &self.version,
                     attachments,
                     ..InterestOptions::default()
@@ -276,12 +287,26 @@ impl Request {
 }
 
 /// A function's output, with the identity that it was computed from.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct CallResult {
     pub content: Bytes,
     pub function: FunctionName,
     pub version: String,
     pub params_sha256: Sha256Digest,
+    pub source: Source,
+    /// The node that ran the function, read the stored result, or had it cached.
+    pub node: String,
+    /// They describe the execution if `source` is `Run` or `Merged`, and are zero otherwise.
+    pub stage_times: StageTimes,
+}
+
+/// Two deliveries of one result are equal, whatever their sources and times.
+impl PartialEq for CallResult {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.function, &self.version, self.params_sha256)
+            == (&other.function, &other.version, other.params_sha256)
+            && self.content == other.content
+    }
 }
 
 /// What a lookup has found, or a cancellation has done.

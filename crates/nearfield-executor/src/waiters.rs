@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_wire::link::{InterestUpdate, decode_token};
 use nearfield_wire::{
-    FaceId, Interest, InterestFlags, Lineage, Method, Priority, Sha256Digest, Time,
+    FaceId, Interest, InterestFlags, Lineage, Method, Priority, Sha256Digest, Time, Traceparent,
 };
 use smallvec::SmallVec;
 
@@ -28,6 +28,7 @@ pub(crate) struct Waiter {
     pub priority: Priority,
     pub caller: u64,
     pub depth: u8,
+    pub traceparent: Option<Box<Traceparent>>,
     /// Another compute node has handed the job off, and has its inputs.
     pub is_handoff: bool,
     pub received_at: Time,
@@ -50,6 +51,7 @@ impl Waiter {
             priority: interest.options.priority,
             caller: interest.options.caller,
             depth: interest.options.depth,
+            traceparent: interest.options.traceparent.map(Box::new),
             is_handoff,
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
@@ -205,6 +207,9 @@ impl Waiters {
             priority: rank.priority,
             caller,
             depth: depths.min().unwrap_or(0),
+            traceparent: self
+                .iter_calls()
+                .find_map(|call| call.traceparent.as_deref().copied()),
         }
     }
 

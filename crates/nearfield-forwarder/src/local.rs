@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Failure, Method, Priority, Sha256Digest, Source, StageTimes, Trace};
+use nearfield_wire::{
+    Failure, Method, Priority, Sha256Digest, Source, StageTimes, Trace, Traceparent,
+};
 
 slotmap::new_key_type! {
     /// A device that calls [`Forwarder::submit`](crate::Forwarder::submit) instead of sending
@@ -25,6 +27,7 @@ pub struct CallOptions<'a> {
     pub is_child: bool,
     /// The `caller` and `depth` that a compute node's gateway has given a call from a function.
     pub lineage: Option<(u64, u8)>,
+    pub traceparent: Option<Traceparent>,
     /// A deployed version, or `None` for the active one.
     pub version: Option<&'a str>,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Failure, IdentityRef, Peer, Time, Trace};
+use nearfield_wire::{Failure, IdentityRef, Peer, Time, Trace, Traceparent};
 
 /// Table sizes, and counters since the forwarder was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,6 +69,7 @@ pub struct ReplyRecord<'a> {
     pub trace: Option<Trace<'a>>,
     /// `None` if the request was refused before it had a canonical identity.
     pub identity: Option<IdentityRef<'a>>,
+    pub traceparent: Option<Traceparent>,
 }
 
 /// Receives every reply to a device, for latency metrics and the failure log.

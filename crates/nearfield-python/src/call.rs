@@ -7,12 +7,12 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use nearfield_client::{Query, RequestStatus, Update};
+use nearfield_client::{Query, RequestStatus, Stage, Update};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyType;
+use pyo3::types::{IntoPyDict, PyType};
 
 use crate::convert_failure;
 
@@ -68,11 +68,19 @@ impl Call {
             RequestStatus::Running { fraction } => ("running", fraction),
             RequestStatus::Cancelled => ("cancelled", None),
             RequestStatus::Finished(result) => {
+                let stage_times = (Stage::ALL
+                    .into_iter()
+                    .filter(|_| result.source.is_execution()))
+                .map(|stage| (stage.as_str(), result.stage_times.get_duration(stage)))
+                .map(|(name, duration)| (name, duration.as_secs_f64()));
                 let fields = (
                     &result.content[..],
                     result.function.to_string(),
                     result.version,
                     hex::encode(result.params_sha256),
+                    result.source.as_str(),
+                    result.node,
+                    stage_times.into_py_dict(python)?,
                 );
                 let class = RESULT.import(python, "nearfield._replies", "Result")?;
                 return class.call1(fields).map(Some);

@@ -47,6 +47,7 @@ fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
 struct Options {
     deadline: f64,
     version: Option<String>,
+    traceparent: Option<String>,
     priority: String,
     detach: bool,
 }
@@ -91,6 +92,8 @@ impl Client {
     ) -> PyResult<Call> {
         let deadline = convert_seconds("deadline", options.deadline)?;
         let priority = options.priority.parse().map_err(PyValueError::new_err)?;
+        let traceparent = options.traceparent.as_deref().map(str::parse);
+        let traceparent = traceparent.transpose().map_err(convert_failure)?;
         let Params {
             encoded,
             blobs: embedded_blobs,
@@ -108,6 +111,7 @@ impl Client {
         let request = request
             .map_err(convert_failure)?
             .with_deadline(deadline)
+            .with_traceparent(traceparent)
             .with_priority(priority)
             .with_detach(options.detach);
         Ok(Call::new(match method {

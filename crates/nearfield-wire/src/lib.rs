@@ -20,6 +20,7 @@ mod selector;
 mod silence;
 mod time;
 pub mod tlv;
+mod traceparent;
 pub mod transfer;
 
 pub use endpoint::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
@@ -41,3 +42,4 @@ pub use retry_budget::RetryBudget;
 pub use selector::Selector;
 pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;
+pub use traceparent::Traceparent;

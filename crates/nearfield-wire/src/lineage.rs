@@ -1,6 +1,6 @@
 //! What a call from a function inherits from the request that its parent runs.
 
-use crate::Priority;
+use crate::{Priority, Traceparent};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
@@ -9,6 +9,8 @@ pub struct Lineage {
     pub caller: u64,
     /// 0 for a device's request, and one more than its parent's for a call from a function.
     pub depth: u8,
+    /// Of the first request that has one. A call that brings its own keeps it.
+    pub traceparent: Option<Traceparent>,
 }
 
 impl Lineage {
@@ -29,6 +31,7 @@ impl Lineage {
     pub fn merge(self, other: Self) -> Self {
         Self {
             depth: self.depth.max(other.depth),
+            traceparent: self.traceparent.or(other.traceparent),
             ..if other.priority > self.priority {
                 other
             } else {

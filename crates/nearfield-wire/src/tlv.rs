@@ -208,6 +208,7 @@ pub mod types {
     pub const CALLER: u64 = 912;
     pub const ATTACHMENTS: u64 = 916;
     pub const TRACE: u64 = 920;
+    pub const TRACEPARENT: u64 = 948;
     pub const CALL_DEPTH: u64 = 952;
     pub const RESULT_AGE: u64 = 956;
     // NDNLPv2 ignores an unknown header only if its type is a multiple of 4. A router that does not

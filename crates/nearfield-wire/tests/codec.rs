@@ -45,6 +45,10 @@ fn options_round_trip_outside_the_name() {
         ([2; 32], Vec::new().into()),
     ];
     let options = InterestOptions {
+        traceparent: nearfield_wire::Traceparent::parse_header(format!(
+            "00-{:032x}-{:016x}-01",
+            7, 8
+        )),
         method: Method::Cancel,
         priority: Priority::Low,
         caller: u64::MAX,

@@ -94,6 +94,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         tokio::time::sleep(IDLE_PERIOD).await;
         let start_time = Instant::now();
         let execution = Execution {
+            traceparent: None,
             id: 0,
             params: params.clone(),
             blobs: blobs.clone(),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::Traceparent;
 
 use crate::runner::RunnerContext;
 use crate::{Event, Execution, ExecutionResult};
@@ -19,6 +20,7 @@ pub(crate) struct Run {
     pub id: u64,
     pub params: Bytes,
     pub blobs: Vec<([u8; 32], Bytes)>,
+    pub traceparent: Option<Traceparent>,
     context: Rc<RunnerContext>,
     fraction: Cell<Option<f32>>,
     /// How much longer the function's last report counts as progress.
@@ -27,12 +29,18 @@ pub(crate) struct Run {
 
 impl Run {
     pub fn new(execution: Execution, context: Rc<RunnerContext>) -> Self {
-        let Execution { id, params, blobs } = execution;
+        let Execution {
+            id,
+            params,
+            blobs,
+            traceparent,
+        } = execution;
         context.is_cancelled_by_id.borrow_mut().insert(id, false);
         Self {
             id,
             params,
             blobs,
+            traceparent,
             context,
             fraction: Cell::new(None),
             remaining_heartbeat: Cell::default(),

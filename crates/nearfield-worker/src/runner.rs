@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
+use nearfield_wire::Traceparent;
 
 use crate::gateway::Gateway;
 use crate::process::{Program, StartupLimiter, WorkerPool};
@@ -45,6 +46,7 @@ pub struct Execution {
     pub params: Bytes,
     /// The SHA-256 digest and verified content of each blob that the parameters name.
     pub blobs: Vec<([u8; 32], Bytes)>,
+    pub traceparent: Option<Traceparent>,
 }
 
 #[derive(Debug, thiserror::Error)]

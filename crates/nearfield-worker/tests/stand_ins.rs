@@ -56,6 +56,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         runner.add_function(0, function).unwrap();
         let start_time = Instant::now();
         let execution = Execution {
+            traceparent: None,
             id: 9,
             params: params.into(),
             blobs: Vec::new(),

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use nearfield_client::{
     Blob, Client, ClientConfig, DeviceCredentials, Priority, Progress, Request, RequestStatus,
+    Traceparent,
 };
 use nearfield_daemon::config::ClusterArguments;
 use nearfield_daemon::request_arguments::{RequestArguments, read_input};
@@ -61,6 +62,9 @@ pub struct QueryArguments {
     /// Time to wait for the reply
     #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
     deadline: Duration,
+    /// W3C trace context, for the request log, the function and its calls
+    #[arg(long, value_name = "00-TRACE_ID-SPAN_ID-FLAGS")]
+    traceparent: Option<Traceparent>,
     #[command(flatten)]
     cluster: ClusterArguments,
     /// NDN address of an edge router, instead of a cluster file (repeatable, in order of preference)
@@ -148,6 +152,7 @@ impl CallArguments {
 impl QueryArguments {
     fn build_request(&self) -> Result<Request> {
         let request = self.request.to_request()?.with_deadline(self.deadline);
+        let request = request.with_traceparent(self.traceparent);
         Ok(match &self.version {
             Some(version) => request.with_version(version)?,
             None => request,

@@ -9,7 +9,7 @@ use nearfield_wire::{Attachments, Outbox, Sha256Digest, Time};
 
 use super::Event;
 use super::links::Links;
-use crate::Request;
+use crate::{CallResult, Request};
 
 /// The most by which a device's own `deadline-exceeded` precedes the deadline.
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
@@ -52,7 +52,8 @@ pub(super) struct Call {
 /// A large result that is being pulled.
 pub(super) struct Download {
     pub edge: usize,
-    pub version: String,
+    /// Without its content.
+    pub result: CallResult,
 }
 
 impl Call {

@@ -93,10 +93,23 @@ impl Device {
             let message = format!("the edge router sent the result of {:?}", data.identity);
             return self.handle_edge_error(source.edge, id, message, out);
         }
-        let version = String::from_utf8_lossy(data.identity.version).into_owned();
+        let trace = data.trace.unwrap_or_default();
+        let result = CallResult {
+            content: Bytes::new(),
+            function: call.request.get_function().clone(),
+            version: String::from_utf8_lossy(data.identity.version).into_owned(),
+            params_sha256: call.request.get_params_sha256(),
+            source: trace.source,
+            node: trace.node.into(),
+            stage_times: if trace.source.is_execution() {
+                trace.stage_times
+            } else {
+                Default::default()
+            },
+        };
         match data.content {
             Content::Inline(content) => {
-                self.deliver_result(id, version, Bytes::copy_from_slice(content), out)
+                self.deliver_result(id, result, Bytes::copy_from_slice(content), out)
             }
             // The call has left `source`, which is probably about to exit.
             Content::Reference(_) if call.is_downloading_from(call.edge) => {
@@ -105,7 +118,7 @@ impl Device {
             Content::Reference(reference) => {
                 let download = Box::new(Download {
                     edge: source.edge,
-                    version,
+                    result,
                 });
                 // The previous source has replied, so it must be asked again if this one fails.
                 if let Some(previous) = call.download.replace(download) {
@@ -122,14 +135,14 @@ impl Device {
         }
     }
 
-    fn deliver_result(&mut self, id: u64, version: String, content: Bytes, out: &mut impl Outbox) {
-        let request = &self.calls[&id].request;
-        let result = CallResult {
-            content,
-            function: request.get_function().clone(),
-            version,
-            params_sha256: request.get_params_sha256(),
-        };
+    fn deliver_result(
+        &mut self,
+        id: u64,
+        result: CallResult,
+        content: Bytes,
+        out: &mut impl Outbox,
+    ) {
+        let result = CallResult { content, ..result };
         self.finish_call(id, Ok(result), ReplyOrigin::Network, out);
     }
 
@@ -301,7 +314,7 @@ impl Device {
                         .and_then(|call| call.download.take());
                     match (download, result) {
                         (Some(download), Ok(content)) => {
-                            self.deliver_result(id, download.version, content, out)
+                            self.deliver_result(id, download.result, content, out)
                         }
                         (Some(download), Err(error)) => {
                             let message = format!("cannot fetch the result: {error}");

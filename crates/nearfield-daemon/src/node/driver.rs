@@ -98,8 +98,12 @@ fn record_start(
         tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
     }
     functions.record_start(now, execution.id, execution.function_index);
-    let (id, params, blobs) = (execution.id, execution.params, execution.blobs);
-    Execution { id, params, blobs }
+    Execution {
+        id: execution.id,
+        params: execution.params,
+        blobs: execution.blobs,
+        traceparent: execution.lineage.traceparent,
+    }
 }
 
 /// Exits without running destructors, which could block on a failed disk or delete the kill timer

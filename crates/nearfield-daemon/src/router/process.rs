@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
 use nearfield_transport::{Reactor, create_work_spawner, read_clock};
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{Failure, Outbox, Role};
+use nearfield_wire::{Failure, Outbox, Role, Traceparent};
 use tokio::time::sleep;
 
 use crate::config::ClusterConfig;
@@ -76,16 +76,22 @@ impl Router {
             .context
             .local
             .observe_handshake_refusals(move |refusal| {
-                observer.record_early_refusal(&refusal.device, "", &refusal.failure)
+                observer.record_early_refusal(&refusal.device, "", None, &refusal.failure)
             });
         Ok(router)
     }
 
     /// Counts and logs a refusal that the forwarder did not see. For a connection, `function` is empty.
-    pub fn record_early_refusal(&self, device: &str, function: &str, failure: &Failure) {
+    pub fn record_early_refusal(
+        &self,
+        device: &str,
+        function: &str,
+        traceparent: Option<Traceparent>,
+        failure: &Failure,
+    ) {
         self.reactor.with(|endpoint, _, _| {
             let recorder = endpoint.forwarder.get_observer_mut();
-            recorder.record_early_refusal(device, function, failure);
+            recorder.record_early_refusal(device, function, traceparent, failure);
         });
     }
 

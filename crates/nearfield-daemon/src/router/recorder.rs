@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_transport::read_clock;
-use nearfield_wire::{ErrorCode, Failure};
+use nearfield_wire::{ErrorCode, Failure, Traceparent};
 
 use crate::monitor::requests::{RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms};
 use crate::monitor::status::RouterStatus;
@@ -61,12 +61,18 @@ impl ReplyRecorder {
     }
 
     /// Records a request that the forwarder did not see.
-    pub fn record_early_refusal(&mut self, device: &str, function: &str, failure: &Failure) {
+    pub fn record_early_refusal(
+        &mut self,
+        device: &str,
+        function: &str,
+        traceparent: Option<Traceparent>,
+        failure: &Failure,
+    ) {
         match failure.code {
             ErrorCode::Busy => self.early_busy_count += 1,
             _ => self.early_failure_count += 1,
         }
-        self.record_failure(self.create_record(device, function), failure);
+        self.record_failure(self.create_record(device, function, traceparent), failure);
     }
 
     pub fn add_to_status(&self, status: &mut RouterStatus) {
@@ -86,12 +92,18 @@ impl ReplyRecorder {
         status.recent_failures = self.recent_failures.values().flatten().cloned().collect();
     }
 
-    fn create_record(&self, device: &str, function: &str) -> RequestRecord {
+    fn create_record(
+        &self,
+        device: &str,
+        function: &str,
+        traceparent: Option<Traceparent>,
+    ) -> RequestRecord {
         RequestRecord {
             unix_ms: read_unix_ms(),
             device: device.into(),
             function: truncate_text(function, MAX_NAME_BYTES),
             edge: self.edge_name.clone(),
+            trace_id: traceparent.map(Traceparent::to_hex_trace_id),
             ..RequestRecord::default()
         }
     }
@@ -133,7 +145,7 @@ impl ReplyRecorder {
 
 impl Observer for ReplyRecorder {
     fn observe_reply(&mut self, reply: &ReplyRecord<'_>) {
-        let mut record = self.create_record(&reply.peer.name, reply.function);
+        let mut record = self.create_record(&reply.peer.name, reply.function, reply.traceparent);
         record.latency_us = reply.latency.as_micros() as u64;
         if let Some(identity) = reply.identity {
             record.version = String::from_utf8_lossy(identity.version).into();

@@ -149,13 +149,15 @@ impl<S: Storage> Executor<S> {
         flags.set(InterestFlags::CHILD, options.flow.rank.is_child);
         let is_shared = !job.waiters.is_requested_only_by(options.flow.caller);
         flags.set(InterestFlags::SHARED, is_shared);
+        let lineage = job.waiters.compute_lineage();
         let interest = OutgoingInterest {
             token: &token.to_be_bytes(),
             flags,
             options: InterestOptions {
                 priority: options.flow.rank.priority,
                 caller: options.flow.caller,
-                depth: job.waiters.compute_lineage().depth,
+                depth: lineage.depth,
+                traceparent: lineage.traceparent,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
                 ..InterestOptions::default()
             },

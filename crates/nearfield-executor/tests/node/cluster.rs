@@ -221,6 +221,7 @@ impl Cluster {
             token: &self.last_token.to_be_bytes(),
             flags: call.flags,
             options: InterestOptions {
+                traceparent: None,
                 depth: 0,
                 method: call.method,
                 priority: call.priority,

@@ -54,7 +54,13 @@ impl<O: Observer> Forwarder<O> {
             )),
         };
         if let Err(refusal) = admission {
-            let failure = self.record_refusal(now, face, interest.prefix, refusal);
+            let failure = self.record_refusal(
+                now,
+                face,
+                interest.prefix,
+                interest.options.traceparent,
+                refusal,
+            );
             send_refusal(face, interest.token, interest.name, &failure, out);
         }
     }
@@ -75,6 +81,7 @@ impl<O: Observer> Forwarder<O> {
             is_child: interest.flags.contains(InterestFlags::CHILD),
             lineage: Some((interest.options.caller, interest.options.depth))
                 .filter(|(_, depth)| *depth > 0),
+            traceparent: interest.options.traceparent,
             is_detached: interest.flags.contains(InterestFlags::DETACH),
             version: Some(&*version).filter(|version| !version.is_empty()),
         };
@@ -202,6 +209,7 @@ impl<O: Observer> Forwarder<O> {
         waiter.priority = interest.options.priority;
         waiter.caller = interest.options.caller;
         waiter.depth = interest.options.depth;
+        waiter.set_traceparent(interest.options.traceparent);
         let request = Request {
             target: &target,
             params: identity.params,

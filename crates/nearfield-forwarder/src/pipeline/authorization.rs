@@ -95,6 +95,7 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
     if let Some(lineage) = find_lineage(peer, options) {
         (waiter.caller, waiter.depth) = lineage;
     }
+    waiter.set_traceparent(options.traceparent);
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;

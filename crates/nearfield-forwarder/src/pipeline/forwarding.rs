@@ -12,6 +12,7 @@ use crate::strategy::{get_replica_hint, select_next_hop};
 use crate::table::entry::{OutRecord, Scope};
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
 use crate::table::pit::EntryId;
+use crate::table::waiter::Waiter;
 
 /// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which
 /// would affect all its entries.
@@ -127,6 +128,7 @@ impl<O: Observer> Forwarder<O> {
                 priority: demand.priority,
                 caller: demand.caller,
                 depth: demand.depth,
+                traceparent: entry.iter_waiters().find_map(Waiter::get_traceparent),
                 attachments: entry.get_attachments(),
                 version: &[],
             },

@@ -51,13 +51,20 @@ impl<O: Observer> Forwarder<O> {
         self.replier.statistics.requests += 1;
         let event_count = self.replier.local_events.len();
         let function = self.fib.parse_function_name(request.function);
+        let traceparent = request.options.traceparent;
         let admission = match &function {
             Ok(function) => self.admit_local_request(now, &face, function, request, out),
             Err(error) => Err((ErrorCode::UnknownFunction, error.to_string())),
         };
         if let Err(refusal) = admission {
             let function = function.as_ref().map_or(&[][..], FunctionName::as_bytes);
-            return Some(Err(self.record_refusal(now, &face, function, refusal)));
+            return Some(Err(self.record_refusal(
+                now,
+                &face,
+                function,
+                traceparent,
+                refusal,
+            )));
         }
         // Admission produces no event other than this request's reply.
         match self.replier.local_events.remove(event_count)? {

@@ -1,7 +1,8 @@
 //! Refuses a request that has no canonical identity, and so no waiter.
 
 use nearfield_wire::{
-    ErrorCode, Failure, Nack, Outbox, Packet, PacketError, Signature, Time, format_name,
+    ErrorCode, Failure, Nack, Outbox, Packet, PacketError, Signature, Time, Traceparent,
+    format_name,
 };
 
 use super::Forwarder;
@@ -26,6 +27,7 @@ impl<O: Observer> Forwarder<O> {
                 now,
                 face,
                 name,
+                None,
                 (
                     ErrorCode::InvalidParams,
                     format!("malformed packet: {error}"),
@@ -41,12 +43,13 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         face: &Face,
         function: &[u8],
+        traceparent: Option<Traceparent>,
         (code, message): Refusal,
     ) -> Failure {
         let failure = self.replier.create_failure(code, message);
         let target = self.fib.find_function(function).map(|entry| &*entry.active);
         self.replier
-            .record_refusal(now, face, function, target, &failure);
+            .record_refusal(now, face, function, target, traceparent, &failure);
         failure
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
 use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
-    ErrorCode, FaceId, Failure, IdentityRef, Outbox, Source, Time, Trace, format_name,
+    ErrorCode, FaceId, Failure, IdentityRef, Outbox, Source, Time, Trace, Traceparent, format_name,
 };
 
 use self::backlog::ReplyBacklog;
@@ -119,6 +119,7 @@ impl<O: Observer> Replier<O> {
         face: &Face,
         function: &[u8],
         target: Option<&Target>,
+        traceparent: Option<Traceparent>,
         failure: &Failure,
     ) {
         self.count_reply(Some(failure));
@@ -132,6 +133,7 @@ impl<O: Observer> Replier<O> {
                 failure: Some(failure),
                 trace: None,
                 identity: None,
+                traceparent,
             });
         }
     }
@@ -242,6 +244,7 @@ impl<O: Observer> Replier<O> {
                 failure: reply.err(),
                 trace: reply.ok().map(|(_, trace)| trace),
                 identity: Some(identity),
+                traceparent: waiter.get_traceparent(),
             });
         }
         if let Some(face) = waiter.face.id {

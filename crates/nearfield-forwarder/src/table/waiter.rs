@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_wire::limits::MAX_TOKEN_BYTES;
-use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time};
+use nearfield_wire::link::decode_token;
+use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time, Traceparent};
 
 use super::demand::{DEMAND_FLAGS, Demand};
 use super::face::Face;
@@ -61,7 +62,25 @@ pub struct Waiter {
 #[derive(Debug)]
 enum Token {
     Inline([u8; 8], u8),
-    Long(Box<[u8; MAX_TOKEN_BYTES]>, u8),
+    Boxed(Box<BoxedToken>, u8),
+}
+
+/// A `traceparent` shares the allocation of a long token, so that it enlarges no other waiter.
+#[derive(Debug)]
+struct BoxedToken {
+    bytes: [u8; MAX_TOKEN_BYTES],
+    traceparent: Option<Traceparent>,
+}
+
+impl Token {
+    #[cold]
+    fn new_boxed(token: &[u8], traceparent: Option<Traceparent>) -> Self {
+        let bytes = pad_token(token);
+        Self::Boxed(
+            Box::new(BoxedToken { bytes, traceparent }),
+            token.len() as u8,
+        )
+    }
 }
 
 impl Waiter {
@@ -76,7 +95,7 @@ impl Waiter {
         let token = match token.try_into() {
             Ok(token) => Token::Inline(token, 8),
             Err(_) if token.len() < 8 => Token::Inline(pad_token(token), token.len() as u8),
-            Err(_) => Token::Long(Box::new(pad_token(token)), token.len() as u8),
+            Err(_) => Token::new_boxed(token, None),
         };
         Self {
             requester: if face.is_device() {
@@ -147,14 +166,28 @@ impl Waiter {
     pub fn get_token(&self) -> &[u8] {
         match &self.token {
             Token::Inline(bytes, length) => &bytes[..usize::from(*length)],
-            Token::Long(bytes, length) => &bytes[..usize::from(*length)],
+            Token::Boxed(token, length) => &token.bytes[..usize::from(*length)],
         }
     }
 
     pub fn get_numeric_token(&self) -> u64 {
         match self.token {
             Token::Inline(bytes, _) => u64::from_be_bytes(bytes),
-            Token::Long(..) => 0,
+            Token::Boxed(..) => decode_token(self.get_token()).unwrap_or(0),
+        }
+    }
+
+    pub fn get_traceparent(&self) -> Option<Traceparent> {
+        match &self.token {
+            Token::Inline(..) => None,
+            Token::Boxed(token, _) => token.traceparent,
+        }
+    }
+
+    #[inline]
+    pub fn set_traceparent(&mut self, traceparent: Option<Traceparent>) {
+        if traceparent.is_some() {
+            self.token = Token::new_boxed(self.get_token(), traceparent);
         }
     }
 
@@ -169,7 +202,8 @@ impl Waiter {
     /// Whether the requester is an unmodified NDN client, which understands only Data.
     #[inline]
     pub fn is_stock_client(&self) -> bool {
-        !self.flags.contains(InterestFlags::NATIVE) || !matches!(self.token, Token::Inline(_, 8))
+        !self.flags.contains(InterestFlags::NATIVE)
+            || !matches!(self.token, Token::Inline(_, 8) | Token::Boxed(_, 8))
     }
 
     /// Returns the open connection and the token under which link messages reach the requester.

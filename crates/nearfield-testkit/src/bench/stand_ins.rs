@@ -256,6 +256,9 @@ mod tests {
             function: input.request.get_function().clone(),
             version: "1".into(),
             params_sha256: input.identity.params_sha256,
+            source: Default::default(),
+            node: String::new(),
+            stage_times: Default::default(),
         };
         match inspect_result(&result, input.expected, true) {
             Outcome::Result(record) => record,

@@ -22,7 +22,7 @@ use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use nearfield_wire::config::Listener;
-use nearfield_wire::{ErrorCode, Failure};
+use nearfield_wire::{ErrorCode, Failure, Traceparent};
 pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
@@ -259,4 +259,9 @@ impl Connection {
             .map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?;
         Ok(create_json_response(StatusCode::OK, &()))
     }
+}
+
+/// Returns the `traceparent` in `headers`, if it is valid.
+pub fn find_traceparent(headers: &hyper::HeaderMap) -> Option<Traceparent> {
+    Traceparent::parse_header(headers.get(Traceparent::HEADER_NAME)?)
 }

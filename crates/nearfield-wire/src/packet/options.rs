@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::PacketError;
 use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT};
 use crate::tlv::{self, types};
-use crate::{Sha256Digest, compute_sha256};
+use crate::{Sha256Digest, Traceparent, compute_sha256};
 
 /// What an Interest asks for. Only a call starts work or joins it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,6 +69,7 @@ pub struct InterestOptions<'a> {
     pub caller: u64,
     /// As [`Lineage::depth`](crate::Lineage::depth).
     pub depth: u8,
+    pub traceparent: Option<Traceparent>,
     /// The version that a device names, or empty for the active one. Between nodes the version is
     /// a name component.
     pub version: &'a [u8],
@@ -90,6 +91,7 @@ impl<'a> InterestOptions<'a> {
             }
             (types::CALLER, _) => self.caller = tlv::read_integer(value)?,
             (types::CALL_DEPTH, &[depth]) => self.depth = depth,
+            (types::TRACEPARENT, _) => self.traceparent = Traceparent::from_bytes(value),
             (types::NAMED_VERSION, _) => self.version = value,
             (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
             _ => return Ok(false),
@@ -117,6 +119,10 @@ impl<'a> InterestOptions<'a> {
         integers
             .map(|(tlv_type, value)| tlv::get_integer_size(tlv_type, value))
             .sum::<usize>()
+            + get_size(
+                types::TRACEPARENT,
+                self.traceparent.map_or(0, |_| size_of::<Traceparent>()),
+            )
             + get_size(types::NAMED_VERSION, self.version.len())
             + get_size(types::ATTACHMENTS, self.attachments.get_encoded_length())
     }
@@ -124,6 +130,9 @@ impl<'a> InterestOptions<'a> {
     pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
         for (tlv_type, value) in self.list_integer_headers() {
             tlv::write_integer(buffer, tlv_type, value);
+        }
+        if let Some(traceparent) = &self.traceparent {
+            tlv::write_element(buffer, types::TRACEPARENT, traceparent.as_bytes());
         }
         if !self.version.is_empty() {
             tlv::write_element(buffer, types::NAMED_VERSION, self.version);

@@ -25,6 +25,11 @@ impl Source {
     pub fn as_str(self) -> &'static str {
         ["run", "merged", "stored", "cached"][self as usize]
     }
+
+    /// Returns whether the request waited for an execution, whose stage times its result then has.
+    pub fn is_execution(self) -> bool {
+        matches!(self, Self::Run | Self::Merged)
+    }
 }
 
 /// A stage of a request on its compute node.

@@ -16,11 +16,11 @@ use hyper::service::service_fn;
 use hyper::{StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use nearfield_transport::http::{
-    Request, Response, create_failure_response, discard_body, find_token,
+    Request, Response, create_failure_response, discard_body, find_token, find_traceparent,
 };
 use nearfield_transport::{BoxedStream, Task, YieldingStream, spawn_scoped_task};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Traceparent};
 use percent_encoding::percent_decode_str;
 
 use crate::gateway::endpoint::Session;
@@ -135,7 +135,15 @@ impl Connection {
             .to_header()
             .parse()
             .expect("the header is ASCII");
-        request.headers_mut().insert(Lineage::HEADER_NAME, lineage);
+        let headers = request.headers_mut();
+        headers.insert(Lineage::HEADER_NAME, lineage);
+        if let Some(traceparent) = find_traceparent(headers).or(call.lineage.traceparent) {
+            let value = traceparent
+                .to_string()
+                .parse()
+                .expect("the header is ASCII");
+            headers.insert(Traceparent::HEADER_NAME, value);
+        }
         Ok(call)
     }
 

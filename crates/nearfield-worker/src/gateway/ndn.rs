@@ -130,6 +130,7 @@ impl PendingCalls {
                 priority: call.lineage.priority,
                 caller: call.lineage.caller,
                 depth: call.lineage.depth,
+                traceparent: interest.options.traceparent.or(call.lineage.traceparent),
                 ..interest.options
             },
             ..Envelope::default()

@@ -28,6 +28,7 @@ use crate::{ExecutionResult, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
 const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
+const TRACEPARENT_VARIABLE: &str = "TRACEPARENT";
 const MIN_READ_BYTES: usize = 1024;
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// `EX_TEMPFAIL` of `sysexits.h`.
@@ -142,6 +143,9 @@ impl Program {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
+        if let Some(traceparent) = run.traceparent {
+            command.env(TRACEPARENT_VARIABLE, traceparent.to_string());
+        }
         if let Some(directory) = blob_directory.clone() {
             let blobs = run.blobs.clone();
             let directory = spawn_blocking(move || write_blobs(&directory, &blobs))

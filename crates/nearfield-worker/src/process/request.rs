@@ -38,6 +38,9 @@ fn write_header(header: &mut String, id: u64, batch_size: usize, run: &Run) -> f
     if batch_size > 1 {
         write!(header, r#""batch_size":{batch_size},"#)?;
     }
+    if let Some(traceparent) = &run.traceparent {
+        write!(header, r#""traceparent":"{traceparent}","#)?;
+    }
     header.push_str(r#""blobs":["#);
     for (index, (digest, content)) in run.blobs.iter().enumerate() {
         let separator = if index == 0 { "" } else { "," };

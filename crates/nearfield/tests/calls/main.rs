@@ -5,3 +5,4 @@ mod failures;
 mod lineage;
 mod scheduling;
 mod support;
+mod tracing;

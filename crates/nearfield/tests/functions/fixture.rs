@@ -143,6 +143,7 @@ impl TestRunner {
         self.execution_count += 1;
         let params = nearfield_wire::canonical::canonicalize_json(params.as_bytes()).unwrap();
         Execution {
+            traceparent: None,
             id: self.execution_count,
             params: params.into(),
             blobs,

@@ -26,6 +26,7 @@ pub(super) async fn run_sandboxed_command(
     })?;
     runner.add_function(0, config)?;
     let execution = Execution {
+        traceparent: None,
         id: 0,
         params: EMPTY_PARAMS.into(),
         blobs: Vec::new(),

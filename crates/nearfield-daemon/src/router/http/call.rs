@@ -11,10 +11,12 @@ use hyper::http::request::Parts;
 use nearfield_forwarder::{
     CallOptions, LocalEvent, LocalRequest, LocalResult, get_deadline_margin,
 };
-use nearfield_transport::http::{Request, Response, create_failure_response, discard_body};
+use nearfield_transport::http::{
+    Request, Response, create_failure_response, discard_body, find_traceparent,
+};
 use nearfield_transport::{LastArrival, read_clock};
 use nearfield_wire::limits::{DEFAULT_DEADLINE, is_stale};
-use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority};
+use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority, Traceparent};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -67,6 +69,7 @@ impl CallQuery {
             is_detached: parse_option("detach", &self.detach, "true or false")?.unwrap_or(false),
             is_child: lineage.is_some(),
             lineage,
+            traceparent: find_traceparent(headers),
             version: self.version.as_deref(),
         })
     }
@@ -91,6 +94,7 @@ pub(super) struct Exchange {
     router: Rc<Router>,
     device: String,
     pub function: String,
+    traceparent: Option<Traceparent>,
 }
 
 impl Exchange {
@@ -114,7 +118,7 @@ impl Exchange {
     fn record_refusal(&self, failure: Failure) -> Failure {
         let failure = failure.with_node(&self.router.context.node.name);
         self.router
-            .record_early_refusal(&self.device, &self.function, &failure);
+            .record_early_refusal(&self.device, &self.function, self.traceparent, &failure);
         failure
     }
 }
@@ -146,6 +150,7 @@ async fn respond(
         router,
         device: peer.name.clone(),
         function: function.into(),
+        traceparent: find_traceparent(&head.headers),
     };
     let is_streamed = method == Method::Call && accepts_event_stream(&head.headers);
     let call = start_call(&exchange, peer, method, head, body, is_streamed).await;

@@ -18,7 +18,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
 use nearfield_transport::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
-    read_json,
+    find_traceparent, read_json,
 };
 use nearfield_transport::{Caller, offload_work};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Role};
@@ -40,7 +40,12 @@ pub(crate) fn serve(router: &Rc<Router>) -> anyhow::Result<()> {
         move |request, refusal| {
             if observer.context.node.role == Role::Edge {
                 let function = parse_call_path(request.uri().path()).map_or("", |(_, name)| name);
-                observer.record_early_refusal(&refusal.device, function, &refusal.failure);
+                observer.record_early_refusal(
+                    &refusal.device,
+                    function,
+                    find_traceparent(request.headers()),
+                    &refusal.failure,
+                );
             }
         },
     )

@@ -13,7 +13,7 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use nearfield_forwarder::{LocalResult, LocalTrace};
 use nearfield_transport::http::{Response, create_json_response, create_response};
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{ErrorCode, Failure, Source, Stage};
+use nearfield_wire::{ErrorCode, Failure, Stage};
 use serde::Serialize;
 
 use super::downloads::Download;
@@ -73,7 +73,7 @@ pub(super) fn create_result_response(
 fn format_server_timing(trace: &LocalTrace, elapsed: Duration) -> String {
     let mut text = format!("source;desc=\"{}\"", trace.source.as_str());
     let stages = (Stage::ALL.into_iter())
-        .filter(|_| matches!(trace.source, Source::Run | Source::Merged))
+        .filter(|_| trace.source.is_execution())
         .map(|stage| (stage.as_str(), trace.stage_times.get_duration(stage)));
     for (name, duration) in stages.chain([("total", elapsed)]) {
         let micros = duration.as_micros();
