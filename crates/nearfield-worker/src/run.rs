@@ -62,6 +62,12 @@ impl Run {
         });
     }
 
+    /// Returns whether a call that the function has made has advanced within the last `interval`.
+    pub fn has_call_progress(&self, interval: Duration) -> bool {
+        let gateway = self.context.options.gateway.as_ref();
+        gateway.is_some_and(|gateway| gateway.has_call_progress(self.id, interval))
+    }
+
     pub fn set_heartbeat(&self, duration: Duration) {
         self.remaining_heartbeat.set(duration);
     }

@@ -69,6 +69,7 @@ pub(crate) fn begin_run(driver: &Driver, executions: &[Execution]) {
         executions[0].identity.as_ref().version,
         lineages.reduce(Lineage::merge).unwrap_or_default(),
         executor.get_routes(),
+        (executions.iter()).flat_map(|execution| execution.blobs.iter().cloned()),
     );
     (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
 }

@@ -49,18 +49,11 @@ fn collect_digests(
         return elements.try_for_each(|element| collect_digests(element, path.clone(), digests));
     }
     match path.next().map(|key| value.get(key)) {
-        None => digests.push(parse_digest(value)?),
+        None => digests.push(value.to_digest()?),
         Some(Some(child)) => collect_digests(child, path, digests)?,
         Some(None) => {}
     }
     Some(())
-}
-
-fn parse_digest(value: Value<'_>) -> Option<Sha256Digest> {
-    match value.as_bytes() {
-        Some(bytes) => bytes.try_into().ok(),
-        None => hex::FromHex::from_hex(value.as_str()?).ok(),
-    }
 }
 
 #[cfg(test)]

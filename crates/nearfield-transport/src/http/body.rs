@@ -88,3 +88,13 @@ pub fn discard_body(mut body: Incoming) {
         crate::spawn_task(tokio::time::timeout(DISCARD_TIMEOUT, discard));
     }
 }
+
+pub fn check_size(subject: &str, byte_count: usize, max_bytes: usize) -> Result<(), Failure> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    Err(Failure::new(
+        ErrorCode::TooLarge,
+        format!("{subject} has at least {byte_count} bytes; the limit is {max_bytes}"),
+    ))
+}

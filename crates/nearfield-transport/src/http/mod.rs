@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod multipart;
 mod refusal;
 
 use std::cell::{OnceCell, RefCell};
@@ -14,13 +15,14 @@ use std::task::Poll;
 
 pub use access::find_token;
 pub use body::{
-    Body, Request, Response, create_failure_response, create_json_response,
+    Body, Request, Response, check_size, create_failure_response, create_json_response,
     create_not_found_response, create_response, discard_body, read_json,
 };
 use hyper::header::{self, HeaderValue};
 use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
+pub use multipart::{Blobs, MAX_MULTIPART_BYTES, find_boundary, parse_multipart};
 use nearfield_wire::config::Listener;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
 pub use refusal::Refusal;

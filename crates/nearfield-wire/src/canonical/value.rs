@@ -1,5 +1,6 @@
 //! Borrowed, allocation-free access to the fields of canonical parameters.
 
+use crate::Sha256Digest;
 use crate::canonical::check::skip_value;
 use crate::canonical::head::{self, Head};
 use crate::canonical::{Error, validate_canonical};
@@ -40,6 +41,19 @@ impl<'a> Value<'a> {
 
     pub fn as_array(self) -> Option<impl ExactSizeIterator<Item = Self>> {
         self.iter_items(head::ARRAY)
+    }
+
+    /// Iterates over the values of a map.
+    pub fn as_map_values(self) -> Option<impl Iterator<Item = Self>> {
+        Some(self.iter_items(head::MAP)?.skip(1).step_by(2))
+    }
+
+    /// Returns the SHA-256 that this value spells, as 32 bytes or as 64 hex digits.
+    pub fn to_digest(self) -> Option<Sha256Digest> {
+        match self.as_bytes() {
+            Some(bytes) => bytes.try_into().ok(),
+            None => hex::FromHex::from_hex(self.as_str()?).ok(),
+        }
     }
 
     pub fn as_str(self) -> Option<&'a str> {

@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 
 use nearfield_transport::{BoxedStream, LoopbackListener, LoopbackTls, Task, spawn_scoped_task};
 use nearfield_wire::{ErrorCode, Failure};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::gateway::parent::{CallRequest, ChildCall};
@@ -28,6 +29,8 @@ pub(crate) struct Session {
     /// With TLS, it keeps the host's other processes out.
     token: String,
     run: RefCell<Weak<ParentRun>>,
+    /// Changes when a run ends while one of its calls is pending.
+    pub run_ends: watch::Sender<()>,
     /// The latest forbidden call. A worker without `calls` gets its next request early, so the call
     /// may belong to the next run.
     forbidden_call: Cell<Option<Failure>>,
@@ -40,7 +43,9 @@ impl Session {
     }
 
     pub fn begin_call(&self, request: CallRequest) -> Result<ChildCall, Failure> {
-        let call = self.get_run().and_then(|run| run.begin_call(request));
+        let call = self
+            .get_run()
+            .and_then(|run| run.begin_call(request, &self.run_ends));
         call.inspect_err(|failure| {
             if failure.code == ErrorCode::Forbidden {
                 self.forbidden_call.set(Some(failure.clone()));
@@ -62,6 +67,7 @@ impl Endpoint {
             gateway: gateway.clone(),
             token: hex::encode(rand::random::<[u8; 32]>()),
             run: RefCell::default(),
+            run_ends: watch::Sender::default(),
             forbidden_call: Cell::default(),
         });
         let (mut tasks, mut ndn_addresses) = (Vec::new(), Vec::new());

@@ -1,14 +1,14 @@
 //! Relays one HTTP connection.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http_body_util::{BodyExt, Either, StreamBody};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{self, HeaderValue};
@@ -25,16 +25,19 @@ use percent_encoding::percent_decode_str;
 
 use crate::gateway::endpoint::Session;
 use crate::gateway::event_stream::EventFilter;
-use crate::gateway::parent::{CallRequest, ChildCall};
+use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs};
+use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
 
 struct Connection {
     session: Rc<Session>,
     /// Kept for the function's next request.
     upstream: Cell<Option<Upstream>>,
+    /// The parent of the latest call, until that call has its whole reply.
+    latest_call: RefCell<Weak<Weak<ParentRun>>>,
 }
 
 struct Upstream {
-    sender: SendRequest<Incoming>,
+    sender: SendRequest<Full<Bytes>>,
     host: HeaderValue,
     _task: Task<hyper::Result<()>>,
 }
@@ -46,21 +49,36 @@ pub(crate) async fn relay_connection(
     if let Some((tls, _)) = session.get_credentials() {
         stream = tls.accept_https(stream).await?;
     }
-    let upstream = Cell::default();
-    let connection = &Connection { session, upstream };
+    let connection = &Connection {
+        session,
+        upstream: Cell::default(),
+        latest_call: RefCell::default(),
+    };
     let service = service_fn(|request| async move {
         let response = connection.relay_request(request).await;
         Ok::<_, Infallible>(response.unwrap_or_else(|failure| create_failure_response(&failure)))
     });
-    hyper::server::conn::http1::Builder::new()
-        .serve_connection(TokioIo::new(YieldingStream::new(stream)), service)
-        .await
-        .map_err(io::Error::other)
+    let serving = hyper::server::conn::http1::Builder::new()
+        .serve_connection(TokioIo::new(YieldingStream::new(stream)), service);
+    tokio::select! {
+        result = serving => result.map_err(io::Error::other),
+        // Only closing its connection abandons an HTTP call.
+        () = connection.wait_until_orphaned() => Ok(()),
+    }
 }
 
 impl Connection {
+    async fn wait_until_orphaned(&self) {
+        let mut run_ends = self.session.run_ends.subscribe();
+        while run_ends.changed().await.is_ok()
+            && (self.latest_call.borrow().upgrade()).is_none_or(|parent| parent.strong_count() > 0)
+        {
+        }
+    }
+
     async fn relay_request(&self, mut request: Request) -> Result<Response, Failure> {
         if matches!(request.uri().path(), "/healthz" | "/readyz") {
+            let (request, _) = attach_parent_blobs(request, Vec::new()).await?;
             return Ok(relay_body(self.send_request(request).await?, Some));
         }
         let call = match self.begin_call(&mut request) {
@@ -70,7 +88,8 @@ impl Connection {
                 return Err(failure);
             }
         };
-        let response = match self.send_request(request).await {
+        self.latest_call.replace(Rc::downgrade(&call.parent));
+        let response = match self.send_call(&call, request).await {
             Ok(response) => response,
             Err(failure) => return Err(call.fail(failure)),
         };
@@ -147,9 +166,22 @@ impl Connection {
         Ok(call)
     }
 
+    async fn send_call(
+        &self,
+        call: &ChildCall,
+        request: Request,
+    ) -> Result<hyper::Response<Incoming>, Failure> {
+        let blobs = call.get_parent().map(|parent| parent.blobs.clone());
+        let (request, params) = attach_parent_blobs(request, blobs.unwrap_or_default()).await?;
+        if request.uri().path().starts_with("/v1/call/") {
+            call.record_work(params);
+        }
+        self.send_request(request).await
+    }
+
     async fn send_request(
         &self,
-        mut request: Request,
+        mut request: BufferedRequest,
     ) -> Result<hyper::Response<Incoming>, Failure> {
         let mut upstream = self.take_upstream().await.map_err(refuse_unreachable)?;
         let headers = request.headers_mut();

@@ -7,10 +7,12 @@
 //!
 //! This crate knows neither the scheduler nor how processes run.
 
+mod child_request;
 mod edges;
 mod endpoint;
 mod event_stream;
 mod http;
+mod http_body;
 mod ndn;
 mod parent;
 
@@ -18,9 +20,11 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use nearfield_transport::LoopbackTls;
 
+pub use crate::gateway::child_request::ChildRequest;
 pub use crate::gateway::edges::Edges;
 pub use crate::gateway::endpoint::Endpoint;
 pub use crate::gateway::parent::{ParentRun, UnsettledCall};
@@ -43,6 +47,17 @@ impl Gateway {
         let run = Rc::new(run);
         let entries = execution_ids.into_iter().map(|id| (id, run.clone()));
         self.runs.borrow_mut().extend(entries);
+    }
+
+    /// Returns whether a call of the execution has advanced within the last `interval`.
+    pub(crate) fn has_call_progress(&self, execution_id: u64, interval: Duration) -> bool {
+        (self.runs.borrow().get(&execution_id)).is_some_and(|run| run.has_call_progress(interval))
+    }
+
+    /// Lists the work of the execution's calls that have had no reply.
+    pub fn list_awaited_children(&self, execution_id: u64) -> Vec<ChildRequest> {
+        (self.runs.borrow().get(&execution_id))
+            .map_or_else(Vec::new, |run| run.list_awaited_children())
     }
 
     /// Returns a call that may have caused the execution's failure, and need not do so again.

@@ -6,12 +6,16 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_transport::{BoxedStream, YieldingStream, read_frame};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES};
-use nearfield_wire::link::{LinkMessage, TransferMessage, decode_token};
+use nearfield_wire::link::{
+    InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
+};
+use nearfield_wire::transfer::serve_range;
 use nearfield_wire::{
-    Channel, Content, Envelope, Failure, Interest, InterestFlags, InterestOptions, Nack, Packet,
-    Signature,
+    Channel, Content, Envelope, Failure, Interest, InterestFlags, InterestOptions, Method, Nack,
+    Packet, Priority, Signature,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::sync::mpsc;
@@ -52,13 +56,22 @@ pub(crate) async fn relay_connection(
     let (to_edge, edge_queue) = mpsc::channel(QUEUE_LENGTH);
     let (to_function, function_queue) = mpsc::channel(QUEUE_LENGTH);
     let calls = RefCell::new(PendingCalls::default());
+    let send_frames = async |(destination, frames)| match destination {
+        Destination::Edge => to_edge.send(frames).await,
+        Destination::Function => to_function.send(frames).await,
+    };
     let read_function = read_frames(function_reader, async |frame| {
-        let (destination, frame) = calls.borrow_mut().handle_function_frame(&session, frame);
-        match destination {
-            Destination::Edge => to_edge.send(frame).await,
-            Destination::Function => to_function.send(frame).await,
-        }
+        let output = calls.borrow_mut().handle_function_frame(&session, frame);
+        send_frames(output).await
     });
+    let mut run_ends = session.run_ends.subscribe();
+    let abandon_calls = async {
+        loop {
+            run_ends.changed().await.map_err(io::Error::other)?;
+            let frames = calls.borrow().encode_abandonments();
+            to_edge.send(frames).await.map_err(io::Error::other)?;
+        }
+    };
     // The function's connection stays open meanwhile, so that its run records the calls that wait.
     let exchange_with_edge = async {
         let stream = loop {
@@ -69,8 +82,8 @@ pub(crate) async fn relay_connection(
         };
         let (edge_reader, edge_writer) = split(YieldingStream::new(stream));
         let read_edge = read_frames(edge_reader, async |frame| {
-            let frame = calls.borrow_mut().handle_edge_frame(frame);
-            to_function.send(frame).await
+            let output = calls.borrow_mut().handle_edge_frame(frame);
+            send_frames(output).await
         });
         tokio::select! {
             result = read_edge => result,
@@ -79,6 +92,7 @@ pub(crate) async fn relay_connection(
     };
     tokio::select! {
         result = read_function => result,
+        result = abandon_calls => result,
         result = exchange_with_edge => result,
         result = write_frames(function_writer, function_queue) => result,
     }
@@ -122,6 +136,9 @@ impl PendingCalls {
             version: interest.options.version,
             timeout: Duration::from_millis(interest.lifetime_ms),
         })?;
+        if interest.options.method == Method::Call {
+            call.record_work(Bytes::copy_from_slice(interest.params));
+        }
         let envelope = Envelope {
             token: interest.token,
             flags: interest.flags | InterestFlags::CHILD,
@@ -140,7 +157,35 @@ impl PendingCalls {
         Ok(frame)
     }
 
-    fn handle_edge_frame(&mut self, frame: Vec<u8>) -> Vec<u8> {
+    /// Withdraws from each call whose run has ended.
+    fn encode_abandonments(&self) -> Vec<u8> {
+        let mut frames = Vec::new();
+        let orphans = (self.interests.iter()).filter(|(_, call)| call.get_parent().is_none());
+        for token in orphans.filter_map(|((token, _), _)| decode_token(token)) {
+            let update = InterestUpdate {
+                token,
+                lifetime_ms: 0,
+                priority: Priority::Low,
+                flags: InterestFlags::ABANDONED,
+            };
+            LinkMessage::Update(update).encode(&mut frames);
+        }
+        frames
+    }
+
+    /// Returns the segments for `request`, if it is for a blob of the call's parent.
+    fn serve_parent_blob(&self, request: &RangeRequest) -> Option<Vec<u8>> {
+        let (_, call) = (self.interests.iter())
+            .find(|((token, _), _)| decode_token(token) == Some(request.token))?;
+        let (parent, mut frames) = (call.get_parent()?, Vec::new());
+        let (_, content) = (parent.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
+        serve_range((), request, Some(content), &mut |(), message| {
+            LinkMessage::Transfer(message).encode(&mut frames)
+        });
+        Some(frames)
+    }
+
+    fn handle_edge_frame(&mut self, frame: Vec<u8>) -> (Destination, Vec<u8>) {
         match Packet::parse(&frame) {
             Ok(Packet::Data(data)) => {
                 let call = self
@@ -159,7 +204,9 @@ impl PendingCalls {
                     .interests
                     .remove(&(nack.token.into(), nack.name.into()))
                 {
-                    return encode_nack(nack.token, nack.name, &call.fail(nack.parse_failure()));
+                    let failure = call.fail(nack.parse_failure());
+                    let frame = encode_nack(nack.token, nack.name, &failure);
+                    return (Destination::Function, frame);
                 }
             }
             Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
@@ -171,6 +218,11 @@ impl PendingCalls {
                         call.settle();
                     }
                 }
+                Ok(LinkMessage::Transfer(TransferMessage::Request(request)))
+                    if let Some(frames) = self.serve_parent_blob(&request) =>
+                {
+                    return (Destination::Edge, frames);
+                }
                 // The state of pending work is no outcome, so the call stays unsettled.
                 Ok(LinkMessage::Status(status)) => {
                     (self.interests)
@@ -180,7 +232,7 @@ impl PendingCalls {
             },
             _ => {}
         }
-        frame
+        (Destination::Function, frame)
     }
 }
 

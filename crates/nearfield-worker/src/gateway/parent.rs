@@ -1,15 +1,20 @@
 //! A run as the parent of calls: what they inherit, and how they have ended.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nearfield_membership::function::FunctionConfig;
+use nearfield_transport::http::Blobs;
 use nearfield_wire::binding::{RouteTable, covers_version};
 use nearfield_wire::limits::MAX_CALL_DEPTH;
 use nearfield_wire::link::FunctionRoute;
-use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, format_name};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Sha256Digest, format_name};
+use tokio::sync::watch;
+
+use crate::gateway::ChildRequest;
 
 const BUSY_RETRY_AFTER_MS: u32 = 1000;
 
@@ -23,11 +28,17 @@ pub struct ParentRun {
     /// The bound version of each function in `calls`.
     callees: Vec<(FunctionName, Result<String, Failure>)>,
     lineage: Lineage,
+    /// The inputs that its calls may name without uploading them.
+    pub(crate) blobs: Blobs,
     max_runtime: Duration,
     started_at: Cell<Instant>,
     /// The sum of the durations of the calls that have been answered.
     wait_duration: Cell<Duration>,
     unsettled_calls: RefCell<BTreeMap<Vec<u8>, UnsettledCall>>,
+    pending_call_count: Cell<usize>,
+    last_settled_at: Cell<Option<Instant>>,
+    /// Of the process that has made its calls.
+    run_ends: OnceCell<watch::Sender<()>>,
 }
 
 /// A call whose reply another run might not get.
@@ -37,6 +48,8 @@ pub struct UnsettledCall {
     pub description: String,
     /// The function has been sent a failure. Otherwise it may still have been waiting.
     pub has_failed: bool,
+    /// The work that the call waits for.
+    child: Option<ChildRequest>,
 }
 
 /// What a function asks for.
@@ -59,8 +72,10 @@ pub(crate) struct ChildCall {
     is_shortened: bool,
     key: Vec<u8>,
     function: String,
+    encoded_function: Vec<u8>,
     started_at: Instant,
-    parent: Weak<ParentRun>,
+    /// The `Rc` lets a connection observe the call after it has moved into a response body.
+    pub parent: Rc<Weak<ParentRun>>,
 }
 
 impl ParentRun {
@@ -70,6 +85,7 @@ impl ParentRun {
         version: &[u8],
         lineage: Lineage,
         routes: &[FunctionRoute],
+        blobs: impl Iterator<Item = (Sha256Digest, Bytes)>,
     ) -> Self {
         let callees = config.calls.iter().map(|callee| {
             let version = String::from_utf8_lossy(version);
@@ -86,6 +102,14 @@ impl ParentRun {
             started_at: Cell::new(Instant::now()),
             wait_duration: Cell::default(),
             unsettled_calls: RefCell::default(),
+            blobs: if config.calls.is_empty() {
+                Blobs::new()
+            } else {
+                blobs.collect()
+            },
+            pending_call_count: Cell::default(),
+            last_settled_at: Cell::default(),
+            run_ends: OnceCell::new(),
         }
     }
 
@@ -103,19 +127,38 @@ impl ParentRun {
             was_starved.then(|| UnsettledCall {
                 description: format!("its calls took {wait_duration:.1?}"),
                 has_failed: false,
+                child: None,
             })
         })
     }
 
-    pub(crate) fn begin_call(self: &Rc<Self>, request: CallRequest) -> Result<ChildCall, Failure> {
+    /// A call fails once its work has stalled for 3 s, so a pending one stands for progress.
+    pub(crate) fn has_call_progress(&self, interval: Duration) -> bool {
+        self.pending_call_count.get() > 0
+            || (self.last_settled_at.get()).is_some_and(|time| time.elapsed() <= interval)
+    }
+
+    pub(crate) fn list_awaited_children(&self) -> Vec<ChildRequest> {
+        let calls = self.unsettled_calls.borrow();
+        Vec::from_iter(calls.values().filter_map(|call| call.child.clone()))
+    }
+
+    pub(crate) fn begin_call(
+        self: &Rc<Self>,
+        request: CallRequest,
+        run_ends: &watch::Sender<()>,
+    ) -> Result<ChildCall, Failure> {
         let (function, remaining_time) = (format_name(request.function), self.get_remaining_time());
         let version = match self.find_version(&request, &function) {
             Ok(_) if remaining_time.is_zero() => Err(self.create_busy_failure(&function)),
             result => result,
         };
         self.record_call(&request.key, &function, version.as_ref().err());
+        let version = version?;
+        self.pending_call_count.update(|count| count + 1);
+        self.run_ends.get_or_init(|| run_ends.clone());
         Ok(ChildCall {
-            version: version?,
+            version,
             lineage: Lineage {
                 depth: self.lineage.depth + 1,
                 ..self.lineage
@@ -123,9 +166,10 @@ impl ParentRun {
             timeout: request.timeout.min(remaining_time),
             is_shortened: remaining_time < request.timeout,
             key: request.key,
+            encoded_function: request.function.into(),
             function,
             started_at: Instant::now(),
-            parent: Rc::downgrade(self),
+            parent: Rc::new(Rc::downgrade(self)),
         })
     }
 
@@ -156,6 +200,7 @@ impl ParentRun {
             let call = UnsettledCall {
                 description: format!("a call of its worker got {failure}"),
                 has_failed: false,
+                child: None,
             };
             self.unsettled_calls.borrow_mut().insert(Vec::new(), call);
         }
@@ -171,6 +216,7 @@ impl ParentRun {
                 None => format!("its call of {callee:.200} had no outcome yet"),
             },
             has_failed: failure.is_some(),
+            child: None,
         };
         self.unsettled_calls.borrow_mut().insert(key.into(), call);
     }
@@ -188,12 +234,49 @@ impl ParentRun {
     }
 }
 
+impl Drop for ParentRun {
+    fn drop(&mut self) {
+        if let Some(run_ends) = self.run_ends.get()
+            && self.pending_call_count.get() > 0
+        {
+            run_ends.send_replace(());
+        }
+    }
+}
+
+impl Drop for ChildCall {
+    fn drop(&mut self) {
+        if let Some(parent) = self.get_parent() {
+            parent.pending_call_count.update(|count| count - 1);
+        }
+    }
+}
+
 impl ChildCall {
+    /// Returns `None` once the run has ended.
+    pub fn get_parent(&self) -> Option<Rc<ParentRun>> {
+        Weak::upgrade(&self.parent)
+    }
+
+    /// Records that the call is no query, but waits for the work of `params`.
+    pub fn record_work(&self, params: Bytes) {
+        if let Some(parent) = self.get_parent()
+            && let Some(call) = parent.unsettled_calls.borrow_mut().get_mut(&self.key)
+        {
+            call.child = Some(ChildRequest {
+                function: self.encoded_function.clone(),
+                version: self.version.clone(),
+                params,
+            });
+        }
+    }
+
     /// Records a reply that every run of the parent would get.
     pub fn settle(self) {
-        if let Some(parent) = self.parent.upgrade() {
+        if let Some(parent) = self.get_parent() {
             (parent.wait_duration).update(|duration| duration + self.started_at.elapsed());
             parent.unsettled_calls.borrow_mut().remove(&self.key);
+            parent.last_settled_at.set(Some(Instant::now()));
         }
     }
 
@@ -202,7 +285,7 @@ impl ChildCall {
         use ErrorCode::{DeadlineExceeded, FunctionError, InvalidParams, TooLarge};
         if matches!(failure.code, FunctionError | InvalidParams | TooLarge) {
             self.settle();
-        } else if let Some(parent) = self.parent.upgrade() {
+        } else if let Some(parent) = self.get_parent() {
             if failure.code == DeadlineExceeded && self.is_shortened {
                 failure = parent.create_busy_failure(&self.function);
             }

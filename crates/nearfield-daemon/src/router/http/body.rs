@@ -4,6 +4,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use nearfield_transport::grow_buffer;
+use nearfield_transport::http::check_size;
 use nearfield_wire::{ErrorCode, Failure};
 
 use super::budget::Reservation;
@@ -41,18 +42,4 @@ pub(super) async fn read_body(
         buffer.extend_from_slice(&chunk);
     }
     Ok(buffer.into())
-}
-
-pub(super) fn check_size(
-    subject: &str,
-    byte_count: usize,
-    max_bytes: usize,
-) -> Result<(), Failure> {
-    if byte_count <= max_bytes {
-        return Ok(());
-    }
-    Err(Failure::new(
-        ErrorCode::TooLarge,
-        format!("{subject} has at least {byte_count} bytes; the limit is {max_bytes}"),
-    ))
 }

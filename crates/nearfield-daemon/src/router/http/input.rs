@@ -1,19 +1,18 @@
 //! Reads the parameters and blobs of a call from a plain or multipart body.
 
 use bytes::Bytes;
+use hyper::HeaderMap;
 use hyper::body::Incoming;
-use hyper::{HeaderMap, header};
 use nearfield_forwarder::Params;
+use nearfield_transport::http::{
+    Blobs, MAX_MULTIPART_BYTES, check_size, find_boundary, parse_multipart,
+};
 use nearfield_transport::{MAX_EVENT_LOOP_BYTES, offload_if_large};
-use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::limits::MAX_PARAMS_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
-use super::body::{check_size, read_body};
+use super::body::read_body;
 use super::budget::Reservation;
-use super::multipart::{Blobs, convert_error, parse_multipart};
-
-/// The last MiB is for boundaries and part headers.
-const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
 
 /// Hashing is at least this many times faster than converting parameters.
 const HASH_SPEEDUP: usize = 4;
@@ -83,17 +82,4 @@ pub(super) async fn read_input(
         })
     })
     .await
-}
-
-fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
-    let content_type = headers
-        .get(header::CONTENT_TYPE)
-        .and_then(|value| value.to_str().ok());
-    content_type
-        .filter(|text| {
-            text.split_once('/')
-                .is_some_and(|(main_type, _)| main_type.eq_ignore_ascii_case("multipart"))
-        })
-        .map(|text| multer::parse_boundary(text).map_err(convert_error))
-        .transpose()
 }

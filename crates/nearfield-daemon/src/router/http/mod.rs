@@ -6,7 +6,6 @@ mod call;
 mod downloads;
 mod event_stream;
 mod input;
-mod multipart;
 mod response;
 mod websocket;
 

@@ -4,8 +4,9 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, stream};
+use hyper::{HeaderMap, header};
 use multer::Multipart;
-use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::check_size;
@@ -13,10 +14,27 @@ use super::body::check_size;
 const PARAMS_PART_NAME: &str = "params";
 const MAX_BLOB_PARTS: usize = 4096;
 
-pub(super) type Blobs = Vec<(Sha256Digest, Bytes)>;
+/// The last MiB is for boundaries and part headers.
+pub const MAX_MULTIPART_BYTES: usize = MAX_PARAMS_BYTES + MAX_BLOB_BYTES + (1 << 20);
+
+pub type Blobs = Vec<(Sha256Digest, Bytes)>;
+
+/// Returns the boundary if `headers` announce a multipart body.
+pub fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+    let content_type = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    content_type
+        .filter(|text| {
+            text.split_once('/')
+                .is_some_and(|(main_type, _)| main_type.eq_ignore_ascii_case("multipart"))
+        })
+        .map(|text| multer::parse_boundary(text).map_err(convert_error))
+        .transpose()
+}
 
 /// Returns the encoded parameters, and the blobs with their digests.
-pub(super) fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), Failure> {
+pub fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), Failure> {
     let multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
     read_parts(multipart)
         .now_or_never()
@@ -51,7 +69,7 @@ async fn read_parts(mut multipart: Multipart<'_>) -> Result<(Bytes, Blobs), Fail
     Ok((params, blobs))
 }
 
-pub(super) fn convert_error(error: multer::Error) -> Failure {
+fn convert_error(error: multer::Error) -> Failure {
     Failure::new(
         ErrorCode::InvalidParams,
         format!("invalid multipart body: {error}"),
