@@ -16,6 +16,8 @@
 //! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO
 //! crates, and on the types of `nearfield-config`.
 
+#![deny(clippy::disallowed_methods)]
+
 mod action;
 mod catalog;
 mod executor;

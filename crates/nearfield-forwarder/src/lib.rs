@@ -10,6 +10,8 @@
 //!
 //! The crate may depend on `nearfield-wire`, `nearfield-canonical` and `nearfield-transfer`.
 
+#![deny(clippy::disallowed_methods)]
+
 mod config;
 mod local;
 mod params;

@@ -5,6 +5,8 @@
 //!
 //! This crate is sans-IO. It reads no clock, opens no socket and may depend only on `nearfield-wire`.
 
+#![deny(clippy::disallowed_methods)]
+
 mod activation;
 mod agent;
 mod controller;

@@ -7,6 +7,8 @@
 //! This crate is sans-IO. It reads no clock, opens no socket, reaches the disk only through
 //! [`Storage`], and may depend only on `nearfield-wire` and `nearfield-control`.
 
+#![deny(clippy::disallowed_methods)]
+
 mod ballot;
 mod database;
 mod engine;

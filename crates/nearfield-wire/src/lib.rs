@@ -3,6 +3,8 @@
 //!
 //! This crate performs no I/O and depends on no other Nearfield crate.
 
+#![deny(clippy::disallowed_methods)]
+
 pub mod binding;
 pub mod canonical;
 pub mod config;
