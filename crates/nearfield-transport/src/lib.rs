@@ -1,14 +1,24 @@
 //! What every node process runs on: a one-thread event loop that drives an
 //! [`Endpoint`](nearfield_wire::Endpoint) over TCP or TLS, and an authenticated HTTP server.
 //!
-//! This crate knows no protocol state machine.
+//! This crate knows no protocol state machine. Without the feature `server` it has only what a
+//! device needs.
 
+#![cfg_attr(
+    not(feature = "server"),
+    allow(dead_code, reason = "shared types have methods that only nodes call")
+)]
+
+#[cfg(feature = "server")]
 mod admin_client;
+#[cfg(feature = "server")]
 mod authenticator;
 mod clock;
 mod connection_table;
 mod handshake;
+#[cfg(feature = "server")]
 pub mod http;
+#[cfg(feature = "server")]
 mod node;
 mod offload;
 mod reactor;
@@ -20,16 +30,20 @@ mod time_slice;
 mod tls;
 mod yielding_stream;
 
+#[cfg(feature = "server")]
 pub use admin_client::{AdminClient, AdminError};
+#[cfg(feature = "server")]
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
 pub use clock::read_clock;
-pub use handshake::{
-    DeviceCredentials, LoopbackListener, LoopbackTls, connect_device, connect_device_http,
-    is_same_token, read_frame,
-};
+pub use handshake::{DeviceCredentials, connect_device, connect_device_http, read_frame};
+#[cfg(feature = "server")]
+pub use handshake::{LoopbackListener, LoopbackTls, is_same_token};
+#[cfg(feature = "server")]
 pub use node::LocalNode;
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
-pub use reactor::{DeviceReactor, Dialer, Links, Reactor};
+pub use reactor::{DeviceReactor, Links};
+#[cfg(feature = "server")]
+pub use reactor::{Dialer, Reactor};
 pub use runtime::{
     Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
 };

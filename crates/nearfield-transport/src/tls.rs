@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
-use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::read_ahead::ReadAhead;
-use crate::security::{
-    NodeTls, RevokedNodes, SecurityError, create_client_config, is_cluster_name,
-};
+#[cfg(feature = "server")]
+use crate::security::{NodeTls, is_cluster_name};
+use crate::security::{RevokedNodes, SecurityError, create_client_config};
 use crate::socket::{Socket, Stream};
 use crate::yielding_stream::BYTES_PER_TURN;
 
@@ -48,8 +48,10 @@ pub(crate) async fn accept_tls<S: Stream>(
 }
 
 /// Accepts an HTTPS client. One that asks for a name of the cluster may present a certificate.
+#[cfg(feature = "server")]
 pub(crate) async fn accept_https<S: Stream>(tls: &NodeTls, socket: S) -> io::Result<TlsStream<S>> {
-    let handshake = LazyConfigAcceptor::new(Default::default(), ReadAhead::new(socket)).await?;
+    let handshake =
+        tokio_rustls::LazyConfigAcceptor::new(Default::default(), ReadAhead::new(socket)).await?;
     let config = match handshake.client_hello().server_name() {
         Some(name) if is_cluster_name(name) => &tls.operator_server,
         _ => &tls.http_server,

@@ -1,7 +1,7 @@
 //! The `nearfield router` process: a forwarder on real sockets, and on an edge router the HTTP and
 //! WebSocket interfaces and the failure log.
 //!
-//! Every forwarding decision belongs to `nearfield-forwarder`. This crate only translates.
+//! Every forwarding decision belongs to `nearfield-forwarder`. This module only translates.
 
 mod call;
 mod endpoint;

@@ -4,7 +4,7 @@
 //! connections. Afterwards it joins their records with the functions' execution logs, runs
 //! `nearfield-checker` and prints a report.
 //!
-//! The crate observes a cluster only from outside. It depends on no router or compute code.
+//! It observes a cluster only from outside.
 
 mod arguments;
 mod clock;

@@ -1,7 +1,11 @@
 //! Establishes who is at the other end of an NDN connection.
 
 mod device;
+#[cfg(feature = "server")]
+mod edge;
+#[cfg(feature = "server")]
 mod loopback;
+#[cfg(feature = "server")]
 mod node;
 
 use std::io;
@@ -14,9 +18,12 @@ use nearfield_wire::{
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
-pub(crate) use self::device::accept_device;
 pub use self::device::{DeviceCredentials, connect_device, connect_device_http};
+#[cfg(feature = "server")]
+pub(crate) use self::edge::accept_device;
+#[cfg(feature = "server")]
 pub use self::loopback::{LoopbackListener, LoopbackTls, is_same_token};
+#[cfg(feature = "server")]
 pub(crate) use self::node::{
     NodeConnection, accept_node, connect_node, create_node_hello, dial_node,
 };

@@ -1,27 +1,42 @@
 //! The credentials of a cluster: its certificate authority, node and operator certificates, bearer tokens and
 //! revocations.
 //!
-//! This crate reads and writes the credentials directory and opens no socket.
+//! This module reads and writes the credentials directory and opens no socket.
 
+#[cfg(feature = "server")]
 mod certificates;
+#[cfg(feature = "server")]
 mod directory;
+#[cfg(feature = "server")]
 mod issuer;
+mod node_certificate;
+#[cfg(feature = "server")]
+mod node_tls;
+#[cfg(feature = "server")]
 mod revocations;
 mod revoked_nodes;
 mod tls;
+#[cfg(feature = "server")]
 mod tokens;
 
 use std::path::PathBuf;
 
-pub use certificates::{NODE_CERTIFICATE_LIFETIME, NodeCertificate, read_client_grant};
+#[cfg(feature = "server")]
+pub use certificates::{NODE_CERTIFICATE_LIFETIME, read_client_grant};
+#[cfg(feature = "server")]
 pub use directory::{CredentialsDirectory, write_private_file};
+#[cfg(feature = "server")]
 pub use issuer::TokenIssuer;
+pub use node_certificate::NodeCertificate;
+#[cfg(feature = "server")]
+pub use node_tls::NodeTls;
+#[cfg(feature = "server")]
 pub use revocations::RevocationList;
 pub use revoked_nodes::RevokedNodes;
 pub use tls::{
-    NodeTls, create_client_config, create_operator_config, get_role_name, get_server_name,
-    is_cluster_name,
+    create_client_config, create_operator_config, get_role_name, get_server_name, is_cluster_name,
 };
+#[cfg(feature = "server")]
 pub use tokens::{Access, Grant, Rights, TokenVerifier};
 
 #[derive(Debug, thiserror::Error)]
@@ -31,12 +46,14 @@ pub enum SecurityError {
         path: PathBuf,
         error: std::io::Error,
     },
+    #[cfg(feature = "server")]
     #[error("cannot create a certificate: {0}")]
     Generation(#[from] rcgen::Error),
     #[error("invalid PEM file: {0}")]
     Pem(#[from] rustls::pki_types::pem::Error),
     #[error(transparent)]
     Tls(#[from] rustls::Error),
+    #[cfg(feature = "server")]
     #[error("the token is malformed or was not issued by this cluster")]
     Token(#[from] jsonwebtoken::errors::Error),
     #[error("the credential of {0:?} is revoked")]

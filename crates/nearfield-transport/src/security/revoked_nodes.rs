@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rustls::pki_types::CertificateDer;
 
+use crate::security::NodeCertificate;
 use crate::security::SecurityError;
-use crate::security::certificates::NodeCertificate;
 
 /// Starts a line of `authority.pem`. Other PEM readers skip text outside a block (RFC 7468).
 const LINE_PREFIX: &str = "Revoked node: ";

@@ -14,8 +14,6 @@
 //! assert_eq!(to_json(&params)?, r#"{"x":1,"width":20}"#);
 //! # Ok::<(), crate::canonical::Error>(())
 //! ```
-//!
-//! This crate performs no I/O and depends on no other Nearfield crate.
 
 mod cbor;
 mod check;

@@ -9,7 +9,7 @@
 //! - [`serve_range`] answers one request from bytes in memory. Devices serve their blobs with it.
 //! - [`Offers`] holds a large result until each requester has pulled it.
 //!
-//! The crate is sans-IO and depends only on `nearfield-wire`. It is generic over the link
+//! The module is sans-IO. It is generic over the link
 //! identifier, and emits messages through a closure; [`send_to`] builds that closure from an
 //! [`Outbox`]. It starts no thread, and is deterministic unless the driver supplies a
 //! [`WorkSpawner`].

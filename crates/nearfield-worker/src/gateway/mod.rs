@@ -5,7 +5,7 @@
 //! the run's binding, priority, caller and remaining time, and sees each reply before the function
 //! does. See `journal/calls-from-functions.md`.
 //!
-//! This crate knows neither the scheduler nor how processes run.
+//! This module knows neither the scheduler nor how processes run.
 
 mod child_request;
 mod edges;

@@ -9,7 +9,7 @@
 //! - [`Requirements`] pins a function's wheels, and an [`Installation`] holds them unpacked.
 //! - [`Relay`] moves a package's chunks between nodes, along the trees of [`SourceTree`].
 //!
-//! The crate reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
+//! The module reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
 
 mod content;
 mod disk;

@@ -1,6 +1,6 @@
 //! `nearfield init`: turns a list of hosts and zones into a cluster file, credentials and systemd units.
 //!
-//! This crate only reads and writes local files. It depends on no node crate.
+//! This module only reads and writes local files.
 
 mod bundles;
 mod cluster_file;

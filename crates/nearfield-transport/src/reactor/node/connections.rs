@@ -9,10 +9,10 @@ use nearfield_wire::config::Listener;
 use nearfield_wire::{Endpoint, Outbox, Peer, Role};
 use tokio::time::{sleep, timeout};
 
-use super::redial::RedialBackoff;
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
+use crate::reactor::redial::RedialBackoff;
 use crate::socket::{DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, accept_stream};
 use crate::{
     BoxedStream, DeviceCredentials, LocalNode, connect_device, spawn_scoped_task, spawn_task,
