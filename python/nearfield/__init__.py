@@ -23,6 +23,7 @@ __all__ = [
     "CallError",
     "Client",
     "Progress",
+    "Reference",
     "Result",
     "Status",
     "canonicalize",
@@ -31,13 +32,14 @@ __all__ = [
 if TYPE_CHECKING:
     from ._async_client import AsyncClient
     from ._client import Client
-    from ._native import Blob, canonicalize
+    from ._native import Blob, Reference, canonicalize
 else:
     # Imported on first use, so that a worker process loads neither asyncio nor the native module.
     _LAZY_MODULES = {
         "AsyncClient": "._async_client",
         "Blob": "._native",
         "Client": "._client",
+        "Reference": "._native",
         "canonicalize": "._native",
     }
 

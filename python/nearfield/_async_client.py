@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Iterable
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Literal, cast, overload
 from weakref import WeakKeyDictionary
 
-from ._client import DEFAULT_DEADLINE, BaseClient, Options, Params, Priority
-from ._native import Blob, Call, Notifier
+from ._client import DEFAULT_DEADLINE, BaseClient, Input, Options, Params, Priority
+from ._native import Call, Notifier, Reference
 from ._replies import Progress, Result, Status
 
 if TYPE_CHECKING:
@@ -46,23 +46,86 @@ _DISPATCHERS: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKe
 class AsyncClient(BaseClient):
     """An asyncio client. Pending calls share one connection and occupy no thread."""
 
+    @overload
+    async def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        blobs: Iterable[Input] = ...,
+        on_progress: Callable[[Progress], object] | None = ...,
+        priority: Priority = ...,
+        detach: bool = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        upload_on_demand: bool = ...,
+        content: Literal[True] = ...,
+    ) -> Result: ...
+
+    @overload
+    async def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        blobs: Iterable[Input] = ...,
+        on_progress: Callable[[Progress], object] | None = ...,
+        priority: Priority = ...,
+        detach: bool = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        upload_on_demand: bool = ...,
+        content: Literal[False],
+    ) -> Reference: ...
+
     async def call(
         self,
         function: str,
         params: Params,
         *,
         deadline: float = DEFAULT_DEADLINE,
-        blobs: Iterable[Blob | bytes] = (),
+        blobs: Iterable[Input] = (),
         on_progress: Callable[[Progress], object] | None = None,
         priority: Priority = "normal",
         detach: bool = False,
         version: str | None = None,
         traceparent: str | None = None,
-    ) -> Result:
+        upload_on_demand: bool = False,
+        content: bool = True,
+    ) -> Result | Reference:
         """Like :meth:`Client.call`. Cancelling the task ends the wait, but no started execution."""
-        options = Options(deadline, version, traceparent, priority, detach)
+        options = Options(
+            deadline, version, traceparent, priority, detach, content, upload_on_demand
+        )
         call = self._start_call("call", function, params, options, blobs)
-        return cast("Result", await _wait_for_reply(call, on_progress))
+        result = cast("Result", await _wait_for_reply(call, on_progress))
+        return result if content else Reference(result.content.decode())
+
+    @overload
+    async def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        content: Literal[True] = ...,
+    ) -> Result | Status: ...
+
+    @overload
+    async def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        content: Literal[False],
+    ) -> Reference | Status: ...
 
     async def lookup(
         self,
@@ -72,11 +135,12 @@ class AsyncClient(BaseClient):
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
         traceparent: str | None = None,
-    ) -> Result | Status:
+        content: bool = True,
+    ) -> Result | Reference | Status:
         """Like :meth:`Client.lookup`."""
-        return await _wait_for_reply(
-            self._start_call("lookup", function, params, Options(deadline, version, traceparent))
-        )
+        options = Options(deadline, version, traceparent, content=content)
+        reply = await _wait_for_reply(self._start_call("lookup", function, params, options))
+        return reply if content or isinstance(reply, Status) else Reference(reply.content.decode())
 
     async def cancel(
         self,

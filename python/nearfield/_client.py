@@ -6,16 +6,17 @@ import json
 import os
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast, overload
 
 from . import _native
-from ._native import Blob
+from ._native import Blob, Reference
 from ._replies import Progress, Result, Status
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
 Params = Mapping[str, Any] | str | bytes
+Input = Blob | bytes | Reference | Result
 Priority = Literal["high", "normal", "low"]
 DEFAULT_DEADLINE = 120.0
 _MAX_LOCAL_EDGE_COUNT = 8
@@ -29,6 +30,8 @@ class Options(NamedTuple):
     traceparent: str | None
     priority: Priority = "normal"
     detach: bool = False
+    content: bool = True
+    upload_on_demand: bool = False
 
 
 class BaseClient:
@@ -97,19 +100,52 @@ class BaseClient:
         function: str,
         params: Params,
         options: Options,
-        blobs: Iterable[Blob | bytes] = (),
+        blobs: Iterable[Input] = (),
     ) -> _native.Call:
         if not self._clients:
             raise RuntimeError("the client is closed")
         pid = os.getpid()
         if (client := self._clients.get(pid)) is None:
             client = self._clients[pid] = _native.Client(*self._arguments)
-        attached = [blob if isinstance(blob, Blob) else Blob(blob) for blob in blobs]
-        return client.start_call(method, function, params, attached, options)
+        return client.start_call(method, function, params, list(blobs), options)
 
 
 class Client(BaseClient):
     """A blocking client. Any number of threads may share it."""
+
+    @overload
+    def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        blobs: Iterable[Input] = ...,
+        on_progress: Callable[[Progress], object] | None = ...,
+        priority: Priority = ...,
+        detach: bool = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        upload_on_demand: bool = ...,
+        content: Literal[True] = ...,
+    ) -> Result: ...
+
+    @overload
+    def call(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        blobs: Iterable[Input] = ...,
+        on_progress: Callable[[Progress], object] | None = ...,
+        priority: Priority = ...,
+        detach: bool = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        upload_on_demand: bool = ...,
+        content: Literal[False],
+    ) -> Reference: ...
 
     def call(
         self,
@@ -117,29 +153,61 @@ class Client(BaseClient):
         params: Params,
         *,
         deadline: float = DEFAULT_DEADLINE,
-        blobs: Iterable[Blob | bytes] = (),
+        blobs: Iterable[Input] = (),
         on_progress: Callable[[Progress], object] | None = None,
         priority: Priority = "normal",
         detach: bool = False,
         version: str | None = None,
         traceparent: str | None = None,
-    ) -> Result:
+        upload_on_demand: bool = False,
+        content: bool = True,
+    ) -> Result | Reference:
         """Return the result of ``function`` for ``params``.
 
         :param params: a mapping, JSON text, or JSON or CBOR bytes.
         :param deadline: the seconds within which the call returns or raises.
-        :param blobs: content that ``params`` names by its SHA-256.
+        :param blobs: content that ``params`` names by its SHA-256. A ``Reference`` or a ``Result``
+            is not uploaded: the executor reads it from the cluster's storage.
         :param on_progress: called in this thread with each progress report.
         :param priority: the order of service under contention. ``high`` needs a token right.
         :param detach: keep the work queued after this call has ended without a result.
         :param version: a deployed version, which need not be active.
         :param traceparent: a W3C trace context, for the request log and the function.
+        :param upload_on_demand: upload small blobs only when needed, for one more round trip.
+        :param content: with ``False``, leave the result in the cluster and return its reference.
         :raises BusyError: if the network has no capacity for the call.
         :raises CallError: for any other reply than a result.
         """
-        options = Options(deadline, version, traceparent, priority, detach)
+        options = Options(
+            deadline, version, traceparent, priority, detach, content, upload_on_demand
+        )
         call = self._start_call("call", function, params, options, blobs)
-        return cast("Result", _wait_for_reply(call, on_progress))
+        result = cast("Result", _wait_for_reply(call, on_progress))
+        return result if content else Reference(result.content.decode())
+
+    @overload
+    def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        content: Literal[True] = ...,
+    ) -> Result | Status: ...
+
+    @overload
+    def lookup(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = ...,
+        version: str | None = ...,
+        traceparent: str | None = ...,
+        content: Literal[False],
+    ) -> Reference | Status: ...
 
     def lookup(
         self,
@@ -149,14 +217,15 @@ class Client(BaseClient):
         deadline: float = DEFAULT_DEADLINE,
         version: str | None = None,
         traceparent: str | None = None,
-    ) -> Result | Status:
+        content: bool = True,
+    ) -> Result | Reference | Status:
         """Return the saved result, or the state of pending work. It never starts work.
 
         :raises CallError: with the saved error, or with the code ``not-found``.
         """
-        return _wait_for_reply(
-            self._start_call("lookup", function, params, Options(deadline, version, traceparent))
-        )
+        options = Options(deadline, version, traceparent, content=content)
+        reply = _wait_for_reply(self._start_call("lookup", function, params, options))
+        return reply if content or isinstance(reply, Status) else Reference(reply.content.decode())
 
     def cancel(
         self,
@@ -172,7 +241,9 @@ class Client(BaseClient):
         :raises CallError: with ``not-found`` if no work is pending, and with ``forbidden`` if it is
             running or has another caller, unless the token has that right.
         """
-        _wait_for_reply(self._start_call("cancel", function, params, Options(deadline, version, traceparent)))
+        _wait_for_reply(
+            self._start_call("cancel", function, params, Options(deadline, version, traceparent))
+        )
 
     def __enter__(self) -> Self:
         return self

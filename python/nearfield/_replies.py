@@ -1,8 +1,12 @@
 """What a call returns, reports and raises."""
 
+from __future__ import annotations
+
 import json
 from dataclasses import dataclass, field
 from typing import Any, Literal
+
+import nearfield
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +24,14 @@ class Result:
     source: Literal["run", "merged", "stored", "cached"] = field(default="run", compare=False)
     node: str = field(default="", compare=False)
     stage_times: dict[str, float] = field(default_factory=dict, compare=False)
+    _parameters_digest: bytes = field(default=b"", repr=False, compare=False)
+
+    @property
+    def reference(self) -> nearfield.Reference:
+        """The reference under which another call can use ``content`` without uploading it."""
+        return nearfield.Reference._from_content(
+            self.function, self.version, self._parameters_digest, self.content
+        )
 
     def parse_json(self) -> Any:
         """Return ``content`` decoded as JSON."""

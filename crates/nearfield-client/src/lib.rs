@@ -26,5 +26,7 @@ pub use client::{Call, Client, ClientConfig, Query, Update};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
 pub use nearfield_transport::DeviceCredentials;
-pub use nearfield_wire::{ErrorCode, Failure, Priority, Source, Stage, StageTimes, Traceparent};
+pub use nearfield_wire::{
+    ErrorCode, Failure, Priority, Reference, Source, Stage, StageTimes, Traceparent,
+};
 pub use request::{Blob, CallResult, Progress, Request, RequestStatus, canonicalize_params};

@@ -10,8 +10,8 @@ use nearfield_wire::limits::{
 };
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
-    InterestOptions, Method, OutgoingInterest, Priority, Sha256Digest, Source, StageTimes,
-    Traceparent, compute_parameters_digest, compute_sha256,
+    InterestOptions, Method, OutgoingInterest, Priority, Reference, Sha256Digest, Source,
+    StageTimes, Traceparent, compute_parameters_digest, compute_sha256,
 };
 
 /// About 49 days. It keeps deadline arithmetic from saturating.
@@ -70,6 +70,9 @@ pub struct Request {
     params: Blob,
     name_digest: Sha256Digest,
     blobs: Vec<Blob>,
+    /// Sorted, because routers merge only requests with equal lists.
+    references: Vec<Reference>,
+    pub(crate) omits_content: bool,
     deadline: Duration,
     pub(crate) method: Method,
     priority: Priority,
@@ -108,6 +111,8 @@ impl Request {
             },
             name_digest: [0; 32],
             blobs: Vec::new(),
+            references: Vec::new(),
+            omits_content: false,
             deadline: DEFAULT_DEADLINE,
             method: Method::Call,
             priority: Priority::Normal,
@@ -193,6 +198,39 @@ impl Request {
         Ok(self)
     }
 
+    /// Supplies the blob with the SHA-256 of a saved result, which the executor reads from a replica.
+    /// Fails with `too-large` past 256 references, or 64 MiB of their results.
+    pub fn with_reference(mut self, reference: Reference) -> Result<Self, Failure> {
+        if let Err(index) = self.references.binary_search(&reference) {
+            self.references.insert(index, reference);
+            Reference::check_limits(&self.references)?;
+        }
+        Ok(self)
+    }
+
+    /// With `false`, the function's bytes stay in the cluster, and [`CallResult::content`] is the text
+    /// of their [`Reference`]. [`Client::call_for_reference`](crate::Client::call_for_reference) parses it.
+    pub fn with_content(self, has_content: bool) -> Self {
+        Self {
+            omits_content: !has_content,
+            ..self
+        }
+    }
+
+    /// Returns the [`Reference::parameters_digest`] of this request's results.
+    pub fn get_parameters_digest(&self) -> Sha256Digest {
+        self.name_digest
+    }
+
+    pub(crate) fn create_reference(&self, version: &str, content: BlobReference) -> Reference {
+        Reference {
+            function: self.function.clone(),
+            version: version.into(),
+            parameters_digest: self.name_digest,
+            content,
+        }
+    }
+
     pub fn get_function(&self) -> &FunctionName {
         &self.function
     }
@@ -242,6 +280,7 @@ impl Request {
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
         flags.set(InterestFlags::CHILD, self.is_child);
         flags.set(InterestFlags::DETACH, self.is_detached);
+        flags.set(InterestFlags::NO_CONTENT, self.omits_content);
         self.with_wire_params(|params| {
             let interest = OutgoingInterest {
                 token: &token.to_be_bytes(),
@@ -251,6 +290,7 @@ impl Request {
                     priority: self.priority,
                     traceparent: self.traceparent,
                     version: &self.version,
+                    references: &Reference::encode_list(&self.references),
                     attachments,
                     ..InterestOptions::default()
                 },
@@ -306,6 +346,18 @@ impl PartialEq for CallResult {
         (&self.function, &self.version, self.params_sha256)
             == (&other.function, &other.version, other.params_sha256)
             && self.content == other.content
+    }
+}
+
+impl CallResult {
+    /// Hashes the content, and returns the reference of this result of `request`.
+    pub fn to_reference(&self, request: &Request) -> Reference {
+        let text = request
+            .omits_content
+            .then(|| String::from_utf8_lossy(&self.content));
+        text.and_then(|text| text.parse().ok()).unwrap_or_else(|| {
+            request.create_reference(&self.version, BlobReference::from_content(&self.content))
+        })
     }
 }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
+use nearfield_wire::{FaceId, Failure, Identity, Sha256Digest, Source, Stage, StageTimes, Time};
 
-use crate::inputs::{BlobFetch, Inputs};
+use crate::inputs::{BlobFetch, Inputs, ReferencedResults};
 use crate::queries::Requester;
 use crate::scheduler::{RunId, Ticket};
 use crate::waiters::Waiters;
@@ -57,6 +57,10 @@ pub(crate) enum Phase {
     LookingUp(Option<Box<Work>>),
     /// Follows an execution on another node.
     Attached(Option<Box<Work>>),
+    /// Reads the results that its references name. It has no operation.
+    Reading {
+        function_index: usize,
+    },
     Uploading {
         function_index: usize,
         step: UploadStep,
@@ -154,6 +158,7 @@ impl Phase {
             | Self::Deferred(work) => Some(work),
             Self::Running(running) => Some(running.work),
             Self::Changing
+            | Self::Reading { .. }
             | Self::Uploading { .. }
             | Self::Saving
             | Self::Hashing { .. }
@@ -180,9 +185,9 @@ impl Phase {
 
     pub fn get_function_index(&self) -> Option<usize> {
         match self {
-            Self::Uploading { function_index, .. } | Self::Overflowing { function_index, .. } => {
-                Some(*function_index)
-            }
+            Self::Reading { function_index }
+            | Self::Uploading { function_index, .. }
+            | Self::Overflowing { function_index, .. } => Some(*function_index),
             _ => Some(self.get_work()?.function_index),
         }
     }
@@ -194,7 +199,7 @@ impl Phase {
     fn get_stage(&self) -> Option<Stage> {
         Some(match self {
             Self::Changing | Self::Resetting => return None,
-            Self::Uploading { .. } => Stage::Upload,
+            Self::Reading { .. } | Self::Uploading { .. } => Stage::Upload,
             Self::Queued(_)
             | Self::Overflowing { .. }
             | Self::Parked(_)
@@ -213,6 +218,7 @@ pub(crate) struct Job {
     pub id: u64,
     pub identity: Identity,
     pub waiters: Waiters,
+    pub referenced: Option<Box<ReferencedResults>>,
     pub phase: Phase,
     pub phase_started_at: Time,
     pub stage_times: StageTimes,
@@ -241,6 +247,7 @@ impl Job {
             next_registration: now,
             identity,
             waiters: Waiters::default(),
+            referenced: None,
             phase: Phase::Changing,
             phase_started_at: now,
             stage_times: StageTimes::default(),
@@ -272,6 +279,11 @@ impl Job {
             (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),
             (_, Stage::Run | Stage::Store) => Some(RequestState::Running),
         }
+    }
+
+    /// Returns whether a reference has supplied the blob `digest`.
+    pub fn is_referenced(&self, digest: &Sha256Digest) -> bool {
+        (self.referenced.as_ref()).is_some_and(|results| results.contents.contains_key(digest))
     }
 
     pub fn record_advance(&mut self, time: Time, fraction: Option<f32>) {

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! A lookup or a claim may instead find a saved outcome, or attach to another node's execution.
-//! Of the nodes that need the same inputs, one fetches them while the others wait.
+//! Of the nodes that need the same inputs, one fetches them while the others wait. A job with
+//! references first reads the results that they name from their replicas.
 //!
 //! This crate is sans-IO: it reads no clock, opens no socket and runs no function. The process in
 //! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO

@@ -175,7 +175,13 @@ impl Replier {
             let Waiter { face, token, .. } = waiter;
             let load = (header.load).filter(|_| !self.faces_without_load.contains(&face));
             let content = match reply {
+                Reply::Result(bytes) if waiter.omits_content() => {
+                    Ok(Content::Reference(BlobReference::from_content(bytes)))
+                }
                 Reply::Result(bytes) => Ok(Content::Inline(bytes)),
+                Reply::LargeResult(reference, _) if waiter.omits_content() => {
+                    Ok(Content::Reference(*reference))
+                }
                 Reply::LargeResult(reference, bytes) => {
                     match (self.offers).insert(now, face, token, reference.sha256, bytes) {
                         true => Ok(Content::Reference(*reference)),

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use nearfield_wire::link::{InterestUpdate, decode_token};
 use nearfield_wire::{
-    FaceId, Interest, InterestFlags, Lineage, Method, Priority, Sha256Digest, Time, Traceparent,
+    FaceId, Interest, InterestFlags, Lineage, Method, Priority, Reference, Sha256Digest, Time,
+    Traceparent,
 };
 use smallvec::SmallVec;
 
@@ -29,6 +30,8 @@ pub(crate) struct Waiter {
     pub caller: u64,
     pub depth: u8,
     pub traceparent: Option<Box<Traceparent>>,
+    /// The edge router has checked that the caller may use them.
+    pub references: Box<[Reference]>,
     /// Another compute node has handed the job off, and has its inputs.
     pub is_handoff: bool,
     pub received_at: Time,
@@ -40,7 +43,7 @@ pub(crate) struct Waiter {
 }
 
 impl Waiter {
-    /// Returns `None` if `interest` has no PIT token or no digest.
+    /// Returns `None` if `interest` has no PIT token, no digest or invalid references.
     pub fn new(now: Time, face: FaceId, interest: &Interest<'_>, is_handoff: bool) -> Option<Self> {
         Some(Self {
             face,
@@ -52,6 +55,9 @@ impl Waiter {
             caller: interest.options.caller,
             depth: interest.options.depth,
             traceparent: interest.options.traceparent.map(Box::new),
+            references: Reference::decode_list(interest.options.references)
+                .ok()?
+                .into(),
             is_handoff,
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
@@ -62,6 +68,10 @@ impl Waiter {
 
     pub fn is_call(&self) -> bool {
         self.method == Method::Call
+    }
+
+    pub fn omits_content(&self) -> bool {
+        self.flags.contains(InterestFlags::NO_CONTENT)
     }
 
     pub fn may_cancel_running(&self) -> bool {
@@ -118,6 +128,12 @@ impl Waiters {
         let handoffs = self.iter_calls().filter(|waiter| waiter.is_handoff);
         let waiters = handoffs.chain(self.iter_calls().filter(|waiter| !waiter.is_handoff));
         waiters.map(|waiter| (waiter.face, waiter.token))
+    }
+
+    /// Returns the references of the first call that has any.
+    pub fn find_references(&self) -> Option<&[Reference]> {
+        let mut lists = self.iter_calls().map(|waiter| &*waiter.references);
+        lists.find(|references| !references.is_empty())
     }
 
     pub fn has_handoff(&self) -> bool {

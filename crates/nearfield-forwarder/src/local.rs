@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{
-    Failure, Method, Priority, Sha256Digest, Source, StageTimes, Trace, Traceparent,
+    Failure, Method, Priority, Reference, Sha256Digest, Source, StageTimes, Trace, Traceparent,
 };
 
 slotmap::new_key_type! {
@@ -30,6 +30,10 @@ pub struct CallOptions<'a> {
     pub traceparent: Option<Traceparent>,
     /// A deployed version, or `None` for the active one.
     pub version: Option<&'a str>,
+    /// The reply has the result's reference in place of its content.
+    pub omits_content: bool,
+    /// The output of [`Reference::encode_list`], for the results that supply blobs.
+    pub references: &'a [u8],
 }
 
 /// The parameters of a [`LocalRequest`].
@@ -65,6 +69,8 @@ pub struct LocalResult {
     pub content: Bytes,
     /// The SHA-256 of `content`, if it is too large for one packet.
     pub large_content_sha256: Option<Sha256Digest>,
+    /// Present with [`CallOptions::omits_content`]. Then `content` is empty.
+    pub reference: Option<Box<Reference>>,
     pub trace: LocalTrace,
 }
 

@@ -8,6 +8,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use nearfield_client::{Query, RequestStatus, Stage, Update};
+use nearfield_wire::Sha256Digest;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -24,13 +25,20 @@ pub enum Pending {
     Query(Query),
 }
 
-/// A pending call. It holds `None` after its reply or cancellation.
+/// A pending call.
 #[pyclass(module = "nearfield._native")]
-pub struct Call(Option<Pending>);
+pub struct Call {
+    /// `None` after the reply or a cancellation.
+    pending: Option<Pending>,
+    parameters_digest: Sha256Digest,
+}
 
 impl Call {
-    pub fn new(call: Pending) -> Self {
-        Self(Some(call))
+    pub fn new(parameters_digest: Sha256Digest, call: Pending) -> Self {
+        Self {
+            pending: Some(call),
+            parameters_digest,
+        }
     }
 
     fn poll_with_waker<'py>(
@@ -42,7 +50,7 @@ impl Call {
         static RESULT: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         static STATUS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         let call = self
-            .0
+            .pending
             .as_mut()
             .ok_or_else(|| PyRuntimeError::new_err("the call has ended"))?;
         let context = &mut Context::from_waker(waker);
@@ -62,7 +70,7 @@ impl Call {
         let Poll::Ready(reply) = reply else {
             return Ok(None);
         };
-        self.0 = None;
+        self.pending = None;
         let fields = match reply.map_err(convert_failure)? {
             RequestStatus::Queued => ("queued", None),
             RequestStatus::Running { fraction } => ("running", fraction),
@@ -81,6 +89,7 @@ impl Call {
                     result.source.as_str(),
                     result.node,
                     stage_times.into_py_dict(python)?,
+                    &self.parameters_digest[..],
                 );
                 let class = RESULT.import(python, "nearfield._replies", "Result")?;
                 return class.call1(fields).map(Some);
@@ -122,7 +131,7 @@ impl Call {
     }
 
     fn cancel(&mut self) {
-        self.0 = None;
+        self.pending = None;
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod call;
 mod params;
+mod reference;
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::call::{Call, Notifier, Pending};
-use crate::params::{Blob, Params};
+use crate::params::{Blob, Input, Params};
+use crate::reference::Reference;
 
 /// Builds the `CallError` or `BusyError` for `failure`.
 fn convert_failure(failure: Failure) -> PyErr {
@@ -50,6 +52,8 @@ struct Options {
     traceparent: Option<String>,
     priority: String,
     detach: bool,
+    content: bool,
+    upload_on_demand: bool,
 }
 
 #[pyclass(frozen, module = "nearfield._native")]
@@ -87,7 +91,7 @@ impl Client {
         method: &str,
         function: &str,
         params: &Bound<'_, PyAny>,
-        blobs: Vec<Py<Blob>>,
+        blobs: Vec<Bound<'_, PyAny>>,
         options: Options,
     ) -> PyResult<Call> {
         let deadline = convert_seconds("deadline", options.deadline)?;
@@ -96,14 +100,23 @@ impl Client {
         let traceparent = traceparent.transpose().map_err(convert_failure)?;
         let Params {
             encoded,
-            blobs: embedded_blobs,
+            mut inputs,
         } = Params::from_object(params)?;
-        let mut blobs = blobs
-            .iter()
-            .map(|blob| blob.get().0.clone())
-            .chain(embedded_blobs);
+        for blob in &blobs {
+            inputs.push(match Input::from_object(blob)? {
+                Some(input) => input,
+                None => Input::Blob(Blob::new(blob.py(), blob.extract()?)?.0),
+            });
+        }
         let request = params.py().detach(|| Request::new(function, encoded));
-        let request = request.and_then(|request| blobs.try_fold(request, Request::with_blob));
+        let request = request.and_then(|request| {
+            inputs
+                .into_iter()
+                .try_fold(request, |request, input| match input {
+                    Input::Blob(blob) => request.with_blob(blob),
+                    Input::Reference(reference) => request.with_reference(reference),
+                })
+        });
         let request = request.and_then(|request| match &options.version {
             Some(version) => request.with_version(version),
             None => Ok(request),
@@ -113,12 +126,17 @@ impl Client {
             .with_deadline(deadline)
             .with_traceparent(traceparent)
             .with_priority(priority)
+            .with_content(options.content)
+            .with_upload_on_demand(options.upload_on_demand)
             .with_detach(options.detach);
-        Ok(Call::new(match method {
-            "lookup" => Pending::Query(self.0.lookup(request)),
-            "cancel" => Pending::Query(self.0.cancel(request)),
-            _ => Pending::Call(self.0.start_call(request)),
-        }))
+        Ok(Call::new(
+            request.get_parameters_digest(),
+            match method {
+                "lookup" => Pending::Query(self.0.lookup(request)),
+                "cancel" => Pending::Query(self.0.cancel(request)),
+                _ => Pending::Call(self.0.start_call(request)),
+            },
+        ))
     }
 }
 
@@ -138,5 +156,6 @@ fn register_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Call>()?;
     module.add_class::<Client>()?;
     module.add_class::<Notifier>()?;
+    module.add_class::<Reference>()?;
     module.add_function(wrap_pyfunction!(canonicalize, module)?)
 }

@@ -11,6 +11,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyString, PyTuple, PyType};
 
 use crate::convert_failure;
+use crate::reference::Reference;
 
 const UNSIGNED: u8 = 0x00;
 const NEGATIVE: u8 = 0x20;
@@ -34,7 +35,7 @@ pub struct Blob(pub nearfield_client::Blob);
 #[pymethods]
 impl Blob {
     #[new]
-    fn new(python: Python<'_>, content: PyBackedBytes) -> PyResult<Self> {
+    pub fn new(python: Python<'_>, content: PyBackedBytes) -> PyResult<Self> {
         let content = Bytes::from_owner(content);
         python
             .detach(|| nearfield_client::Blob::new(content))
@@ -49,10 +50,43 @@ impl Blob {
     }
 }
 
-/// Parameters in JSON or CBOR, with the blobs that they embedded.
+/// What supplies one blob.
+pub enum Input {
+    Blob(nearfield_client::Blob),
+    Reference(nearfield_client::Reference),
+}
+
+impl Input {
+    /// Returns `None` unless `value` is a `Blob`, a `Reference` or a `Result`.
+    pub fn from_object(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
+        static RESULT_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        if let Ok(blob) = value.cast::<Blob>() {
+            Ok(Some(Self::Blob(blob.get().0.clone())))
+        } else if let Ok(reference) = value.cast::<Reference>() {
+            Ok(Some(Self::Reference(reference.get().0.clone())))
+        } else if value.is_instance(RESULT_TYPE.import(
+            value.py(),
+            "nearfield._replies",
+            "Result",
+        )?)? {
+            Self::from_object(&value.getattr("reference")?)
+        } else {
+            Ok(None)
+        }
+    }
+
+    fn to_hex_digest(&self) -> String {
+        match self {
+            Self::Blob(blob) => blob.to_hex_digest(),
+            Self::Reference(reference) => reference.to_hex_digest(),
+        }
+    }
+}
+
+/// Parameters in JSON or CBOR, with the inputs that they embedded.
 pub struct Params {
     pub encoded: Bytes,
-    pub blobs: Vec<nearfield_client::Blob>,
+    pub inputs: Vec<Input>,
 }
 
 impl Params {
@@ -83,7 +117,7 @@ impl Params {
         };
         Ok(Self {
             encoded,
-            blobs: encoder.blobs,
+            inputs: encoder.inputs,
         })
     }
 }
@@ -91,7 +125,7 @@ impl Params {
 #[derive(Default)]
 struct Encoder {
     buffer: Vec<u8>,
-    blobs: Vec<nearfield_client::Blob>,
+    inputs: Vec<Input>,
 }
 
 struct EncodeError {
@@ -144,9 +178,9 @@ impl Encoder {
                     .map_err(|error| error.prepend_subscript(index))?;
             }
             self.buffer.push(BREAK);
-        } else if let Ok(blob) = value.cast::<Blob>() {
-            self.blobs.push(blob.get().0.clone());
-            self.write_string(TEXT, blob.get().get_sha256().as_bytes())?;
+        } else if let Some(input) = Input::from_object(value)? {
+            self.write_string(TEXT, input.to_hex_digest().as_bytes())?;
+            self.inputs.push(input);
         } else if let Ok(bytes) = value.extract::<PyBackedBytes>() {
             self.write_string(BYTES, &bytes)?;
         } else if let Ok(mapping) = value.cast::<PyMapping>() {

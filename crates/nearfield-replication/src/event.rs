@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_membership::Step;
-use nearfield_wire::{Key, Time};
+use nearfield_wire::{BlobReference, Key, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_ATTEMPTS, Outcome};
@@ -54,6 +55,32 @@ pub enum Event {
     Step(Step),
     /// It belongs to no operation, and may arrive after the node has left the election.
     Upload(Key, UploadEvent),
+    /// It belongs to no operation, and may arrive after the read has been cancelled.
+    Read(ReadId, ReadEvent),
+}
+
+/// The result under `key`, provided that its content has this SHA-256 and length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadId {
+    pub key: Key,
+    pub content: BlobReference,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadEvent {
+    Advanced,
+    /// The content has been verified.
+    Finished(Result<Bytes, ReadError>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("it has been deleted, has expired, or was never saved")]
+    NotFound,
+    #[error("the saved result has another SHA-256 or length than the reference states")]
+    Mismatch,
+    #[error("fewer than two of its replicas are reachable and run release 0.5.0 or later")]
+    Unavailable,
 }
 
 /// Why an execution has ended without an outcome, and without using an attempt.
@@ -90,7 +117,7 @@ impl Event {
             | Self::Failed { key, .. }
             | Self::Released { key, .. }
             | Self::Reset { key, .. } => Some(*key),
-            Self::Step(_) | Self::Upload(..) => None,
+            Self::Step(_) | Self::Upload(..) | Self::Read(..) => None,
         }
     }
 }

@@ -32,7 +32,9 @@ mod topology;
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
 pub use engine::{Engine, GrantReport, KeyReport, Match, OutcomeReport, SearchPage, Statistics};
-pub use event::{Event, FailureReason, Notice, ResetResult, UploadEvent};
+pub use event::{
+    Event, FailureReason, Notice, ReadError, ReadEvent, ReadId, ResetResult, UploadEvent,
+};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 #[cfg(feature = "simulation")]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_membership::{ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step};
+use nearfield_wire::link::RangeRequest;
 use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,23 @@ pub(crate) enum Message {
     Upload(Key, UploadMessage),
     /// From a holder to its followers and replicas, and from those in place of a vote.
     Notice(Key, Notice),
+    /// The read of a referenced result. Requires `Capabilities::REFERENCES`.
+    Read(Key, ReadMessage),
+}
+
+/// A [`TransferMessage`](nearfield_wire::link::TransferMessage) that owns its bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ReadMessage {
+    Request(RangeRequest),
+    Segment {
+        transfer: u64,
+        offset: u64,
+        total_length: u64,
+        bytes: Bytes,
+    },
+    Missing {
+        transfer: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -321,6 +339,7 @@ impl Message {
         matches!(
             self,
             Self::Segment(_, _, SegmentMessage::Content(..))
+                | Self::Read(_, ReadMessage::Segment { .. })
                 | Self::CatchUp(
                     _,
                     CatchUpMessage::Listing { .. } | CatchUpMessage::Outcomes(_)
@@ -342,6 +361,7 @@ impl Message {
             self,
             Self::Claim(_, ClaimMessage::Request(_) | ClaimMessage::QueryHolder(_))
                 | Self::Segment(_, _, SegmentMessage::Fetch(_))
+                | Self::Read(_, ReadMessage::Request(_))
                 | Self::CatchUp(_, CatchUpMessage::List(_) | CatchUpMessage::Fetch(_))
                 | Self::Step(_, StepMessage::Reassert(_) | StepMessage::QueryGaps(..))
         )

@@ -61,9 +61,13 @@ impl Capabilities {
     /// every node has this bit.
     pub const CALLS: Self = Self(1 << 6);
 
+    /// [References](crate::Reference) as inputs, reads of their results from replicas, and
+    /// [`InterestFlags::NO_CONTENT`](crate::InterestFlags::NO_CONTENT).
+    pub const REFERENCES: Self = Self(1 << 9);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self =
-        Self(Self::CALLS.0 | Self::LOAD_REPORTS.0 | Self::REPLICA_QUERIES.0);
+        Self(Self::CALLS.0 | Self::REFERENCES.0 | Self::LOAD_REPORTS.0 | Self::REPLICA_QUERIES.0);
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -57,14 +57,11 @@ fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 
 impl IdentityRef<'_> {
     pub fn compute_key(self) -> Key {
-        let parameters_digest = compute_parameters_digest(self.params);
-        let mut hasher = Sha256::new();
-        hash_element(&mut hasher, types::NAME, self.function);
-        hash_element(&mut hasher, types::FUNCTION_VERSION, self.version);
-        hasher.update(parameters_digest);
-        let mut key: [u8; 32] = hasher.finalize().into();
-        key[..2].copy_from_slice(&get_shard(&parameters_digest).to_be_bytes());
-        Key(key)
+        Key::from_name(
+            self.function,
+            self.version,
+            &compute_parameters_digest(self.params),
+        )
     }
 
     /// Returns the reference that stands for the parameters, if they are not inline.
@@ -176,6 +173,20 @@ impl PartialOrd for Key {
 }
 
 impl Key {
+    pub(crate) fn from_name(
+        function: &[u8],
+        version: &[u8],
+        parameters_digest: &Sha256Digest,
+    ) -> Self {
+        let mut hasher = Sha256::new();
+        hash_element(&mut hasher, types::NAME, function);
+        hash_element(&mut hasher, types::FUNCTION_VERSION, version);
+        hasher.update(parameters_digest);
+        let mut key: [u8; 32] = hasher.finalize().into();
+        key[..2].copy_from_slice(&get_shard(parameters_digest).to_be_bytes());
+        Self(key)
+    }
+
     #[inline]
     pub fn get_shard(&self) -> Shard {
         get_shard(&self.0)

@@ -17,6 +17,7 @@ pub mod link;
 mod memory_outbox;
 mod name;
 mod packet;
+mod reference;
 mod retry_budget;
 mod selector;
 mod silence;
@@ -40,6 +41,7 @@ pub use packet::{
     Source, Stage, StageTimes, Trace, compute_caller_id, decode_message, encode_message,
     encode_name,
 };
+pub use reference::Reference;
 pub use retry_budget::RetryBudget;
 pub use selector::Selector;
 pub use silence::{SilenceDetector, SilenceEvent};

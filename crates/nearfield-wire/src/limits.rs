@@ -19,6 +19,8 @@ pub const MAX_BLOB_BYTES: usize = 64 << 20;
 pub const MAX_ATTACHED_BYTES: usize = 256 << 10;
 /// The most inputs that travel with one Interest.
 pub const MAX_ATTACHMENT_COUNT: usize = 64;
+/// The most [references](crate::Reference) in one request.
+pub const MAX_REFERENCE_COUNT: usize = 256;
 /// The largest frame that a node reads: an Interest with inline parameters of the largest size.
 pub const MAX_FRAME_BYTES: usize = MAX_PARAMS_BYTES + (64 << 10);
 /// The largest encoded function name.

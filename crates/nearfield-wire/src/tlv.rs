@@ -215,4 +215,5 @@ pub mod types {
     // know these two therefore refuses the Interest instead of calling the active version.
     pub const METHOD: u64 = 925;
     pub const NAMED_VERSION: u64 = 929;
+    pub const INPUT_REFERENCES: u64 = 937;
 }

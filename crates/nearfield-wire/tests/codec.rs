@@ -49,6 +49,7 @@ fn options_round_trip_outside_the_name() {
             "00-{:032x}-{:016x}-01",
             7, 8
         )),
+        references: b"references",
         method: Method::Cancel,
         priority: Priority::Low,
         caller: u64::MAX,

@@ -14,6 +14,7 @@ use nearfield_client::{
 use nearfield_daemon::config::ClusterArguments;
 use nearfield_daemon::request_arguments::{RequestArguments, read_input};
 use nearfield_transport::security::CredentialsDirectory;
+use nearfield_wire::Reference;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 
 /// `EX_TEMPFAIL` of sysexits.h: the same call may succeed later.
@@ -44,6 +45,9 @@ pub struct CallArguments {
     /// Attach a file that the parameters name by its SHA-256 (repeatable)
     #[arg(long, value_name = "FILE")]
     blob: Vec<PathBuf>,
+    /// Supply a blob from a saved result, by the reference that --no-content has printed (repeatable)
+    #[arg(long, value_name = "REFERENCE")]
+    input: Vec<Reference>,
     /// Order of service under contention; high needs a token that allows it
     #[arg(long, value_name = "high|normal|low", default_value = "normal")]
     priority: Priority,
@@ -59,6 +63,9 @@ pub struct QueryArguments {
     /// A deployed version of the function [default: the active one]
     #[arg(long, alias = "function-version")]
     version: Option<String>,
+    /// Print the result's reference, SHA-256 and length as JSON, in place of its bytes
+    #[arg(long)]
+    no_content: bool,
     /// Time to wait for the reply
     #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
     deadline: Duration,
@@ -81,6 +88,10 @@ pub struct QueryArguments {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let prints_reference = match &self {
+            Self::Call(CallArguments { query, .. }) | Self::Lookup(query) => query.no_content,
+            _ => false,
+        };
         let reply = match self {
             Self::Call(arguments) => {
                 let request = arguments.build_request()?;
@@ -113,6 +124,17 @@ impl Command {
                 eprintln!("cancelled");
                 Ok(ExitCode::SUCCESS)
             }
+            Ok(RequestStatus::Finished(result)) if prints_reference => {
+                let reference: Reference = str::from_utf8(&result.content)?.parse()?;
+                let description = serde_json::json!({
+                    "reference": reference.to_string(),
+                    "sha256": reference.to_hex_digest(),
+                    "length": reference.content.length,
+                });
+                write_result(format!("{description}\n").as_bytes())
+                    .context("cannot write the reference")?;
+                Ok(ExitCode::SUCCESS)
+            }
             Ok(RequestStatus::Finished(result)) => {
                 write_result(&result.content).context("cannot write the result")?;
                 Ok(ExitCode::SUCCESS)
@@ -142,6 +164,9 @@ impl CallArguments {
             .build_request()?
             .with_priority(self.priority)
             .with_detach(self.detach);
+        for reference in &self.input {
+            request = request.with_reference(reference.clone())?;
+        }
         for path in &self.blob {
             request = request.with_blob(Blob::new(read_input(path, MAX_BLOB_BYTES)?)?)?;
         }
@@ -153,6 +178,7 @@ impl QueryArguments {
     fn build_request(&self) -> Result<Request> {
         let request = self.request.to_request()?.with_deadline(self.deadline);
         let request = request.with_traceparent(self.traceparent);
+        let request = request.with_content(!self.no_content);
         Ok(match &self.version {
             Some(version) => request.with_version(version)?,
             None => request,

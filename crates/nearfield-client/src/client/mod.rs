@@ -16,7 +16,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nearfield_wire::config::{NodeConfig, split_address};
-use nearfield_wire::{ErrorCode, Failure, Method, Role};
+use nearfield_wire::{ErrorCode, Failure, Method, Reference, Role};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
@@ -151,6 +151,12 @@ impl Client {
     /// Returns the result, a busy refusal or a failure, before the request's deadline.
     pub async fn call(&self, request: Request) -> Result<CallResult, Failure> {
         self.call_with_progress(request, |_| {}).await
+    }
+
+    /// Like [`call`](Self::call), but leaves the result in the cluster, for [`Request::with_reference`].
+    pub async fn call_for_reference(&self, request: Request) -> Result<Reference, Failure> {
+        let request = request.with_content(false);
+        Ok(self.call(request.clone()).await?.to_reference(&request))
     }
 
     /// Like [`call`](Self::call), and passes each progress report to `on_progress`.

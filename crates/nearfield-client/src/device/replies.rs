@@ -9,8 +9,8 @@ use nearfield_wire::link::{
 };
 use nearfield_wire::transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::{
-    Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet, SilenceDetector,
-    Time,
+    BlobReference, Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet,
+    SilenceDetector, Time,
 };
 
 use super::call::{Call, Download, NOTICE_MARGIN};
@@ -107,6 +107,18 @@ impl Device {
                 Default::default()
             },
         };
+        if call.request.omits_content {
+            let content = match data.content {
+                // From an edge router of release 0.4.0.
+                Content::Inline(content) => BlobReference::from_content(content),
+                Content::Reference(content) => content,
+            };
+            let text = call
+                .request
+                .create_reference(&result.version, content)
+                .to_string();
+            return self.deliver_result(id, result, text.into(), out);
+        }
         match data.content {
             Content::Inline(content) => {
                 self.deliver_result(id, result, Bytes::copy_from_slice(content), out)

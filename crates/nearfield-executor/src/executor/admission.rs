@@ -20,6 +20,18 @@ pub(super) enum Preparation {
     LookedUp,
     /// The job has also pulled its inputs.
     Uploaded,
+    /// The job has been admitted, and the reads of its references have ended.
+    Read,
+}
+
+impl Preparation {
+    pub fn needs_lookup(self) -> bool {
+        matches!(self, Self::None | Self::Read)
+    }
+
+    fn has_fetched_inputs(self) -> bool {
+        matches!(self, Self::Uploaded | Self::Read)
+    }
 }
 
 /// Why this node cannot run a function, whatever its load.
@@ -109,11 +121,26 @@ impl<S: Storage> Executor<S> {
         self.answer_waiter(now, identity, waiter, &reply, out);
     }
 
-    fn assemble_work(&mut self, key: Key, attachments: Attachments<'_>) -> Option<Box<Work>> {
-        let identity = self.jobs.get_job(key).identity.as_ref();
+    pub(super) fn assemble_work(
+        &mut self,
+        key: Key,
+        attachments: Attachments<'_>,
+    ) -> Option<Box<Work>> {
+        let job = self.jobs.get_job(key);
+        let (identity, referenced) = (job.identity.as_ref(), job.referenced.as_deref());
         let index = self.catalog.find_installed(identity)?;
+        // A reference is checked even if the cache has its bytes from an upload.
+        let are_references_valid = match referenced {
+            Some(results) => results.failure.is_none(),
+            None => job.waiters.find_references().is_none(),
+        };
+        if !are_references_valid {
+            self.inputs.cache_valid_blobs(attachments.iter());
+            return None;
+        }
         let blob_fields = &self.catalog.get_installed(index).blobs;
-        let inputs = (self.inputs).assemble_inputs(identity, blob_fields, attachments)?;
+        let inputs =
+            (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced)?;
         Some(Work::new(index, inputs))
     }
 
@@ -135,7 +162,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let job = self.jobs.get_job(key);
-        let needs_lookup = preparation == Preparation::None;
+        let needs_lookup = preparation.needs_lookup();
         let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
         let options = job.waiters.compute_options();
         if !was_admitted && !job.waiters.has_call() {
@@ -173,7 +200,7 @@ impl<S: Storage> Executor<S> {
         let config = self.catalog.get_installed(index);
         // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
         // the node has already accepted needs no space.
-        let remote_count = match was_admitted || preparation == Preparation::Uploaded {
+        let remote_count = match was_admitted || preparation.has_fetched_inputs() {
             true => usize::MAX,
             false => self.work_stealer.get_donor(index).handoff_count,
         };
@@ -183,9 +210,9 @@ impl<S: Storage> Executor<S> {
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
         let refusal = match admission {
             Admission::Immediate => None,
-            Admission::Imminent | Admission::Queued => (is_table_full
-                && preparation != Preparation::Uploaded)
-                .then_some(Refusal::TooManyJobs),
+            Admission::Imminent | Admission::Queued => {
+                (is_table_full && !preparation.has_fetched_inputs()).then_some(Refusal::TooManyJobs)
+            }
             Admission::QueueFull { retry_after } => Some(Refusal::NoSlot { retry_after }),
             Admission::TooLate { retry_after } => Some(Refusal::TooLate { retry_after }),
         };
@@ -206,12 +233,12 @@ impl<S: Storage> Executor<S> {
                     self.start_lookup(now, key);
                 }
             }
-            (None, None) => self.start_upload(now, key, index),
+            (None, None) => self.request_inputs(now, key, index, preparation, out),
         }
     }
 
     /// A saved outcome needs neither a worker nor an upload, so a lookup precedes the refusal.
-    fn refuse_job(
+    pub(super) fn refuse_job(
         &mut self,
         now: Time,
         key: Key,

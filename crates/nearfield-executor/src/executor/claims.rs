@@ -51,6 +51,7 @@ impl<S: Storage> Executor<S> {
         match event {
             Event::Step(step) => self.steps.push(step),
             Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
+            Event::Read(id, event) => self.handle_read_event(now, id, event, out),
             Event::Granted { key, attempt } => self.handle_grant(now, key, attempt, out),
             Event::Attached { key } => self.attach_job(now, key, out),
             Event::Progress { key, fraction } => {
@@ -126,7 +127,12 @@ impl<S: Storage> Executor<S> {
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {
-            let blobs = work.inputs.blobs.iter();
+            let job = self.jobs.get_job(key);
+            let blobs = work
+                .inputs
+                .blobs
+                .iter()
+                .filter(|(digest, _)| !job.is_referenced(digest));
             self.inputs
                 .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
             self.engine.cancel_operation(now, key);

@@ -11,11 +11,11 @@ use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_to
 use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{
     Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
-    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest,
+    Nack, Outbox, OutgoingInterest, Packet, Reference, Stage, Time, compute_parameters_digest,
 };
 
 use super::Executor;
-use crate::job::{Job, Phase};
+use crate::job::Phase;
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::JobQuery;
 use crate::reply::Reply;
@@ -142,6 +142,13 @@ impl<S: Storage> Executor<S> {
         job.record_advance(now, None);
         let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
         let mut inputs = work.inputs.blobs.clone();
+        let mut references = Vec::new();
+        if let Some(results) = &job.referenced
+            && self.engine.supports_references(face)
+        {
+            inputs.retain(|(digest, _)| !job.is_referenced(digest));
+            references = Reference::encode_list(&results.references);
+        }
         let reference = identity.get_params_reference();
         inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
@@ -159,6 +166,7 @@ impl<S: Storage> Executor<S> {
                 depth: lineage.depth,
                 traceparent: lineage.traceparent,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
+                references: &references,
                 ..InterestOptions::default()
             },
             identity,
@@ -180,13 +188,15 @@ impl<S: Storage> Executor<S> {
     }
 
     fn find_handoff_input(&self, face: FaceId, request: &RangeRequest) -> Option<&[u8]> {
-        let Job {
-            identity, phase, ..
-        } = self
+        let job = self
             .jobs
             .get_job(self.find_handoff(face, Some(request.token))?);
-        let inputs = &phase.get_work()?.inputs;
-        let reference = identity.as_ref().get_params_reference();
+        let inputs = &job.phase.get_work()?.inputs;
+        // The receiver would cache the bytes.
+        if job.is_referenced(&request.digest) && self.engine.supports_references(face) {
+            return None;
+        }
+        let reference = job.identity.as_ref().get_params_reference();
         if reference.is_some_and(|reference| reference.sha256 == request.digest) {
             return Some(&inputs.params);
         }

@@ -12,6 +12,7 @@ mod phases;
 mod queries;
 mod questions;
 mod queueing;
+mod references;
 mod routers;
 mod stealing;
 mod sweep;
@@ -27,7 +28,7 @@ use nearfield_wire::transfer::send_to;
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use crate::catalog::Catalog;
-use crate::inputs::InputStore;
+use crate::inputs::{InputStore, SharedReads};
 use crate::job::Phase;
 use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
@@ -49,6 +50,7 @@ pub struct Executor<S> {
     pub(crate) scheduler: Scheduler,
     jobs: JobTable,
     inputs: InputStore,
+    reads: SharedReads,
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
@@ -75,8 +77,9 @@ impl<S: Storage> Executor<S> {
         config: &ComputeConfig,
         catalog: Catalog,
         scheduler: Scheduler,
-        engine: Engine<S>,
+        mut engine: Engine<S>,
     ) -> Self {
+        engine.set_work_spawner(config.work_spawner.clone());
         let (settings, descriptor) = (&config.settings, &config.descriptor);
         Self {
             engine,
@@ -88,6 +91,7 @@ impl<S: Storage> Executor<S> {
             inputs: InputStore::new(settings, config.work_spawner.clone()),
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
+            reads: SharedReads::default(),
             queries: Queries::default(),
             directory: JobDirectory::default(),
             load: LoadMonitor::default(),

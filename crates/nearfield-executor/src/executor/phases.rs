@@ -20,6 +20,7 @@ impl<S: Storage> Executor<S> {
         let phase = self.jobs.get_job_mut(key).take_phase(now);
         match &phase {
             Phase::Uploading { .. } => self.inputs.fetcher.cancel(&key, &mut send_to(out)),
+            Phase::Reading { .. } => self.end_reads(key),
             Phase::Overflowing { function_index, .. } => {
                 let overflow = &mut self.work_stealer.get_donor(*function_index).overflow;
                 let position = overflow.iter().position(|other| *other == key);

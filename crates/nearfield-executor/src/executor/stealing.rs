@@ -105,7 +105,7 @@ impl<S: Storage> Executor<S> {
                 // The offer shows that the upload is worth its cost.
                 self.leave_phase(now, key, out);
                 self.jobs.get_job_mut(key).overflow_deadline = None;
-                self.start_upload(now, key, index);
+                self.request_inputs(now, key, index, Preparation::LookedUp, out);
             }
             receivers.push(face);
         };

@@ -83,7 +83,7 @@ impl<S: Storage> Executor<S> {
             *step = UploadStep::AwaitingPeer { failure };
             return;
         } else if let Some(failure) = failure {
-            return self.finish_job(now, key, Reply::Failure(failure), out);
+            return self.reject_inputs(now, key, failure, out);
         }
         *step = UploadStep::FetchingParams;
         self.engine.report_upload_start(now, key);
@@ -217,13 +217,19 @@ impl<S: Storage> Executor<S> {
 
     /// Requests further blobs, and admits the job once it has them all.
     fn request_blobs(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> Result<(), Reply> {
-        let Job { phase, waiters, .. } = self.jobs.get_job_mut(key);
+        let Job {
+            phase,
+            waiters,
+            referenced,
+            ..
+        } = self.jobs.get_job_mut(key);
         if let Phase::Uploading {
             step: UploadStep::FetchingBlobs(fetch),
             ..
         } = phase
         {
-            self.inputs.request_blobs(now, key, fetch, waiters, out)?;
+            self.inputs
+                .request_blobs(now, key, fetch, waiters, referenced.as_deref(), out)?;
             if fetch.is_complete()
                 && let Phase::Uploading {
                     function_index,

@@ -2,6 +2,7 @@
 
 mod digests;
 mod memory;
+mod references;
 
 use std::sync::Arc;
 
@@ -9,12 +10,13 @@ use bytes::Bytes;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::transfer::{FetchError, Fetcher, WorkSpawner, send_to};
 use nearfield_wire::{
-    Attachments, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Sha256Digest,
-    Time, compute_sha256,
+    Attachments, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Reference,
+    Sha256Digest, Time, compute_sha256,
 };
 
 pub(crate) use self::digests::list_blob_digests;
 use self::memory::{BlobCache, MemoryBudget, Reservation, create_blob_cache};
+pub(crate) use self::references::{ReferencedResults, SharedReads};
 use crate::ComputeSettings;
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiters;
@@ -49,12 +51,28 @@ impl Inputs {
     }
 
     fn add_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
+        self.memory.add_bytes(content.len())?;
+        self.push_blob(digest, content)
+    }
+
+    /// Returns whether `referenced` has the blob. Its memory is reserved already.
+    fn add_referenced_blob(
+        &mut self,
+        digest: Sha256Digest,
+        referenced: Option<&ReferencedResults>,
+    ) -> Result<bool, Reply> {
+        match referenced.and_then(|results| results.contents.get(&digest)) {
+            Some(content) => self.push_blob(digest, content.clone()).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    fn push_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
         self.blob_bytes += content.len();
         if self.blob_bytes > MAX_BLOB_BYTES {
             let message = format!("the request's blobs exceed {MAX_BLOB_BYTES} bytes in total");
             return Err(Reply::new_failure(ErrorCode::TooLarge, message));
         }
-        self.memory.add_bytes(content.len())?;
         self.blobs.push((digest, content));
         Ok(())
     }
@@ -110,8 +128,9 @@ impl InputStore {
         identity: IdentityRef<'_>,
         blob_fields: &[String],
         attachments: Attachments<'_>,
+        referenced: Option<&ReferencedResults>,
     ) -> Option<Inputs> {
-        let inputs = self.try_assemble_inputs(identity, blob_fields, attachments);
+        let inputs = self.try_assemble_inputs(identity, blob_fields, attachments, referenced);
         if inputs.is_none() {
             self.cache_valid_blobs(attachments.iter());
         }
@@ -135,6 +154,7 @@ impl InputStore {
         identity: IdentityRef<'_>,
         blob_fields: &[String],
         attachments: Attachments<'_>,
+        referenced: Option<&ReferencedResults>,
     ) -> Option<Inputs> {
         let find_attachment = |digest| attachments.iter().find(|entry| *entry.0 == digest);
         let reference = identity.get_params_reference();
@@ -153,6 +173,9 @@ impl InputStore {
         }
         let mut attached = Vec::new();
         for digest in list_blob_digests(params, blob_fields).ok()? {
+            if inputs.add_referenced_blob(digest, referenced).ok()? {
+                continue;
+            }
             match self.cache.get(&digest) {
                 Some(content) => inputs.add_blob(digest, content.clone()).ok()?,
                 None => attached.push(find_attachment(digest)?),
@@ -175,6 +198,17 @@ impl InputStore {
             blob_bytes: 0,
             memory,
         })
+    }
+
+    pub fn reserve_results(
+        &self,
+        references: &[Reference],
+    ) -> Result<Box<ReferencedResults>, Refusal> {
+        let mut memory = Reservation::new(&self.budget);
+        for reference in references {
+            memory.add_bytes(reference.content.length as usize)?;
+        }
+        Ok(ReferencedResults::new(references, memory))
     }
 
     /// Returns the parameters of `identity`, or starts to pull them and returns `None`.
@@ -206,11 +240,15 @@ impl InputStore {
         key: Key,
         fetch: &mut BlobFetch,
         waiters: &Waiters,
+        referenced: Option<&ReferencedResults>,
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
         while fetch.active_count < MAX_PARALLEL_FETCHES
             && let Some(digest) = fetch.pending_digests.pop()
         {
+            if fetch.inputs.add_referenced_blob(digest, referenced)? {
+                continue;
+            }
             if let Some(content) = self.cache.get(&digest) {
                 fetch.inputs.add_blob(digest, content.clone())?;
             } else {

@@ -39,6 +39,7 @@ pub struct Call<'a> {
     pub caller: u64,
     pub lifetime_ms: u64,
     pub attachments: Attachments<'a>,
+    pub references: &'a [Reference],
 }
 
 impl Call<'_> {
@@ -51,6 +52,7 @@ impl Call<'_> {
             caller: 1,
             lifetime_ms: 120_000,
             attachments: Attachments::default(),
+            references: &[],
         }
     }
 
@@ -227,6 +229,7 @@ impl Cluster {
                 priority: call.priority,
                 caller: call.caller,
                 attachments: call.attachments,
+                references: &Reference::encode_list(call.references),
                 version: &[],
             },
             identity: identity.as_ref(),

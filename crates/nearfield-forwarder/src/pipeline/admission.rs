@@ -84,6 +84,8 @@ impl<O: Observer> Forwarder<O> {
             traceparent: interest.options.traceparent,
             is_detached: interest.flags.contains(InterestFlags::DETACH),
             version: Some(&*version).filter(|version| !version.is_empty()),
+            omits_content: interest.flags.contains(InterestFlags::NO_CONTENT),
+            references: interest.options.references,
         };
         let target = self.authorize_request(now, face, interest.prefix, options)?;
         let native_token =
@@ -113,7 +115,10 @@ impl<O: Observer> Forwarder<O> {
             let lifetime = Duration::from_millis(interest.lifetime_ms);
             let mut waiter = apply_options(waiter, options).with_timeout(lifetime);
             waiter.arrived_at = uploaded_at;
-            Arrival::new(now, waiter)
+            Arrival {
+                references: options.references,
+                ..Arrival::new(now, waiter)
+            }
         };
         if let Some(prepared) = prepared
             && let Some(params) = prepared.params.clone().transpose()?
@@ -200,7 +205,8 @@ impl<O: Observer> Forwarder<O> {
             face.clone(),
             InterestFlags::NATIVE
                 | InterestFlags::PROGRESS
-                | (interest.flags & (DEMAND_FLAGS | InterestFlags::SUSPECTED)),
+                | (interest.flags
+                    & (DEMAND_FLAGS | InterestFlags::SUSPECTED | InterestFlags::NO_CONTENT)),
             interest.token,
             NameDigest::Canonical(digest),
         );
@@ -219,6 +225,7 @@ impl<O: Observer> Forwarder<O> {
             Arrival {
                 scope,
                 attachments: interest.options.attachments,
+                references: interest.options.references,
                 ..Arrival::new(now, waiter)
             },
             request,

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 use nearfield_wire::{
-    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Time, format_name,
+    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Reference, Time, format_name,
 };
 
 use super::Forwarder;
@@ -34,6 +34,7 @@ impl<O: Observer> Forwarder<O> {
                 ),
             ));
         }
+        authorize_references(&face.peer, options.references)?;
         let is_inherited = find_lineage(&face.peer, options).is_some();
         if options.priority == Priority::High && !face.peer.may_use_high_priority && !is_inherited {
             let message = "the device's credential does not allow priority high";
@@ -74,6 +75,23 @@ impl<O: Observer> Forwarder<O> {
     }
 }
 
+/// A result is an input only for a device that may call its function.
+#[inline]
+fn authorize_references(peer: &Peer, encoded: &[u8]) -> Result<(), Refusal> {
+    let references =
+        Reference::decode_list(encoded).map_err(|failure| (failure.code, failure.message))?;
+    let mut functions = references.iter().map(|reference| &reference.function);
+    match functions.find(|function| !peer.may_request(function.as_bytes())) {
+        Some(function) => {
+            let message = format!(
+                "the device's credential does not cover {function}, which a reference names"
+            );
+            Err((ErrorCode::Forbidden, message))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Another device's `caller` confers its share and its right to cancel. So it is believed only from a
 /// compute node, or from a device that has every right, as in a cluster without credentials.
 fn find_lineage(peer: &Peer, options: CallOptions<'_>) -> Option<(u64, u8)> {
@@ -97,6 +115,7 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
     }
     waiter.set_traceparent(options.traceparent);
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
+    (waiter.flags).set(InterestFlags::NO_CONTENT, options.omits_content);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;
     }

@@ -63,6 +63,10 @@ impl<O: Observer> Forwarder<O> {
                 Reply::Result(ResultContent::Inline(bytes), trace),
                 out,
             ),
+            Content::Reference(reference) if self.pit.get(id).omits_content() => {
+                let reply = Reply::Result(ResultContent::Omitted(&reference.encode()), trace);
+                self.finish_entry(now, id, reply, out)
+            }
             Content::Reference(reference) => {
                 self.start_result_fetch(now, id, hop, reference, trace, out)
             }
@@ -225,6 +229,7 @@ impl<O: Observer> Forwarder<O> {
         }
         let mut uploads = Vec::new();
         let mut merged_waiters = Vec::new();
+        let mut references = Box::default();
         if let Some(extension) = entry.extension {
             if extension.fetched_result_trace.is_some() {
                 self.result_fetcher.cancel(&id, &mut send_to(out));
@@ -236,6 +241,7 @@ impl<O: Observer> Forwarder<O> {
                 self.faces.release_usage(&upload.owner, upload.get_usage());
                 uploads.push((digest, upload.content));
             }
+            references = extension.references;
             merged_waiters = extension.merged_waiters;
             for waiter in &merged_waiters {
                 self.faces.release_usage(&waiter.face, WAITER_USAGE);
@@ -252,6 +258,7 @@ impl<O: Observer> Forwarder<O> {
                     scope: entry.scope,
                     uploads: uploads.clone(),
                     attachments: Default::default(),
+                    references: &references,
                     short_hash: None,
                     last_progress: if entry.awaits_first_route {
                         entry.last_progress

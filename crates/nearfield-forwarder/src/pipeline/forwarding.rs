@@ -120,6 +120,10 @@ impl<O: Observer> Forwarder<O> {
             is_crossing || entry.scope == Scope::Crossed,
         );
         flags.set(InterestFlags::NO_NEW_WORK, entry.scope == Scope::Shed);
+        flags.set(
+            InterestFlags::NO_CONTENT,
+            entry.omits_content() && hop.supports_references,
+        );
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
@@ -130,6 +134,7 @@ impl<O: Observer> Forwarder<O> {
                 depth: demand.depth,
                 traceparent: entry.iter_waiters().find_map(Waiter::get_traceparent),
                 attachments: entry.get_attachments(),
+                references: entry.get_references(),
                 version: &[],
             },
             identity: entry.get_identity(),
@@ -146,7 +151,10 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let failure = entry.get_last_refusal().cloned().unwrap_or_else(|| {
             let function = &entry.target.function_text;
-            let message = format!("no reachable compute node runs {function}");
+            let mut message = format!("no reachable compute node runs {function}");
+            if !entry.get_references().is_empty() {
+                message += " and accepts references, which need release 0.5.0";
+            }
             self.replier.create_failure(ErrorCode::Unavailable, message)
         });
         self.finish_entry(now, id, Reply::Failure(&failure), out);

@@ -94,6 +94,7 @@ impl<O: Observer> Forwarder<O> {
         .with_timeout(request.timeout);
         let arrival = Arrival {
             uploads: request.blobs,
+            references: request.options.references,
             ..Arrival::new(now, apply_options(waiter, request.options))
         };
         match request.params {

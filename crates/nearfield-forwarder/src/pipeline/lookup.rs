@@ -27,6 +27,8 @@ pub struct Arrival<'a> {
     /// Content that the router must serve for the requester.
     pub uploads: Vec<(Sha256Digest, Bytes)>,
     pub attachments: Attachments<'a>,
+    /// As [`InterestOptions::references`](nearfield_wire::InterestOptions::references).
+    pub references: &'a [u8],
     /// The progress timeout of a new entry counts from here.
     pub last_progress: Time,
     /// The result of [`Forwarder::prepare_lookup`], if admission has called it for this identity.
@@ -41,6 +43,7 @@ impl Arrival<'_> {
             scope: Scope::Origin,
             uploads: Vec::new(),
             attachments: Attachments::default(),
+            references: &[],
             last_progress: now,
             short_hash: None,
         }
@@ -60,6 +63,7 @@ impl<O: Observer> Forwarder<O> {
             mut scope,
             mut uploads,
             mut attachments,
+            references,
             last_progress,
             short_hash,
         } = arrival;
@@ -73,7 +77,8 @@ impl<O: Observer> Forwarder<O> {
             && waiter.method != Method::Cancel
             && waiter.requester != Requester::DeviceInSearch
             && let Some((content, node, expiry)) =
-                self.content_store.find(now, short_hash, identity)
+                self.content_store
+                    .find(now, short_hash, identity, !waiter.omits_content())
         {
             self.replier.statistics.cache_hits += 1;
             let trace = Trace {
@@ -91,7 +96,10 @@ impl<O: Observer> Forwarder<O> {
             );
         }
 
-        let pending = self.pit.find_identity(short_hash, identity, scope);
+        let is_compatible = |entry: &Entry| entry.can_serve(&waiter, references);
+        let pending = self
+            .pit
+            .find_identity(short_hash, identity, scope, is_compatible);
         if pending.is_some_and(|id| is_forbidden_cancellation(&waiter, self.pit.get(id))) {
             let message = "another device has requested this work, and the caller's token has no right to cancel it";
             let failure = self.replier.create_failure(ErrorCode::Forbidden, message);
@@ -104,7 +112,9 @@ impl<O: Observer> Forwarder<O> {
             self.replier.statistics.shed += 1;
             // The uploads stay, because the request may join a job whose other sources leave.
             (scope, attachments) = (Scope::Shed, Attachments::default());
-            pending = self.pit.find_identity(short_hash, identity, scope);
+            pending = self
+                .pit
+                .find_identity(short_hash, identity, scope, is_compatible);
         }
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
             uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
@@ -114,7 +124,7 @@ impl<O: Observer> Forwarder<O> {
             + if pending.is_some() {
                 0
             } else {
-                request.params.len() + attachments.count_bytes()
+                request.params.len() + attachments.count_bytes() + references.len()
             };
         if let Some((name, limit)) = self.find_exceeded_limit(&waiter.face, pending, new_bytes) {
             let failure = self.replier.create_failure(
@@ -151,7 +161,7 @@ impl<O: Observer> Forwarder<O> {
                 request,
                 short_hash,
                 scope,
-                (inputs, upload_bytes),
+                (inputs, upload_bytes, references),
             ),
         };
         if let Some(owner) = owner {
@@ -196,8 +206,9 @@ impl<O: Observer> Forwarder<O> {
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
-        (attachments, upload_bytes): (Inputs, usize),
+        (attachments, upload_bytes, references): (Inputs, usize, &[u8]),
     ) -> EntryId {
+        let omits_content = waiter.omits_content();
         let mut entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
@@ -211,6 +222,10 @@ impl<O: Observer> Forwarder<O> {
             first_waiter: Some(waiter),
             extension: None,
         };
+        if omits_content || !references.is_empty() {
+            entry.ensure_extension().omits_content = omits_content;
+            entry.ensure_extension().references = references.into();
+        }
         if !attachments.is_empty() {
             entry.ensure_extension().attachments = attachments;
             entry.ensure_extension().attached_bytes =

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
 use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
-    ErrorCode, FaceId, Failure, IdentityRef, Outbox, Source, Time, Trace, Traceparent, format_name,
+    ErrorCode, FaceId, Failure, IdentityRef, Outbox, Reference, Source, Time, Trace, Traceparent,
+    compute_parameters_digest, format_name,
 };
 
 use self::backlog::ReplyBacklog;
@@ -98,6 +99,7 @@ impl<O: Observer> Replier<O> {
     ) {
         if let Reply::Result(ResultContent::Large(sha256, content), _) = reply
             && waiter.face.is_open.get()
+            && !waiter.omits_content()
         {
             if waiter.is_stock_client() {
                 return self.enqueue_paced_reply(now, waiter, request, (sha256, content), out);
@@ -252,15 +254,29 @@ impl<O: Observer> Replier<O> {
             return self.backlog.record_send(&waiter.face, out);
         }
         let reply = reply.map_err(Failure::clone).map(|(content, trace)| {
+            let reference = waiter.omits_content().then(|| {
+                Box::new(Reference {
+                    function: request.target.function.clone(),
+                    version: request.target.version.to_string(),
+                    parameters_digest: compute_parameters_digest(identity.params),
+                    content: content.to_blob_reference(),
+                })
+            });
             let (content, large_content_sha256) = match content {
-                ResultContent::Inline(bytes) => (Bytes::copy_from_slice(bytes), None),
-                ResultContent::Large(sha256, bytes) => (bytes.clone(), Some(*sha256)),
+                ResultContent::Inline(bytes) if reference.is_none() => {
+                    (Bytes::copy_from_slice(bytes), None)
+                }
+                ResultContent::Large(sha256, bytes) if reference.is_none() => {
+                    (bytes.clone(), Some(*sha256))
+                }
+                _ => (Bytes::new(), None),
             };
             LocalResult {
                 version: request.target.version.clone(),
                 params_sha256: identity.compute_params_sha256(),
                 content,
                 large_content_sha256,
+                reference,
                 trace: LocalTrace::new(trace),
             }
         });

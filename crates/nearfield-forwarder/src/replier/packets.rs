@@ -1,8 +1,8 @@
 //! Encodes a reply to a connection as Data or a Nack.
 
 use nearfield_wire::{
-    BlobReference, ChunkedData, Content, Data, FaceId, Failure, IdentityRef, Nack, Outbox,
-    Signature, Trace, encode_name,
+    ChunkedData, Content, Data, FaceId, Failure, IdentityRef, Nack, Outbox, Signature, Trace,
+    encode_name,
 };
 
 use super::{Replier, Request};
@@ -64,14 +64,14 @@ impl<O: Observer> Replier<O> {
                 };
                 return out.send(face, |buffer| nack.encode(buffer, signature));
             }
+            Ok(content) if waiter.omits_content() => {
+                Content::Reference(content.to_blob_reference())
+            }
             Ok(ResultContent::Inline(bytes)) => Content::Inline(bytes),
             Ok(ResultContent::Large(_, bytes)) if waiter.is_stock_client() => {
                 Content::Inline(bytes)
             }
-            Ok(ResultContent::Large(&sha256, bytes)) => Content::Reference(BlobReference {
-                sha256,
-                length: bytes.len() as u32,
-            }),
+            Ok(content) => Content::Reference(content.to_blob_reference()),
         };
         let data = Data {
             token,

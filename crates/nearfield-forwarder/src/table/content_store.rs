@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use nearfield_wire::{IdentityRef, Sha256Digest, Time};
+use nearfield_wire::{BlobReference, IdentityRef, Sha256Digest, Time};
 
 use super::prefetch::prefetch_value;
 
@@ -17,7 +17,7 @@ const POSITION_BITS: u32 = 48;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 /// The log bytes per index bucket: eight slots for about four typical records.
 const LOG_BYTES_PER_BUCKET: usize = 2048;
-/// The expiry time, five field lengths and the flag for a large result.
+/// The expiry time, five field lengths and the flag `is_reference`.
 const HEADER_BYTES: usize = 8 + 5 * 2 + 1;
 
 /// The bytes of a result.
@@ -26,6 +26,23 @@ pub enum ResultContent<'a> {
     Inline(&'a [u8]),
     /// A result that nodes and native devices pull by its SHA-256.
     Large(&'a Sha256Digest, &'a Bytes),
+    /// The encoded [`BlobReference`] of a result whose bytes the requester does not need.
+    Omitted(&'a [u8]),
+}
+
+impl ResultContent<'_> {
+    pub fn to_blob_reference(self) -> BlobReference {
+        match self {
+            Self::Inline(bytes) => BlobReference::from_content(bytes),
+            Self::Large(&sha256, bytes) => BlobReference {
+                sha256,
+                length: bytes.len() as u32,
+            },
+            Self::Omitted(encoded) => {
+                BlobReference::decode(encoded).expect("this router has encoded it")
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,11 +52,11 @@ struct Bucket([u64; 8]);
 struct Record<'a> {
     expiry: Time,
     identity: IdentityRef<'a>,
-    /// The result, or its SHA-256 if `is_large`.
+    /// The result, or its encoded [`BlobReference`] if `is_reference`.
     content: &'a [u8],
     /// The node that ran the function or read the stored result.
     node: &'a str,
-    is_large: bool,
+    is_reference: bool,
     length: usize,
 }
 
@@ -90,6 +107,7 @@ impl ContentStore {
         now: Time,
         short_hash: u32,
         identity: IdentityRef<'_>,
+        needs_content: bool,
     ) -> Option<(ResultContent<'_>, &str, Time)> {
         let (bucket_index, tag) = self.split_hash(short_hash);
         let slots = &self.buckets[bucket_index].0;
@@ -99,7 +117,11 @@ impl ContentStore {
                 return None;
             }
             let record = read_record(&self.log, self.get_offset(slot));
-            (record.identity == identity && now < record.expiry).then_some((
+            let is_usable = || {
+                !(needs_content && record.is_reference)
+                    || self.find_large_result(record.content).is_some()
+            };
+            (record.identity == identity && now < record.expiry && is_usable()).then_some((
                 way,
                 age,
                 record.length,
@@ -115,17 +137,14 @@ impl ContentStore {
             self.buckets[bucket_index].0[way] = tag | position;
         }
         let record = read_record(&self.log, offset);
-        if !record.is_large {
-            return Some((
-                ResultContent::Inline(record.content),
-                record.node,
-                record.expiry,
-            ));
+        if !(needs_content && record.is_reference) {
+            let content = match record.is_reference {
+                true => ResultContent::Omitted(record.content),
+                false => ResultContent::Inline(record.content),
+            };
+            return Some((content, record.node, record.expiry));
         }
-        let index = self
-            .large_results
-            .iter()
-            .position(|(digest, _)| digest == record.content)?;
+        let index = self.find_large_result(record.content)?;
         let large_result = self.large_results.remove(index)?;
         self.large_results.push_back(large_result);
         self.large_results.back().map(|(digest, bytes)| {
@@ -135,6 +154,11 @@ impl ContentStore {
                 record.expiry,
             )
         })
+    }
+
+    fn find_large_result(&self, encoded_reference: &[u8]) -> Option<usize> {
+        let sha256 = BlobReference::decode(encoded_reference)?.sha256;
+        (self.large_results.iter()).position(|(digest, _)| *digest == sha256)
     }
 
     /// Caches a result until `expiry`, unless it is too large for the store.
@@ -147,12 +171,15 @@ impl ContentStore {
         node: &str,
         expiry: Time,
     ) {
-        let (content, is_large) = match content {
+        let encoded_reference;
+        let (content, is_reference) = match content {
+            ResultContent::Omitted(encoded) => (encoded, true),
             ResultContent::Inline(bytes) => (bytes, false),
             ResultContent::Large(_, bytes) if bytes.len() > self.log.len() => return,
             ResultContent::Large(digest, bytes) => {
                 self.insert_large_result(digest, bytes);
-                (&digest[..], true)
+                encoded_reference = content.to_blob_reference().encode();
+                (&encoded_reference[..], true)
             }
         };
         let fields = [
@@ -170,7 +197,7 @@ impl ContentStore {
         let offset = self.get_offset(position);
         let (header, mut body) = self.log[offset..].split_at_mut(HEADER_BYTES);
         header[..8].copy_from_slice(&expiry.as_nanos().to_le_bytes());
-        header[HEADER_BYTES - 1] = u8::from(is_large);
+        header[HEADER_BYTES - 1] = u8::from(is_reference);
         for (index, field) in fields.into_iter().enumerate() {
             header[8 + 2 * index..][..2].copy_from_slice(&(field.len() as u16).to_le_bytes());
             body.split_off_mut(..field.len())
@@ -260,7 +287,7 @@ fn read_record(log: &[u8], offset: usize) -> Record<'_> {
         },
         content,
         node: str::from_utf8(node).unwrap_or_default(),
-        is_large: header[HEADER_BYTES - 1] != 0,
+        is_reference: header[HEADER_BYTES - 1] != 0,
         length: HEADER_BYTES + end,
     }
 }

@@ -11,6 +11,7 @@ use nearfield_wire::{
 
 use super::demand::Demand;
 use super::face::{Face, Usage};
+use super::next_hop::NextHop;
 use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
 use crate::LocalTrace;
@@ -78,6 +79,10 @@ pub struct Extension {
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     /// What the creator is charged for `attachments`: those that are not in `uploads`.
     pub attached_bytes: usize,
+    /// The encoded references that travel with each of the entry's Interests.
+    pub references: Box<[u8]>,
+    /// No waiter needs the result's bytes.
+    pub omits_content: bool,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
     /// The trace of the large result that is being fetched.
@@ -245,7 +250,7 @@ impl Entry {
                 + self
                     .extension
                     .as_ref()
-                    .map_or(0, |state| state.attached_bytes),
+                    .map_or(0, |state| state.attached_bytes + state.references.len()),
         }
     }
 
@@ -255,6 +260,31 @@ impl Entry {
         extension
             .and_then(|state| Attachments::new(&state.attachments))
             .unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn get_references(&self) -> &[u8] {
+        (self.extension.as_ref()).map_or(&[], |state| &state.references)
+    }
+
+    #[inline]
+    pub fn omits_content(&self) -> bool {
+        (self.extension.as_ref()).is_some_and(|state| state.omits_content)
+    }
+
+    /// Whether `hop` can parse the entry's Interests.
+    #[inline]
+    pub fn is_supported_by(&self, hop: &NextHop) -> bool {
+        hop.supports_references || self.get_references().is_empty()
+    }
+
+    /// Whether the entry's Interests ask for all that `waiter` needs, and supply its `references`.
+    /// Otherwise the two requests merge at the executor, where an invalid reference fails only its own.
+    #[inline]
+    pub fn can_serve(&self, waiter: &Waiter, references: &[u8]) -> bool {
+        waiter.method == Method::Cancel
+            || (self.get_references() == references
+                && (waiter.omits_content() || !self.omits_content()))
     }
 
     /// Whether the edge router that created the entry has found the identity's replica unusable.

@@ -45,6 +45,7 @@ pub struct NextHop {
     pub prompt_reply_at: Time,
     /// Whether the load header of its replies is an expected delay.
     pub reports_load: bool,
+    pub supports_references: bool,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
     /// A zone router's last report.
@@ -66,6 +67,7 @@ impl NextHop {
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             prompt_reply_at: Time::ZERO,
             reports_load: peer.capabilities.contains(Capabilities::LOAD_REPORTS),
+            supports_references: peer.capabilities.contains(Capabilities::REFERENCES),
             loads: Vec::new(),
             zone_load: None,
         }

@@ -75,6 +75,7 @@ impl Pit {
         short_hash: u32,
         identity: IdentityRef<'_>,
         scope: Scope,
+        is_compatible: impl Fn(&Entry) -> bool,
     ) -> Option<EntryId> {
         let (_, index) = self
             .by_identity
@@ -85,6 +86,7 @@ impl Pit {
                             && entry.get_identity() == identity
                             && entry.get_method() == Method::Call
                             && !entry.is_invalidated()
+                            && is_compatible(entry)
                     })
             })?;
         Some(self.get_id(*index))

@@ -146,6 +146,11 @@ impl Waiter {
         }
     }
 
+    #[inline]
+    pub fn omits_content(&self) -> bool {
+        self.flags.contains(InterestFlags::NO_CONTENT)
+    }
+
     /// Whether the requester has neither disconnected nor withdrawn.
     pub fn is_interested(&self) -> bool {
         self.face.is_open.get() && !self.flags.contains(InterestFlags::ABANDONED)

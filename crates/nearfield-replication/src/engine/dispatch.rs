@@ -40,6 +40,7 @@ impl<S: Storage> Engine<S> {
                 self.uploads
                     .handle_upload_message(shared, sender.node, key, message)
             }
+            Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);
                 self.dispatch_notice(key, notice);

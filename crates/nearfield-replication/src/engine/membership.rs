@@ -30,14 +30,22 @@ impl<S: Storage> Engine<S> {
     pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
         if peer.role == Role::Compute {
             self.shared.links.add_face(face, &peer.name);
+            self.reads.add_face(face, peer);
             self.process_input(now, Self::resolve_faces);
         }
     }
 
     pub fn handle_close(&mut self, face: FaceId) {
+        let closed_node = self.shared.links.find_node(face);
         if let Some(node) = self.shared.links.remove_face(self.shared.now, face) {
             self.process_input(self.shared.now, |engine| engine.retransmit_to_node(node));
         }
+        self.process_input(self.shared.now, |engine| {
+            engine
+                .reads
+                .remove_face(&mut engine.shared, face, closed_node);
+            Ok(())
+        });
     }
 
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
@@ -45,6 +53,7 @@ impl<S: Storage> Engine<S> {
         self.shared.links.update_dials(&self.shared.topology.map);
         self.resolve_faces()?;
         self.coordinator.handle_map_change(&mut self.shared);
+        self.reads.handle_map_change(&mut self.shared, previous);
         self.run_repair(|repair, context| repair.handle_map_change(context, previous))
     }
 
@@ -60,6 +69,8 @@ impl<S: Storage> Engine<S> {
     fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
         self.coordinator.handle_reconnection(&mut self.shared, node);
         self.acceptor.query_holder(&mut self.shared, node);
+        self.reads
+            .restart_reads(&mut self.shared, |source| source == node);
         self.downloads.retransmit_downloads(&mut self.shared, node);
         self.run_repair(|repair, context| repair.handle_reconnection(context, node));
         Ok(())

@@ -15,6 +15,7 @@ mod membership;
 #[cfg(test)]
 mod model;
 mod parking;
+mod reads;
 mod repair;
 mod report;
 mod search;
@@ -37,6 +38,7 @@ use self::downloads::Downloads;
 use self::gaps::Polls;
 use self::links::Links;
 use self::parking::Parking;
+use self::reads::Reads;
 use self::repair::Repair;
 pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use self::search::{Match, SearchPage};
@@ -63,6 +65,7 @@ pub struct Engine<S> {
     repair: Repair,
     downloads: Downloads,
     uploads: Uploads,
+    reads: Reads,
     parking: Parking,
     next_maintenance: Time,
     next_deletion: Time,
@@ -97,6 +100,7 @@ impl<S: Storage> Engine<S> {
             },
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            reads: Reads::new(None),
             parking: Parking::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
@@ -177,6 +181,7 @@ impl<S: Storage> Engine<S> {
             engine.coordinator.handle_timeout(&mut engine.shared);
             engine.retry_parked_inputs()?;
             engine.run_maintenance()?;
+            engine.reads.handle_timeout(&mut engine.shared);
             engine.downloads.expire_download_timers(&mut engine.shared);
             engine.uploads.expire_upload_timers(&mut engine.shared);
             engine.run_repair(|repair, context| {

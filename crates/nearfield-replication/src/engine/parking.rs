@@ -10,12 +10,15 @@ use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
 use super::downloads::select_segments;
+use super::reads::prefetch_range;
 use crate::database::StorageResult;
 use crate::limits::{
     LISTING_SIZE, MAX_PARKED_INPUTS, MAX_PARKING_TIME, PREFETCH_WINDOW, PREFETCHED_FETCH_KEYS,
     PROBE_TIMEOUT,
 };
-use crate::message::{CatchUpMessage, ClaimMessage, ListRequest, Message, SegmentMessage};
+use crate::message::{
+    CatchUpMessage, ClaimMessage, ListRequest, Message, ReadMessage, SegmentMessage,
+};
 use crate::operation::Goal;
 use crate::{KeyMap, Storage};
 
@@ -59,7 +62,8 @@ fn get_outcome_key(message: &Message) -> Option<Key> {
             | ClaimMessage::Release(_)
             | ClaimMessage::Commit(_)
             | ClaimMessage::ThirdCopy(_),
-        ) => Some(*key),
+        )
+        | Message::Read(key, ReadMessage::Request(_)) => Some(*key),
         _ => None,
     }
 }
@@ -166,6 +170,9 @@ impl<S: Storage> Engine<S> {
     /// Returns whether the data that `message` needs is in memory, and starts loading it otherwise.
     fn prefetch_message(&mut self, message: &Message) -> bool {
         let replica = &mut self.acceptor.replica;
+        if let Message::Read(key, ReadMessage::Request(request)) = message {
+            return prefetch_range(replica, *key, request);
+        }
         if let Some(key) = get_outcome_key(message) {
             return replica.get_record(key).is_some() || replica.database.prefetch_outcome(key);
         }

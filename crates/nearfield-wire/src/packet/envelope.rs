@@ -32,6 +32,9 @@ bitflags::bitflags! {
         /// An edge router is shedding load. The node answers from a pending job or from its own copy
         /// of a saved result, and otherwise with busy, without asking any other node.
         const NO_NEW_WORK = 1 << 11;
+        /// The sender needs only the result's SHA-256 and length. The Data has a
+        /// [`Content::Reference`](crate::Content::Reference), which cannot be pulled.
+        const NO_CONTENT = 1 << 13;
     }
 }
 

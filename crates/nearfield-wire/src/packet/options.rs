@@ -74,6 +74,8 @@ pub struct InterestOptions<'a> {
     /// a name component.
     pub version: &'a [u8],
     pub attachments: Attachments<'a>,
+    /// The output of [`Reference::encode_list`](crate::Reference::encode_list).
+    pub references: &'a [u8],
 }
 
 impl<'a> InterestOptions<'a> {
@@ -94,6 +96,7 @@ impl<'a> InterestOptions<'a> {
             (types::TRACEPARENT, _) => self.traceparent = Traceparent::from_bytes(value),
             (types::NAMED_VERSION, _) => self.version = value,
             (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
+            (types::INPUT_REFERENCES, _) => self.references = value,
             _ => return Ok(false),
         }
         Ok(true)
@@ -124,6 +127,7 @@ impl<'a> InterestOptions<'a> {
                 self.traceparent.map_or(0, |_| size_of::<Traceparent>()),
             )
             + get_size(types::NAMED_VERSION, self.version.len())
+            + get_size(types::INPUT_REFERENCES, self.references.len())
             + get_size(types::ATTACHMENTS, self.attachments.get_encoded_length())
     }
 
@@ -136,6 +140,9 @@ impl<'a> InterestOptions<'a> {
         }
         if !self.version.is_empty() {
             tlv::write_element(buffer, types::NAMED_VERSION, self.version);
+        }
+        if !self.references.is_empty() {
+            tlv::write_element(buffer, types::INPUT_REFERENCES, self.references);
         }
         if !self.attachments.is_empty() {
             let length = self.attachments.get_encoded_length();

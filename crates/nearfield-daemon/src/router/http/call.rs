@@ -16,7 +16,7 @@ use nearfield_transport::http::{
 };
 use nearfield_transport::{LastArrival, read_clock};
 use nearfield_wire::limits::{DEFAULT_DEADLINE, is_stale};
-use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority, Traceparent};
+use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority, Reference, Traceparent};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -42,6 +42,7 @@ struct CallQuery {
     priority: Option<String>,
     detach: Option<String>,
     version: Option<String>,
+    content: Option<String>,
     #[serde(rename = "access_token")]
     _access_token: Option<IgnoredAny>,
 }
@@ -71,6 +72,8 @@ impl CallQuery {
             lineage,
             traceparent: find_traceparent(headers),
             version: self.version.as_deref(),
+            omits_content: parse_option("content", &self.content, "true or false")? == Some(false),
+            references: &[],
         })
     }
 }
@@ -208,7 +211,11 @@ async fn start_call(
     }
     let query: CallQuery = parse_query(&head.uri)?;
     let lifetime = query.parse_timeout()?;
-    let options = query.parse_options(method, &head.headers)?;
+    let references = Reference::convert_headers(head.headers.get_all(Reference::HEADER_NAME))?;
+    let options = CallOptions {
+        references: &references,
+        ..query.parse_options(method, &head.headers)?
+    };
     let now = read_clock();
     let arrival = (head.extensions.get()).map_or(now, LastArrival::get_time);
     let create_timeout_failure = || {

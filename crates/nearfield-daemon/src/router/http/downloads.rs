@@ -135,6 +135,7 @@ pub(super) mod tests {
 
     pub fn create_result(content: Vec<u8>) -> LocalResult {
         LocalResult {
+            reference: None,
             version: "1".into(),
             params_sha256: [0; 32],
             large_content_sha256: Some(compute_sha256(&content)),

@@ -86,13 +86,21 @@ fn encode_result(
     download: Download,
     is_text: bool,
 ) -> EventText {
-    let head = format!(
-        "event: result\ndata: {{\"function\":{},\"version\":{},\"params_sha256\":\"{}\",\"{}\":\"",
+    let identity = format!(
+        "\"function\":{},\"version\":{},\"params_sha256\":\"{}\"",
         json!(function),
         json!(result.version),
-        hex::encode(result.params_sha256),
-        if is_text { "text" } else { "base64" },
+        hex::encode(result.params_sha256)
     );
+    if let Some(reference) = &result.reference {
+        let (sha256, length) = (reference.to_hex_digest(), reference.content.length);
+        let data = format!(
+            r#"{{{identity},"content_sha256":"{sha256}","content_length":{length},"reference":"{reference}"}}"#
+        );
+        return encode_event("result", &data);
+    }
+    let content_key = if is_text { "text" } else { "base64" };
+    let head = format!("event: result\ndata: {{{identity},\"{content_key}\":\"");
     let encode_chunk = move |chunk: &[u8]| {
         if !is_text {
             return (chunk.len(), BASE64_STANDARD.encode(chunk));

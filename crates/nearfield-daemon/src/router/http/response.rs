@@ -66,6 +66,19 @@ pub(super) fn create_result_response(
             .headers_mut()
             .insert(HeaderName::from_static(name), value);
     }
+    if let Some(reference) = &result.reference {
+        for (name, text) in [
+            ("nearfield-content-sha256", reference.to_hex_digest()),
+            (
+                "nearfield-content-length",
+                reference.content.length.to_string(),
+            ),
+            ("nearfield-reference", reference.to_string()),
+        ] {
+            let value = HeaderValue::try_from(text).expect("the text is printable ASCII");
+            response.headers_mut().insert(name, value);
+        }
+    }
     Ok(response)
 }
 

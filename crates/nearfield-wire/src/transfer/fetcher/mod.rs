@@ -18,6 +18,9 @@ use crate::{Sha256Digest, Time};
 /// How often fetches are checked for a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 
+/// Many devices may be behind one link, so its invalid copy says little about its next.
+const DEFAULT_MAX_DISCARD_COUNT: u32 = 64;
+
 /// What happened to a fetch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FetchEvent<K> {
@@ -53,6 +56,7 @@ pub struct Fetcher<L, K> {
     next_sweep: Option<Time>,
     spawner: Option<WorkSpawner>,
     restarts_stalled_transfers: bool,
+    max_discard_count: u32,
 }
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
@@ -69,6 +73,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             next_sweep: None,
             spawner,
             restarts_stalled_transfers: true,
+            max_discard_count: DEFAULT_MAX_DISCARD_COUNT,
         }
     }
 
@@ -76,6 +81,12 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     /// once its last byte is queued, so a second transfer would find nothing.
     pub fn for_offers(mut self) -> Self {
         self.restarts_stalled_transfers = false;
+        self
+    }
+
+    /// Makes a fetch fail once it has discarded more than `count` invalid copies.
+    pub fn with_max_discard_count(mut self, count: u32) -> Self {
+        self.max_discard_count = count;
         self
     }
 

@@ -7,8 +7,6 @@ use crate::link::{CloseReason, Segment, TransferMessage};
 use crate::transfer::FetchError;
 use crate::{Sha256Digest, Time};
 
-/// A fetch fails after this many invalid copies, even if more sources remain.
-const MAX_DISCARD_COUNT: u32 = 64;
 /// How often a fetch that waits for another thread checks it. That thread hashes 256 KiB meanwhile.
 const ASSEMBLY_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
@@ -89,7 +87,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         fetch.discard_content();
         fetch.final_error = error;
         fetch.discard_count += 1;
-        if fetch.discard_count > MAX_DISCARD_COUNT {
+        if fetch.discard_count > self.max_discard_count {
             return self.finish_fetch(id, Err(error), send);
         }
         // After a takeover the invalid bytes may have come from an earlier device.

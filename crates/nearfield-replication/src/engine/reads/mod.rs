@@ -1,0 +1,267 @@
+//! Reads the results that references name, each from its nearest holder. See `journal/references.md`.
+//!
+//! The reader knows the content's SHA-256, so any replica's copy will do, even one that is not yet
+//! known to be committed. A read therefore needs no quorum, and is independent of operations.
+
+mod holder;
+
+use std::collections::BTreeMap;
+
+use nearfield_membership::{ClusterMap, NodeId, QUORUM, REPLICA_COUNT};
+use nearfield_wire::link::{Segment, TransferMessage};
+use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WorkSpawner};
+use nearfield_wire::{Capabilities, FaceId, Key, Peer, Time};
+
+pub(super) use self::holder::prefetch_range;
+use super::Engine;
+use super::links::Links;
+use super::shared::Shared;
+use crate::database::StorageResult;
+use crate::message::{Message, ReadMessage};
+use crate::{Event, ReadError, ReadEvent, ReadId, Storage};
+
+struct Read {
+    id: ReadId,
+    /// The replica that was asked last.
+    source: NodeId,
+    /// A saved result is on two replicas, so only two can show that there is none.
+    has_quorum: bool,
+}
+
+pub(super) struct Reads {
+    fetcher: Fetcher<NodeId, u64>,
+    /// By token, which is also the key of the read's fetch.
+    active: BTreeMap<u64, Read>,
+    last_token: u64,
+    /// The faces without [`Capabilities::REFERENCES`].
+    legacy_faces: Vec<FaceId>,
+}
+
+impl<S: Storage> Engine<S> {
+    /// Makes reads assemble and hash large content on other threads. Call it before the first read.
+    pub fn set_work_spawner(&mut self, spawner: Option<WorkSpawner>) {
+        self.reads = Reads::new(spawner);
+    }
+
+    /// Starts a read, which ends with [`ReadEvent::Finished`], and returns its token. The caller
+    /// bounds the total length of its reads.
+    pub fn start_read(&mut self, now: Time, id: ReadId) -> u64 {
+        self.reads.last_token += 1;
+        let token = self.reads.last_token;
+        self.process_input(now, |engine| {
+            engine.reads.start_fetch(&mut engine.shared, token, id);
+            Ok(())
+        });
+        token
+    }
+
+    pub fn cancel_read(&mut self, token: u64) {
+        self.reads.remove_read(token);
+    }
+
+    /// Returns whether the compute node behind `face` accepts references.
+    pub fn supports_references(&self, face: FaceId) -> bool {
+        !self.reads.legacy_faces.contains(&face)
+    }
+
+    /// Returns whether this node's replica may know of an outcome or a claim of `key`. It never
+    /// waits for the disk.
+    pub fn may_know_key(&mut self, key: Key) -> bool {
+        let replica = &mut self.acceptor.replica;
+        replica.get_record(key).is_some()
+            || !replica.database.prefetch_outcome(key)
+            || self.has_local_outcome(key)
+    }
+
+    pub(super) fn dispatch_read_message(
+        &mut self,
+        sender: NodeId,
+        key: Key,
+        message: ReadMessage,
+    ) -> StorageResult {
+        let message = match message {
+            ReadMessage::Request(request) => {
+                for reply in holder::read_range(&self.acceptor.replica, key, &request)? {
+                    self.shared.links.send(sender, Message::Read(key, reply));
+                }
+                return Ok(());
+            }
+            ReadMessage::Segment {
+                transfer,
+                offset,
+                total_length,
+                ref bytes,
+            } => TransferMessage::Segment(Segment {
+                transfer,
+                offset,
+                total_length,
+                bytes,
+            }),
+            ReadMessage::Missing { transfer } => TransferMessage::Missing { transfer },
+        };
+        let (reads, shared) = (&mut self.reads, &mut self.shared);
+        reads.fetcher.handle_message(
+            shared.now,
+            sender,
+            &message,
+            &mut create_sender(&mut reads.active, &mut shared.links),
+        );
+        reads.report_events(shared);
+        Ok(())
+    }
+}
+
+impl Reads {
+    pub fn new(spawner: Option<WorkSpawner>) -> Self {
+        Self {
+            fetcher: Fetcher::new(u64::MAX, spawner)
+                .with_max_discard_count(REPLICA_COUNT as u32 - 1),
+            active: BTreeMap::new(),
+            last_token: 0,
+            legacy_faces: Vec::new(),
+        }
+    }
+
+    pub fn add_face(&mut self, face: FaceId, peer: &Peer) {
+        if !peer.capabilities.contains(Capabilities::REFERENCES) {
+            self.legacy_faces.push(face);
+        }
+    }
+
+    pub fn remove_face(&mut self, shared: &mut Shared, face: FaceId, node: Option<NodeId>) {
+        self.legacy_faces.retain(|other| *other != face);
+        self.restart_reads(shared, |source| Some(source) == node);
+    }
+
+    /// A request may join a read after a deletion has been confirmed, so the holders are asked again.
+    pub fn handle_map_change(&mut self, shared: &mut Shared, previous: Option<&ClusterMap>) {
+        let deletion = shared.topology.map.get_deletions().last();
+        if deletion.map(|deletion| deletion.number) > previous.map(ClusterMap::get_version) {
+            self.restart_reads(shared, |_| true);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, shared: &mut Shared) {
+        self.fetcher.handle_timeout(
+            shared.now,
+            &mut create_sender(&mut self.active, &mut shared.links),
+        );
+        self.report_events(shared);
+    }
+
+    /// Selects new sources for the reads whose current source `is_affected`.
+    pub fn restart_reads(&mut self, shared: &mut Shared, is_affected: impl Fn(NodeId) -> bool) {
+        let affected = self
+            .active
+            .iter()
+            .filter(|(_, read)| is_affected(read.source));
+        for (token, id) in Vec::from_iter(affected.map(|(token, read)| (*token, read.id))) {
+            self.remove_read(token);
+            self.start_fetch(shared, token, id);
+        }
+    }
+
+    fn remove_read(&mut self, token: u64) {
+        // A holder keeps no state of a transfer.
+        self.fetcher.cancel(&token, &mut |_, _| {});
+        self.active.remove(&token);
+    }
+
+    fn start_fetch(&mut self, shared: &mut Shared, token: u64, id: ReadId) {
+        let sources = self.select_sources(shared, id.key);
+        let Some(&source) = sources.first() else {
+            let event = ReadEvent::Finished(Err(ReadError::Unavailable));
+            return shared.events.push_back(Event::Read(id, event));
+        };
+        let has_quorum = sources.len() >= QUORUM;
+        self.active.insert(
+            token,
+            Read {
+                id,
+                source,
+                has_quorum,
+            },
+        );
+        self.fetcher.start(
+            shared.now,
+            token,
+            id.content.sha256,
+            id.content.length.into(),
+            sources.into_iter().map(|node| (node, token)),
+            &mut create_sender(&mut self.active, &mut shared.links),
+        );
+        self.report_events(shared);
+    }
+
+    /// Lists the replicas to ask in turn: this node, then those of its zone. Suspected ones only
+    /// complete a quorum.
+    fn select_sources(&self, shared: &Shared, key: Key) -> Vec<NodeId> {
+        let Shared {
+            topology, links, ..
+        } = shared;
+        let is_legacy =
+            |node| (links.find_face(node)).is_some_and(|face| self.legacy_faces.contains(&face));
+        let members = topology.get_configuration(key.get_shard()).members.iter();
+        let mut nodes: Vec<_> = members
+            .filter(|member| !topology.is_dead(**member))
+            .map(|member| member.node)
+            .filter(|node| !links.is_disconnected(*node) && !is_legacy(*node))
+            .collect();
+        let local = topology.local.node;
+        let get_zone = |node| topology.map.get_node(node).map(|node| &node.zone);
+        nodes.sort_by_key(|&node| {
+            (
+                links.is_suspected(node),
+                node != local,
+                get_zone(node) != get_zone(local),
+            )
+        });
+        let responsive_count = nodes.partition_point(|node| !links.is_suspected(*node));
+        nodes.truncate(responsive_count.max(QUORUM));
+        nodes
+    }
+
+    fn report_events(&mut self, shared: &mut Shared) {
+        while let Some(event) = self.fetcher.poll_event() {
+            shared.events.push_back(match event {
+                FetchEvent::Advanced { key } => {
+                    Event::Read(self.active[&key].id, ReadEvent::Advanced)
+                }
+                FetchEvent::Finished { key, result, .. } => {
+                    let read = self.active.remove(&key).expect("a fetch has a read");
+                    let result = match result {
+                        Ok(content) if content.len() == read.id.content.length as usize => {
+                            Ok(content)
+                        }
+                        Ok(_) | Err(FetchError::Corrupt | FetchError::TooLarge { .. }) => {
+                            Err(ReadError::Mismatch)
+                        }
+                        Err(FetchError::Missing) if read.has_quorum => Err(ReadError::NotFound),
+                        Err(_) => Err(ReadError::Unavailable),
+                    };
+                    Event::Read(read.id, ReadEvent::Finished(result))
+                }
+            });
+        }
+        if let Some(time) = self.fetcher.poll_timeout() {
+            shared.wakeup.schedule(time);
+        }
+    }
+}
+
+/// Returns the `send` argument of the fetcher's methods.
+fn create_sender(
+    active: &mut BTreeMap<u64, Read>,
+    links: &mut Links,
+) -> impl FnMut(NodeId, TransferMessage<'_>) {
+    move |node, message| {
+        if let TransferMessage::Request(request) = message {
+            let read = active.get_mut(&request.token).expect("a fetch has a read");
+            read.source = node;
+            links.send(
+                node,
+                Message::Read(read.id.key, ReadMessage::Request(request)),
+            );
+        }
+    }
+}
