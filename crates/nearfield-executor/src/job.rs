@@ -273,7 +273,7 @@ impl Job {
     /// Returns what a lookup is told, or `None` if this node does not know of any work.
     pub fn get_request_state(&self) -> Option<RequestState> {
         match (&self.phase, self.phase.get_stage()?) {
-            (Phase::LookingUp(_), _) => None,
+            (Phase::LookingUp(_) | Phase::Hashing { .. }, _) => None,
             // The job may only be waiting for a silent replica.
             (Phase::Attached(_), _) => self.advanced_at.map(|_| RequestState::Running),
             (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),

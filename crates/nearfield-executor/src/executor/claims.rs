@@ -56,7 +56,10 @@ impl<S: Storage> Executor<S> {
             Event::Attached { key } => self.attach_job(now, key, out),
             Event::Progress { key, fraction } => {
                 self.jobs.get_job_mut(key).record_advance(now, fraction);
-                self.answer_lookups_with_progress(now, key, out);
+                // Such progress is the download of a saved result, which answers the lookups.
+                if !matches!(self.jobs.get_job(key).phase, Phase::LookingUp(_)) {
+                    self.answer_lookups_with_progress(now, key, out);
+                }
             }
             Event::NotFound { key } => match &self.jobs.get_job(key).phase {
                 Phase::Queued(_) => {}
