@@ -1,13 +1,19 @@
 //! Turns rustls's 4 KiB reads into one system call per arrival.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 /// Holds an Interest with a 64 KiB image, and stays below the allocators' size for direct mapping.
 const READ_AHEAD_BYTES: usize = 80 << 10;
+
+thread_local! {
+    /// Shared by a thread's streams, so that it stays in the CPU's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Unlike a `BufReader`, it holds no buffer while idle, which most of a router's connections are.
 pub(crate) struct ReadAhead<S> {
@@ -41,18 +47,21 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
             buffer,
             consumed_count,
         } = self.get_mut();
+        let mut outcome = Poll::Ready(Ok(()));
         if buffer.is_empty() {
-            let mut input = Vec::with_capacity(READ_AHEAD_BYTES);
-            ready!(pin!(stream.read_buf(&mut input)).poll(context))?;
-            *buffer = input;
+            *buffer = SPARE_BUFFER.take();
+            buffer.reserve(READ_AHEAD_BYTES);
+            outcome = pin!(stream.read_buf(buffer)).poll(context).map_ok(drop);
         }
         let count = output.remaining().min(buffer.len() - *consumed_count);
         output.put_slice(&buffer[*consumed_count..][..count]);
         *consumed_count += count;
         if *consumed_count == buffer.len() {
-            (*buffer, *consumed_count) = (Vec::new(), 0);
+            buffer.clear();
+            *consumed_count = 0;
+            SPARE_BUFFER.set(std::mem::take(buffer));
         }
-        Poll::Ready(Ok(()))
+        outcome
     }
 }
 
