@@ -73,7 +73,13 @@ def run_cluster(side: str, case: Case, arguments: argparse.Namespace) -> Iterato
         else:
             binary_directory = arguments.baseline if side == "baseline" else ""
             yield start_nearfield(
-                stack, Path(directory), case.is_secure, case.edge_count, arguments, binary_directory
+                stack,
+                Path(directory),
+                case.is_secure,
+                case.edge_count,
+                arguments,
+                binary_directory,
+                uses_http=side == "http",
             )
 
 
@@ -215,7 +221,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--sides",
         nargs="+",
-        choices=["nearfield", "peer", "baseline"],
+        choices=["nearfield", "peer", "baseline", "http"],
         default=["nearfield", "peer"],
     )
     parser.add_argument(

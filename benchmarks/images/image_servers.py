@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import random
 import socket
 import subprocess
 import time
@@ -51,11 +52,13 @@ def wait_for_log_text(log_path: Path, expected_text: str, timeout: float = 30) -
 
 
 def allocate_ports(port_count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        listeners = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(port_count)
-        ]
-        return [listener.getsockname()[1] for listener in listeners]
+    """Avoid the ephemeral range, where an outgoing connection can take a port before its server."""
+    ports: set[int] = set()
+    while len(ports) < port_count:
+        port = random.randrange(10_000, 30_000)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.add(port)
+    return list(ports)
 
 
 def start_nearfield(
@@ -65,6 +68,7 @@ def start_nearfield(
     edge_count: int,
     arguments: argparse.Namespace,
     binary_directory: str = "",
+    uses_http: bool = False,
 ) -> Cluster:
     """Takes nearfield and image-load from `binary_directory`, or else from PATH."""
     functions = (Path(__file__).parent / "functions.toml").read_text()
@@ -93,8 +97,9 @@ def start_nearfield(
     start_process(stack, command, directory / "up.log")
     wait_for_log_text(directory / "up.log", "is ready")
     nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
-    edges = ",".join(node["ndn_address"] for node in nodes if node["role"] == "edge")
-    load_command = [os.path.join(binary_directory, "image-load"), "--edges", edges]
+    address_key = "http_address" if uses_http else "ndn_address"
+    edges = ",".join(node[address_key] for node in nodes if node["role"] == "edge")
+    load_command = [os.path.join(binary_directory, "http-load" if uses_http else "image-load"), "--edges", edges]
     if is_secure:
         load_command += ["--ca-file", f"{data_directory}/credentials/authority.pem"]
         load_command += ["--token-file", f"{data_directory}/credentials/admin.token"]
@@ -170,6 +175,7 @@ def start_nats(
     }
     config: dict[str, object] = {
         "listen": f"127.0.0.1:{client_port}",
+        "max_payload": 8 * 2**20,
         "max_pending": 512 * 2**20,
         "cluster": cluster,
     }
