@@ -15,7 +15,8 @@ pub(super) async fn read_body(
     reservation: &mut Reservation<'_>,
     mut max_bytes: usize,
 ) -> Result<Bytes, Failure> {
-    if let Some(declared_bytes) = body.size_hint().exact() {
+    let declared_bytes = body.size_hint().exact();
+    if let Some(declared_bytes) = declared_bytes {
         let declared_bytes = declared_bytes.try_into().unwrap_or(usize::MAX);
         check_size("the request body", declared_bytes, max_bytes)?;
         reservation.grow_to(declared_bytes)?;
@@ -38,7 +39,11 @@ pub(super) async fn read_body(
         if buffer.is_empty() && body.is_end_stream() {
             return Ok(chunk);
         }
-        grow_buffer(&mut buffer, chunk.len(), max_bytes);
+        match declared_bytes {
+            // The reservation covers it, and growing in steps would copy the body once more.
+            Some(_) => buffer.reserve_exact(max_bytes - buffer.len()),
+            None => grow_buffer(&mut buffer, chunk.len(), max_bytes),
+        }
         buffer.extend_from_slice(&chunk);
     }
     Ok(buffer.into())
