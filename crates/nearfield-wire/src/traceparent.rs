@@ -39,8 +39,8 @@ impl Traceparent {
         &self.0
     }
 
-    pub fn to_hex_trace_id(self) -> String {
-        hex::encode(&self.0[..TRACE_ID_BYTES])
+    pub fn get_trace_id(self) -> [u8; TRACE_ID_BYTES] {
+        std::array::from_fn(|index| self.0[index])
     }
 }
 
@@ -60,7 +60,7 @@ impl FromStr for Traceparent {
 
 impl fmt::Display for Traceparent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (trace_id, flags) = (self.to_hex_trace_id(), self.0[FLAGS_OFFSET]);
+        let (trace_id, flags) = (hex::encode(self.get_trace_id()), self.0[FLAGS_OFFSET]);
         let span_id = hex::encode(&self.0[TRACE_ID_BYTES..FLAGS_OFFSET]);
         write!(formatter, "00-{trace_id}-{span_id}-{flags:02x}")
     }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_transport::read_clock;
-use nearfield_wire::{ErrorCode, Failure, Traceparent};
+use nearfield_wire::{ErrorCode, Failure, IdentityRef, Traceparent};
 
 use crate::monitor::requests::{RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms};
 use crate::monitor::status::RouterStatus;
-use crate::router::request_log::{FailureSampler, RequestLogs};
+use crate::router::request_log::{FailureSampler, RecordRef, RequestLogs};
 use crate::router::traffic::TrafficRecorder;
 
 const RECENT_FAILURES_PER_FUNCTION: usize = 5;
@@ -33,8 +33,22 @@ pub(crate) struct ReplyRecorder {
     logs: RequestLogs,
 }
 
-fn truncate_text(text: &str, max_bytes: usize) -> String {
-    text[..text.floor_char_boundary(max_bytes)].into()
+fn truncate_text(text: &str, max_bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(max_bytes)]
+}
+
+fn create_record<'a>(
+    device: &'a str,
+    function: &'a str,
+    traceparent: Option<Traceparent>,
+) -> RecordRef<'a> {
+    RecordRef {
+        unix_ms: read_unix_ms(),
+        device,
+        function: truncate_text(function, MAX_NAME_BYTES),
+        trace_id: traceparent.map(Traceparent::get_trace_id),
+        ..RecordRef::default()
+    }
 }
 
 impl ReplyRecorder {
@@ -72,7 +86,7 @@ impl ReplyRecorder {
             ErrorCode::Busy => self.early_busy_count += 1,
             _ => self.early_failure_count += 1,
         }
-        self.record_failure(self.create_record(device, function, traceparent), failure);
+        self.record_failure(create_record(device, function, traceparent), failure);
     }
 
     pub fn add_to_status(&self, status: &mut RouterStatus) {
@@ -92,42 +106,26 @@ impl ReplyRecorder {
         status.recent_failures = self.recent_failures.values().flatten().cloned().collect();
     }
 
-    fn create_record(
-        &self,
-        device: &str,
-        function: &str,
-        traceparent: Option<Traceparent>,
-    ) -> RequestRecord {
-        RequestRecord {
-            unix_ms: read_unix_ms(),
-            device: device.into(),
-            function: truncate_text(function, MAX_NAME_BYTES),
-            edge: self.edge_name.clone(),
-            trace_id: traceparent.map(Traceparent::to_hex_trace_id),
-            ..RequestRecord::default()
-        }
-    }
-
-    fn record_failure(&mut self, record: RequestRecord, failure: &Failure) {
+    fn record_failure(&mut self, record: RecordRef<'_>, failure: &Failure) {
         self.failure_counts[failure.code as usize] += 1;
         let code = failure.code.as_str();
-        let Some(omitted_count) =
-            (self.sampler).admit_failure(&record.device, code, record.unix_ms)
+        let Some(omitted_count) = (self.sampler).admit_failure(record.device, code, record.unix_ms)
         else {
             return;
         };
-        let record = RequestRecord {
-            code: code.into(),
+        let record = RecordRef {
+            code,
+            edge: &self.edge_name,
             message: truncate_text(&failure.message, MAX_MESSAGE_BYTES),
             node: truncate_text(
-                failure.node.as_ref().unwrap_or(&record.edge),
+                failure.node.as_ref().unwrap_or(&self.edge_name),
                 MAX_NAME_BYTES,
             ),
             omitted_count,
             ..record
         };
-        self.add_recent_failure(record.clone());
-        self.logs.failures.append_record(record);
+        self.logs.failures.append_record(&record);
+        self.add_recent_failure(record.to_record());
     }
 
     fn add_recent_failure(&mut self, record: RequestRecord) {
@@ -145,23 +143,26 @@ impl ReplyRecorder {
 
 impl Observer for ReplyRecorder {
     fn observe_reply(&mut self, reply: &ReplyRecord<'_>) {
-        let mut record = self.create_record(&reply.peer.name, reply.function, reply.traceparent);
+        let version = (reply.identity).map(|identity| String::from_utf8_lossy(identity.version));
+        let mut record = create_record(&reply.peer.name, reply.function, reply.traceparent);
         record.latency_us = reply.latency.as_micros() as u64;
-        if let Some(identity) = reply.identity {
-            record.version = String::from_utf8_lossy(identity.version).into();
-            record.params_sha256 = Some(hex::encode(identity.compute_params_sha256()));
-        }
+        record.version = version.as_deref().unwrap_or_default();
+        record.params_sha256 = reply.identity.map(IdentityRef::compute_params_sha256);
         if let Some(trace) = reply.trace {
-            record.code = RESULT_CODE.into();
-            record.node = trace.node.into();
-            record.source = Some(trace.source.as_str().into());
+            record.code = RESULT_CODE;
+            record.node = trace.node;
+            record.source = Some(trace.source.as_str());
             record.stage_us = Some(trace.stage_times.into());
         }
-        self.traffic.record_reply(reply, &record);
+        let result_record = RecordRef {
+            edge: &self.edge_name,
+            ..record
+        };
+        self.traffic.record_reply(reply, &result_record);
         if let Some(failure) = reply.failure {
             self.record_failure(record, failure);
         } else if let Some(log) = self.logs.results.as_ref().filter(|_| reply.trace.is_some()) {
-            log.append_record(record);
+            log.append_record(&result_record);
         }
     }
 }

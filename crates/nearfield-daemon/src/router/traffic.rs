@@ -10,6 +10,7 @@ use crate::monitor::LatencyHistogram;
 use crate::monitor::requests::RequestRecord;
 use crate::monitor::status::RouterStatus;
 use crate::monitor::traffic::VersionTraffic;
+use crate::router::request_log::RecordRef;
 
 /// Versions accumulate as they are deployed, so the oldest are forgotten.
 const MAX_VERSION_COUNT: usize = 256;
@@ -35,7 +36,7 @@ fn compute_period_index(now: Time) -> u64 {
 }
 
 impl TrafficRecorder {
-    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RequestRecord) {
+    pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RecordRef<'_>) {
         // Only deployed versions get a record, so that devices cannot create any.
         let is_unknown = record.class.is_none()
             || record
@@ -110,7 +111,7 @@ impl VersionRecord {
         }
     }
 
-    fn record_if_slow(&mut self, now: Time, record: &RequestRecord) {
+    fn record_if_slow(&mut self, now: Time, record: &RecordRef<'_>) {
         let [current, previous] = &mut self.slow_requests;
         let period_index = compute_period_index(now);
         for _ in 0..period_index.saturating_sub(self.period_index).min(2) {
@@ -120,7 +121,7 @@ impl VersionRecord {
         let rank = current.partition_point(|slow| slow.latency_us >= record.latency_us);
         if rank < SLOW_REQUEST_COUNT {
             current.truncate(SLOW_REQUEST_COUNT - 1);
-            current.insert(rank, record.clone());
+            current.insert(rank, record.to_record());
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Failures have their own log, so that results do not displace them. Each log has a thread that
 //! writes it in batches, so that a slow or full disk delays no reply.
 
+mod batch;
 mod sampling;
 mod segments;
 
@@ -12,6 +13,8 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
+use batch::RecordBatch;
+pub(crate) use batch::RecordRef;
 pub(crate) use sampling::FailureSampler;
 use segments::{SegmentSet, SegmentWriter};
 
@@ -79,7 +82,7 @@ impl RequestLogs {
 pub(crate) struct RequestLog {
     segments: SegmentSet,
     batch_delay: Duration,
-    queue: Mutex<Vec<RequestRecord>>,
+    queue: Mutex<RecordBatch>,
     /// Signals a queue that is no longer empty, or has become a full batch.
     queue_changed: Condvar,
     writer: Mutex<SegmentWriter>,
@@ -104,7 +107,7 @@ impl RequestLog {
         })
     }
 
-    pub fn append_record(self: &Arc<Self>, record: RequestRecord) {
+    pub fn append_record(self: &Arc<Self>, record: &RecordRef<'_>) {
         self.thread_start.call_once(|| {
             let log = self.clone();
             let builder = std::thread::Builder::new().name("request-log".into());
@@ -113,12 +116,12 @@ impl RequestLog {
             }
         });
         let mut queue = self.queue.lock().expect(POISONED);
-        if queue.len() >= MAX_QUEUED_RECORDS {
+        if queue.get_record_count() >= MAX_QUEUED_RECORDS {
             self.lost_count.fetch_add(1, Ordering::Relaxed);
             return;
         }
-        queue.push(record);
-        if [1, FULL_BATCH_SIZE].contains(&queue.len()) {
+        queue.push_record(record);
+        if [1, FULL_BATCH_SIZE].contains(&queue.get_record_count()) {
             self.queue_changed.notify_one();
         }
     }
@@ -128,10 +131,10 @@ impl RequestLog {
             // Without jitter, the edge routers of one machine would all compress at the same time.
             let delay = self.batch_delay.mul_f64(rand::random_range(0.25..=1.0));
             let (changed, queue) = (&self.queue_changed, self.queue.lock().expect(POISONED));
-            let queue = changed.wait_while(queue, |queue| queue.is_empty());
+            let queue = changed.wait_while(queue, |queue| queue.get_record_count() == 0);
             drop(
                 changed.wait_timeout_while(queue.expect(POISONED), delay, |queue| {
-                    queue.len() < FULL_BATCH_SIZE
+                    queue.get_record_count() < FULL_BATCH_SIZE
                 }),
             );
             self.write_batch();
@@ -141,12 +144,14 @@ impl RequestLog {
     /// Writes the queued records. It blocks on the disk.
     pub fn write_batch(&self) {
         let mut writer = self.writer.lock().expect(POISONED);
-        let queue = std::mem::take(&mut *self.queue.lock().expect(POISONED));
-        for batch in queue.chunks(FULL_BATCH_SIZE) {
-            if let Err(error) = writer.write_records(batch) {
+        let queue = self.queue.lock().expect(POISONED).take_records();
+        let mut records = queue.iter_records();
+        for start in (0..queue.get_record_count()).step_by(FULL_BATCH_SIZE) {
+            let batch_size = FULL_BATCH_SIZE.min(queue.get_record_count() - start);
+            if let Err(error) = writer.write_records(records.by_ref().take(batch_size)) {
                 let earlier_count =
-                    (self.lost_count).fetch_add(batch.len() as u64, Ordering::Relaxed);
-                let lost_count = earlier_count + batch.len() as u64;
+                    (self.lost_count).fetch_add(batch_size as u64, Ordering::Relaxed);
+                let lost_count = earlier_count + batch_size as u64;
                 if earlier_count.checked_ilog2() != lost_count.checked_ilog2() {
                     tracing::warn!(%error, lost_count, log = self.segments.name, "cannot write a log");
                 }
@@ -169,9 +174,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let logs = RequestLogs::open(directory.path(), 1 << 20);
         for (unix_ms, log) in (1..=4).zip(Vec::from_iter(logs.list_logs()).into_iter().cycle()) {
-            log.append_record(RequestRecord {
+            log.append_record(&RecordRef {
                 unix_ms,
-                ..RequestRecord::default()
+                ..RecordRef::default()
             });
         }
         let query = RequestQuery {
@@ -202,7 +207,7 @@ mod tests {
     fn write_errors_are_counted() {
         let directory = tempfile::tempdir().unwrap();
         let log = RequestLogs::open(&directory.path().join("absent"), 0).failures;
-        log.append_record(RequestRecord::default());
+        log.append_record(&RecordRef::default());
         log.write_batch();
         assert_eq!(log.get_lost_count(), 1);
     }

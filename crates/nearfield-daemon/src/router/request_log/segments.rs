@@ -7,6 +7,9 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
+use zstd::bulk::Compressor;
+
+use super::batch::MAX_SPARE_BYTES;
 use crate::monitor::requests::{RequestQuery, RequestRecord, read_unix_ms};
 
 const FORMAT_VERSION: u32 = 2;
@@ -106,6 +109,9 @@ pub(super) struct SegmentWriter {
     /// The open segment, and the bytes that it may still take.
     open_segment: Option<(File, u64)>,
     last_start_unix_ms: i64,
+    // Both are reused, because freed memory is unmapped between batches and would fault again.
+    lines: Vec<u8>,
+    compressor: Compressor<'static>,
 }
 
 impl SegmentWriter {
@@ -115,23 +121,29 @@ impl SegmentWriter {
             max_bytes,
             open_segment: None,
             last_start_unix_ms: 0,
+            lines: Vec::new(),
+            compressor: Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"),
         }
     }
 
-    pub fn write_records(&mut self, records: &[RequestRecord]) -> io::Result<()> {
-        let mut lines = Vec::new();
+    pub fn write_records(
+        &mut self,
+        records: impl IntoIterator<Item = RequestRecord>,
+    ) -> io::Result<()> {
+        self.lines.clear();
+        self.lines.shrink_to(MAX_SPARE_BYTES);
+        let mut first_unix_ms = None;
         for record in records {
-            serde_json::to_writer(&mut lines, record)?;
-            lines.push(b'\n');
+            first_unix_ms.get_or_insert(record.unix_ms);
+            serde_json::to_writer(&mut self.lines, &record)?;
+            self.lines.push(b'\n');
         }
-        let frame = zstd::bulk::compress(&lines, COMPRESSION_LEVEL)?;
+        let frame = self.compressor.compress(&self.lines)?;
         let frame_bytes = frame.len() as u64;
         let (mut file, free_bytes) = match self.open_segment.take() {
             Some((file, free_bytes)) if frame_bytes <= free_bytes => (file, free_bytes),
             _ => {
-                let start_unix_ms = records
-                    .first()
-                    .map_or_else(read_unix_ms, |first| first.unix_ms);
+                let start_unix_ms = first_unix_ms.unwrap_or_else(read_unix_ms);
                 let segment_bytes = frame_bytes.max(self.max_bytes / SEGMENTS_PER_LOG);
                 (
                     self.create_segment(start_unix_ms, segment_bytes)?,
@@ -209,7 +221,7 @@ mod tests {
         let mut writer = SegmentWriter::new(create_segments(directory.path()), MAX_BYTES);
         let records = (1..=25_000).map(|index| create_record(&format!("10.0.0.1:{index}"), index));
         for batch in Vec::from_iter(records).chunks(20) {
-            writer.write_records(batch).unwrap();
+            writer.write_records(batch.to_vec()).unwrap();
         }
 
         let segments = create_segments(directory.path()).list_segments().unwrap();
@@ -238,12 +250,12 @@ mod tests {
         let create_writer = || SegmentWriter::new(create_segments(directory.path()), 1 << 20);
         let device = "crane \"17\"";
         let mut writer = create_writer();
-        writer.write_records(&[create_record(device, 1)]).unwrap();
-        writer.write_records(&[create_record(device, 2)]).unwrap();
+        writer.write_records([create_record(device, 1)]).unwrap();
+        writer.write_records([create_record(device, 2)]).unwrap();
         let (file, _) = writer.open_segment.unwrap();
         file.set_len(file.metadata().unwrap().len() - 9).unwrap();
         create_writer()
-            .write_records(&[create_record(device, 3)])
+            .write_records([create_record(device, 3)])
             .unwrap();
 
         assert_eq!(
