@@ -12,6 +12,7 @@ mod lease;
 mod load;
 mod progress;
 mod queries;
+mod references;
 mod scheduling;
 mod successors;
 mod transfers;

@@ -15,6 +15,7 @@ mod options;
 mod peers;
 mod placement;
 mod random_events;
+mod references;
 mod retention;
 mod retries;
 mod stock_clients;

@@ -20,7 +20,7 @@ use nearfield_transport::http::{
 };
 use nearfield_transport::{BoxedStream, Task, YieldingStream, spawn_scoped_task};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Traceparent};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Reference, Traceparent};
 use percent_encoding::percent_decode_str;
 
 use crate::gateway::endpoint::Session;
@@ -133,11 +133,14 @@ impl Connection {
             None => DEFAULT_DEADLINE,
         };
         let [version, _, _] = ["version", "priority", "access_token"].map(take_option);
+        let references =
+            Reference::convert_headers(request.headers().get_all(Reference::HEADER_NAME))?;
         let call = self.session.begin_call(CallRequest {
             // The gateway does not parse the body, so it recognizes no retry.
             key: rand::random::<[u8; 16]>().into(),
             function: function.as_bytes(),
             version: version.unwrap_or_default().as_bytes(),
+            references: Reference::decode_list(&references)?,
             timeout,
         })?;
         let timeout_ms = call.timeout.as_millis().clamp(1, u32::MAX.into());

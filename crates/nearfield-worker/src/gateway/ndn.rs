@@ -15,7 +15,7 @@ use nearfield_wire::link::{
 use nearfield_wire::transfer::serve_range;
 use nearfield_wire::{
     Channel, Content, Envelope, Failure, Interest, InterestFlags, InterestOptions, Method, Nack,
-    Packet, Priority, Signature,
+    Packet, Priority, Reference, Signature,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::sync::mpsc;
@@ -130,15 +130,17 @@ impl PendingCalls {
 
     /// Returns the Interest as the edge router gets it.
     fn begin_call(&mut self, session: &Session, interest: &Interest) -> Result<Vec<u8>, Failure> {
-        let call = session.begin_call(CallRequest {
+        let mut call = session.begin_call(CallRequest {
             key: interest.name.into(),
             function: interest.prefix,
             version: interest.options.version,
+            references: Reference::decode_list(interest.options.references)?,
             timeout: Duration::from_millis(interest.lifetime_ms),
         })?;
         if interest.options.method == Method::Call {
             call.record_work(Bytes::copy_from_slice(interest.params));
         }
+        call.omits_content = interest.flags.contains(InterestFlags::NO_CONTENT);
         let envelope = Envelope {
             token: interest.token,
             flags: interest.flags | InterestFlags::CHILD,
@@ -192,7 +194,7 @@ impl PendingCalls {
                     .interests
                     .remove(&(data.token.into(), data.name.into()));
                 match (call, data.content, decode_token(data.token)) {
-                    (Some(call), Content::Reference(_), Some(token)) => {
+                    (Some(call), Content::Reference(_), Some(token)) if !call.omits_content => {
                         self.downloads.insert(token, call);
                     }
                     (Some(call), ..) => call.settle(),

@@ -11,7 +11,9 @@ use nearfield_transport::http::Blobs;
 use nearfield_wire::binding::{RouteTable, covers_version};
 use nearfield_wire::limits::MAX_CALL_DEPTH;
 use nearfield_wire::link::FunctionRoute;
-use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Sha256Digest, format_name};
+use nearfield_wire::{
+    ErrorCode, Failure, FunctionName, Lineage, Reference, Sha256Digest, format_name,
+};
 use tokio::sync::watch;
 
 use crate::gateway::ChildRequest;
@@ -60,6 +62,7 @@ pub(crate) struct CallRequest<'a> {
     pub function: &'a [u8],
     /// Empty if the call names no version.
     pub version: &'a [u8],
+    pub references: Vec<Reference>,
     pub timeout: Duration,
 }
 
@@ -68,6 +71,8 @@ pub(crate) struct ChildCall {
     pub version: String,
     pub lineage: Lineage,
     pub timeout: Duration,
+    /// No download follows the call's Data.
+    pub omits_content: bool,
     /// The parent's `max_runtime` has shortened `timeout`.
     is_shortened: bool,
     key: Vec<u8>,
@@ -164,6 +169,7 @@ impl ParentRun {
                 ..self.lineage
             },
             timeout: request.timeout.min(remaining_time),
+            omits_content: false,
             is_shortened: remaining_time < request.timeout,
             key: request.key,
             encoded_function: request.function.into(),
@@ -186,6 +192,18 @@ impl ParentRun {
         if !request.version.is_empty() && !covers_version(request.version, version.as_bytes()) {
             return refuse(format!(
                 "`calls` binds this run of {parent} to version {version} of {callee}, so the call may name no other"
+            ));
+        }
+        // The edge router checks only this node's credential, which covers every function.
+        let mut functions = request
+            .references
+            .iter()
+            .map(|reference| &reference.function);
+        if let Some(function) =
+            functions.find(|function| self.callees.iter().all(|(name, _)| name != *function))
+        {
+            return refuse(format!(
+                "{parent} does not list {function:.200}, which a reference names, in its `calls`"
             ));
         }
         if self.lineage.depth >= MAX_CALL_DEPTH {

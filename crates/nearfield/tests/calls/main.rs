@@ -5,6 +5,11 @@ mod blobs;
 mod failures;
 mod lifetime;
 mod lineage;
+mod references;
 mod scheduling;
 mod support;
 mod tracing;
+
+#[allow(dead_code, reason = "shared with another test binary")]
+#[path = "../http/support.rs"]
+mod http_support;

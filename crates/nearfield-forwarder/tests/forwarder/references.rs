@@ -1,0 +1,81 @@
+//! Requests that supply references, or that need no content.
+
+use nearfield_wire::{BlobReference, Content, ErrorCode, InterestFlags, Peer, Reference, Role};
+
+use crate::peers::*;
+
+fn create_call_with_reference(version: &str) -> Call {
+    let reference = Reference {
+        function: PLAN.parse().unwrap(),
+        version: version.into(),
+        parameters_digest: [1; 32],
+        content: BlobReference::from_content(b"plan"),
+    };
+    let mut call = Call::new(1);
+    call.options.references = Reference::encode_list([&reference]).leak();
+    call
+}
+
+fn create_call_without_content() -> Call {
+    Call {
+        flags: InterestFlags::NATIVE | InterestFlags::NO_CONTENT,
+        ..Call::new(1)
+    }
+}
+
+#[test]
+fn only_requests_with_equal_references_share_an_interest() {
+    let (mut network, zone) = create_zone(1, 1);
+    for (device, version) in network
+        .add_devices(&zone, 3)
+        .into_iter()
+        .zip(["1", "1", "2"])
+    {
+        network.send_call(device, &create_call_with_reference(version));
+    }
+    assert_eq!(network.take_jobs(&zone.computes).len(), 2);
+}
+
+#[test]
+fn pending_or_cached_digest_never_answers_a_request_for_content() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &create_call_without_content());
+    assert!(job.flags.contains(InterestFlags::NO_CONTENT));
+    network.send_call(zone.devices[1], &Call::new(1));
+    let content_job = expect_one(network.take_jobs(&zone.computes));
+    let description = BlobReference::from_content(&encode_params(1));
+    network.send_content(&job, Content::Reference(description));
+    network.send_call(zone.devices[0], &create_call_without_content());
+    network.send_call(zone.devices[0], &Call::new(1));
+    assert_eq!(
+        network.take_replies(zone.devices[0]),
+        vec![Ok(description.encode().to_vec()); 2]
+    );
+    network.send_result(&content_job);
+    for device in zone.devices {
+        assert_eq!(network.take_replies(device), [Ok(encode_params(1))]);
+    }
+    network.assert_tables_empty();
+}
+
+#[test]
+fn node_without_the_capability_gets_neither_references_nor_the_flag() {
+    let (mut network, zone) = create_zone(1, 0);
+    let node = network.add_peer(Peer::new_node("old", Role::Compute, "quay"), &zone.routers);
+    network.send_announcement(node, create_announcement("1", 1));
+    network.advance_ms(10_000);
+    network.send_call(zone.devices[0], &create_call_with_reference("1"));
+    assert_eq!(
+        network.take_replies(zone.devices[0]),
+        [Err(ErrorCode::Unavailable)]
+    );
+    network.send_call(zone.devices[0], &create_call_without_content());
+    let job = expect_one(network.take_jobs(&[node]));
+    assert!(!job.flags.contains(InterestFlags::NO_CONTENT));
+    network.send_result(&job);
+    let expected = BlobReference::from_content(&encode_params(1)).encode();
+    assert_eq!(
+        network.take_replies(zone.devices[0]),
+        [Ok(expected.to_vec())]
+    );
+}
