@@ -8,7 +8,7 @@ from pathlib import Path
 
 from audit.administration import Administrator
 from audit.clock import Clock
-from audit.functions import SHORT_FUNCTION, declare_functions, format_functions_file
+from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent, format_functions_file
 from audit.history import load_history
 from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
@@ -111,7 +111,8 @@ def run_command(arguments: Namespace) -> bool:
     directory = arguments.history
     match arguments.command:
         case "functions":
-            print(format_functions_file(declare_functions(directory)), end="")
+            declarations = [*declare_functions(directory), declare_parent(directory)]
+            print(format_functions_file(declarations), end="")
         case "load":
             options = LoadOptions(
                 read_target(arguments),

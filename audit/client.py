@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from itertools import takewhile
 from pathlib import Path
 from random import Random
@@ -77,7 +78,7 @@ class Client:
                 await asyncio.sleep(min(0.125 * 2**attempt, 3) * self._random.uniform(0.5, 1))
             edge = edges[attempt % len(edges)]
             call = Call(key, request.function, digest, edge, deadline, **options)
-            call.streamed = call.method == "call" and self._random.random() < 0.5
+            call.streamed = call.method == "call" and call.content and self._random.random() < 0.5
             if request.blobs and attempt == 0 and self._random.random() < BLOB_DEFECT_SHARE:
                 call.blob_defect = self._random.choice(list(BLOB_DEFECTS))
             await self._perform_call(request, call)
@@ -89,6 +90,25 @@ class Client:
             self.recorder.append_record(call)
             if call.reply_count and not call.retryable:
                 break
+        return call
+
+    async def call_from_parent(self, key: str, deadline: float, **options: Any) -> Call:
+        """Calls without the blobs, which the parent's node must supply.
+
+        A fault can kill or stop the parent at any time. So the call is first recorded as abandoned,
+        and again in full only with a timely result. The parent's reply shows any failure.
+        """
+        request, edge = replace(build_request(key), blobs=()), self._target.edges[0]
+        call = Call(
+            key, request.function, compute_digest(request.params), edge, deadline, **options
+        )
+        call.sent_at = call.ended_at = self.clock.get_time()
+        self.recorder.append_record(intent := replace(call, code=ABANDONED))
+        await self._perform_call(request, call)
+        if call.code == "result" and call.get_latency() < deadline:
+            self.recorder.append_record(call)
+        else:
+            self.recorder.append_record(replace(intent, ended_at=self.clock.get_time()))
         return call
 
     async def _perform_call(self, request: Request, call: Call) -> None:
@@ -121,6 +141,8 @@ class Client:
         headers = {"Authorization": f"Bearer {token}"}
         call.device = compute_body_digest(token.encode())[:6]
         body = spell_params(request.params, self._random)
+        if request.reference:
+            headers["Nearfield-Input"] = request.reference
         if call.streamed:
             headers["Accept"] = "text/event-stream"
         blobs = BLOB_DEFECTS[call.blob_defect](request.blobs) if call.blob_defect else request.blobs
@@ -131,6 +153,7 @@ class Client:
             body = encode_multipart(parts)
         path = f"/v1/{call.method}{request.function}?deadline_ms={round(call.deadline * 1000)}"
         path += f"&version={call.version}" if call.version else ""
+        path += "" if call.content else "&content=false"
         path += "&detach=true" if call.detached else ""
         call.sent_at = self.clock.get_time()
         connection.send_request("POST", path, headers, body)

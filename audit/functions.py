@@ -15,6 +15,9 @@ SERIAL_FUNCTION = "/audit/serial"
 VOLATILE_FUNCTION = "/audit/volatile"
 # Is not in the cluster's functions file, but deployed under load.
 DEPLOYED_FUNCTION = "/audit/deployed"
+# Calls IMAGE_FUNCTION twice: with its own blob, and with a reference to that result.
+PARENT_FUNCTION = "/audit/parent"
+PARENT_VERSION = f"1,{IMAGE_FUNCTION}@1"
 PROGRAM_FUNCTION = "/audit/program"
 EXPIRING_FUNCTION = "/audit/expiring"
 EXPIRING_ERROR_FUNCTION = "/audit/expiring-error"
@@ -60,6 +63,12 @@ def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:
         declare_program(EXPIRING_FUNCTION, retention=f"{RETENTION}s"),
         declare_program(EXPIRING_ERROR_FUNCTION, error_retention=f"{RETENTION}s"),
     ]
+
+
+def declare_parent(history: Path) -> Declaration:
+    """Is separate, because the releases that the upgrade audits start from have no `calls`."""
+    keys = {"version": "1", "blobs": ["chunks"], "calls": [IMAGE_FUNCTION]}
+    return declare_worker(history, PARENT_FUNCTION, PARENT_VERSION) | keys
 
 
 def format_functions_file(declarations: list[Declaration]) -> str:

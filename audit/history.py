@@ -177,11 +177,17 @@ class History:
 
 
 def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
+    calls, finishes = list(read_records(directory, Call)), list(read_records(directory, Finish))
+    # A reference has no body, so only its digest identifies the execution.
+    execution_ids = {finish.body_digest: finish.execution_id for finish in finishes}
+    for call in calls:
+        if call.reference:
+            call.execution_id = execution_ids.get(call.body_digest, "")
     return History(
-        calls=list(read_records(directory, Call)),
+        calls=calls,
         starts=list(read_records(directory, Start)),
         stalls=list(read_records(directory, Stall)),
-        finishes=list(read_records(directory, Finish)),
+        finishes=finishes,
         heartbeats=list(read_records(directory, Heartbeat)),
         phases=list(read_records(directory, Phase)),
         probes=list(read_records(directory, Probe)),

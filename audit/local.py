@@ -13,7 +13,7 @@ from random import Random
 
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
-from audit.functions import NICENESS, SHORT_FUNCTION, declare_functions
+from audit.functions import NICENESS, SHORT_FUNCTION, declare_functions, declare_parent
 from audit.load import LoadOptions, send_crash_requests
 from audit.probes import run_probes
 from audit.replay import run_replay
@@ -21,7 +21,14 @@ from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 
 # `deployment` is absent, because it runs once in a cluster's life.
-RANDOM_SCENARIOS = ["overload", "cancellation", "deletion", "batch-crashes", "worker-faults"]
+RANDOM_SCENARIOS = [
+    "overload",
+    "cancellation",
+    "deletion",
+    "batch-crashes",
+    "worker-faults",
+    "pipeline",
+]
 
 
 class LocalAudit:
@@ -30,7 +37,8 @@ class LocalAudit:
 
     def record_history(self, random_round_count: int, seed: int) -> None:
         cluster, history_directory = self.cluster, self.cluster.history_directory
-        with cluster.run_nodes(declare_functions(history_directory, WORKER_CONCURRENCY)):
+        declarations = declare_functions(history_directory, WORKER_CONCURRENCY)
+        with cluster.run_nodes([*declarations, declare_parent(history_directory)]):
             self._target = target = cluster.create_target()
             options = LoadOptions(target, history_directory, 86400, rate=30, plan_duration=8)
             with cluster.send_load(options):
@@ -66,7 +74,7 @@ class LocalAudit:
         cluster.mark_phase("overload", healthy=True, overloaded=True)
         with self._run_scenarios(4, "overload"):
             pass
-        with self._run_scenarios(4, "cancellation", "deletion"):
+        with self._run_scenarios(4, "cancellation", "deletion", "pipeline"):
             for version in ("2", "1"):
                 cluster.mark_phase("no fault", "", healthy=True)
                 cluster.administrator.run_command("function", "activate", SHORT_FUNCTION, version)
@@ -93,13 +101,13 @@ class LocalAudit:
         time.sleep(0.5)
 
         cluster.mark_phase("pause and isolation beyond the lease")
-        with self._run_scenarios(14, "deletion"):
+        with self._run_scenarios(14, "deletion", "pipeline"):
             cluster.inject_fault("pause", "compute-1")
             self._hold_fault("isolate", 13, "compute-4")
             cluster.inject_fault("resume", "compute-1")
 
         cluster.mark_phase("old, corrupt and empty disk", available_after=0)
-        with self._run_scenarios(6, "deletion"):
+        with self._run_scenarios(6, "deletion", "pipeline"):
             self._replace_disks("compute-2")
 
         cluster.mark_phase("router kills", stopped_edges=[self._target.edges[1]])

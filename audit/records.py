@@ -25,6 +25,7 @@ class Call:
     method: str = "call"  # Or "lookup" or "cancel".
     version: str = ""  # The version that the caller named, if any.
     detached: bool = False
+    content: bool = True  # Otherwise the reply is a reference.
     blob_defect: str = ""  # One of `client.BLOB_DEFECTS`, if the blobs differ from their digests.
     abandon_after: float = 0  # If set, the caller disconnects after this many seconds.
     device: str = ""  # A digest of the token.
@@ -45,6 +46,7 @@ class Call:
     identity: str = ""
     execution_id: str = ""
     body_digest: str = ""
+    reference: str = ""  # "SHA256/REFERENCE", as stated by the edge router.
     longest_silence: float = 0  # The longest interval without a progress event.
     silence_ended_at: float = 0
     silence_lag: float = 0  # As `client_lag`, for the `client.LAG_WINDOW` up to `silence_ended_at`.

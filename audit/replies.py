@@ -18,7 +18,13 @@ async def read_reply(connection: Connection, call: Call, clock: Clock) -> None:
         call.reply_count += 1
     elif call.status == 200:
         identity = [headers[f"nearfield-{key}"] for key in ("function", "version", "params-sha256")]
-        set_result(call, identity, await connection.read_body(headers))
+        set_result(call, identity, body := await connection.read_body(headers))
+        if not call.content:
+            if body:
+                raise ValueError(f"a reply to content=false has {len(body)} bytes")
+            sha256 = headers["nearfield-content-sha256"]
+            call.body_digest = sha256[: len(call.body_digest)]
+            call.reference = f"{sha256}/{headers['nearfield-reference']}"
     else:
         set_error(call, await connection.read_body(headers))
     call.ended_at = clock.get_time()

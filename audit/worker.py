@@ -18,7 +18,7 @@ from typing import Any, BinaryIO
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
-from audit.functions import SHORT_FUNCTION
+from audit.functions import PARENT_FUNCTION, SHORT_FUNCTION
 from audit.records import (
     TRANSIENT_LABEL,
     Finish,
@@ -100,6 +100,11 @@ class Worker:
         self._executor = Process(int(read_process_status(os.getppid())[1]))
         self._socket = socket.socket(fileno=0)
         self._is_executing = threading.Event()
+        if function == PARENT_FUNCTION:
+            # The other workers start faster without asyncio and TLS.
+            from audit.parent import Parent
+
+            self._parent = Parent(Path(history_directory))
 
     def serve_requests(self) -> None:
         threading.Thread(target=self._record_heartbeats, daemon=True).start()
@@ -145,10 +150,11 @@ class Worker:
             os.kill(os.getpid(), signal.SIGKILL)
 
     def _finish_execution(self, execution_id: str, request_id: int, params: dict[str, Any]) -> None:
+        has_failed = "parent_key" in params and not self._parent.call_stages(params["parent_key"])
         label = f"execution={execution_id};version={self._version};"
         body = label.encode() + os.urandom(params.get("result_bytes", 0))
         finish = Finish(execution_id, compute_body_digest(body), self._clock.get_time())
-        if finish.time < params.get("transient_until", 0):
+        if has_failed or finish.time < params.get("transient_until", 0):
             finish.error, label = "transient", TRANSIENT_LABEL + execution_id
         elif params.get("error"):
             finish.error = "saved"

@@ -9,6 +9,7 @@ from audit.functions import (
     DEPLOYED_FUNCTION,
     IMAGE_FUNCTION,
     LONG_FUNCTION,
+    PARENT_FUNCTION,
     SERIAL_FUNCTION,
     SHORT_FUNCTION,
     SIBLING_FUNCTION,
@@ -39,6 +40,7 @@ class Request:
     function: str
     params: dict[str, object]
     blobs: tuple[bytes, ...] = ()
+    reference: str = ""  # Supplies a blob, in place of an upload.
 
     def get_runtime(self) -> float:
         return cast(int, self.params["run_ms"]) / 1000
@@ -74,6 +76,15 @@ def build_request(key: str) -> Request:
         return build_image_request(
             f"{kind}/{name}/0", BATCH_FUNCTION, transient_until=int(argument)
         )
+    if kind in ("parent", "first-stage"):
+        # Parents whose NAME differs only after its dot share both stages.
+        blob = generate_bytes(name.partition(".")[0], int(argument))
+        if kind == "parent":
+            return build_blob_request(PARENT_FUNCTION, blob, parent_key=key)
+        return build_blob_request(IMAGE_FUNCTION, blob, result_bytes=int(argument))
+    if kind == "second-stage":
+        # NAME is the SHA-256 of the first stage's result, and ARGUMENT is its reference.
+        return Request(IMAGE_FUNCTION, {"run_ms": 20, "chunks": [name]}, reference=argument)
     if kind == "bulk-blob":
         return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, int(argument)))
     if kind in ("bulk-result", "bulk-plan"):

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from audit.checks.generations import list_generations
 from audit.checks.verdict import Verdict
 from audit.clock import CLOCK_TOLERANCE
-from audit.functions import DEPLOYED_FUNCTION, SHORT_FUNCTION
+from audit.functions import DEPLOYED_FUNCTION, PARENT_FUNCTION, PARENT_VERSION, SHORT_FUNCTION
 from audit.history import History
 from audit.records import Call, Start
 
@@ -62,7 +62,7 @@ def find_version(history: History, call: Call) -> str:
     if call.version or call.function == DEPLOYED_FUNCTION:
         return call.version
     if call.function != SHORT_FUNCTION:
-        return "1"
+        return PARENT_VERSION if call.function == PARENT_FUNCTION else "1"
     version, *others = {phase.version for phase in history.get_phases(call.sent_at, call.ended_at)}
     return "" if others else version
 

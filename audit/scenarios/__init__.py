@@ -4,6 +4,7 @@ import asyncio
 
 from audit.scenarios.deletion import DeletionScenario
 from audit.scenarios.deployment import DeploymentScenario
+from audit.scenarios.pipeline import PipelineScenario
 from audit.scenarios.queueing import CancellationScenario, OverloadScenario
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
@@ -15,6 +16,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "deployment": DeploymentScenario,
     "batch-crashes": BatchCrashScenario,
     "worker-faults": WorkerFaultScenario,
+    "pipeline": PipelineScenario,
 }
 
 
