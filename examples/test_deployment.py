@@ -1,11 +1,10 @@
 """Deploys to a running cluster: the OCR example as the tutorial does."""
 
-import json
 import shutil
 import subprocess
 from pathlib import Path
 
-from test_examples import read_container_id
+from test_examples import count_executions, read_container_id
 
 from local_cluster import BINARY, LocalCluster, start_cluster
 
@@ -18,16 +17,11 @@ def run_function_command(cluster: LocalCluster, *words: object) -> subprocess.Co
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
-def count_executions(cluster: LocalCluster) -> list[int]:
-    versions = json.loads(run_function_command(cluster, "list", "--json").stdout)
-    return [version["executions"] for version in versions if version["function"] == OCR]
-
-
 def test_a_model_is_deployed_tried_on_a_share_and_rolled_back(tmp_path: Path) -> None:
     directory = Path(shutil.copytree(EXAMPLES_DIRECTORY, tmp_path / "examples"))
     functions_path, script_path = (
         directory / "functions.toml",
-        directory / "ocr/read_container_id.py",
+        directory / "ocr/pipeline.py",
     )
     with start_cluster() as cluster:
 
@@ -36,11 +30,13 @@ def test_a_model_is_deployed_tried_on_a_share_and_rolled_back(tmp_path: Path) ->
 
         run_function_command(cluster, "deploy", functions_path).check_returncode()
         script_path.write_text(script_path.read_text().replace(": number,", ": number.lower(),"))
-        functions_path.write_text(functions_path.read_text().replace('"1"', '"2"', 1))
+        prefix = f'{OCR}"\nversion = "'
+        functions_path.write_text(functions_path.read_text().replace(prefix + "1", prefix + "2"))
         run_function_command(cluster, "deploy", functions_path).check_returncode()
         assert read_numbers(0) == {"CSQU3054383"}
         run_function_command(cluster, "activate", OCR, 2, "--share", "50%").check_returncode()
         assert read_numbers(1) == {"CSQU3054383", "csqu3054383"}
-        assert sum(count_executions(cluster)) == 32
+        expected_counts = {"detect": 1, "crop": 1, "recognize": 1, "read-container-id": 32}
+        assert +count_executions(cluster) == expected_counts
         run_function_command(cluster, "activate", OCR, 1).check_returncode()
         assert read_numbers(1) == {"CSQU3054383"}

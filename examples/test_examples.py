@@ -7,16 +7,19 @@ import json
 import random
 import subprocess
 import tempfile
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
-from generate_photograph import render_photograph
+from generate_photograph import get_crop, render_photograph
 from iso6346 import compute_check_digit
+from pipeline import read_number
 
 from local_cluster import BINARY, LocalCluster, start_cluster
+from nearfield import Blob, Client
 
 CHUNK_BYTES = 64 * 1024
 
@@ -46,10 +49,23 @@ def call_function(
     return json.loads(process.stdout)
 
 
-def read_container_id(cluster: LocalCluster, painted_number: str, **params: object) -> Any:
+def encode_photograph(*numbers: str) -> bytes:
     file = io.BytesIO()
-    render_photograph(painted_number).save(file, "JPEG", quality=85)
-    file.seek(0)
+    render_photograph(*numbers).save(file, "JPEG", quality=85)
+    return file.getvalue()
+
+
+def count_executions(cluster: LocalCluster) -> Counter[str]:
+    """Counts the runs of all versions, by the last component of each function's name."""
+    command = [BINARY, "function", "list", "--json", "--data-dir", str(cluster.data_directory)]
+    counts: Counter[str] = Counter()
+    for version in json.loads(subprocess.check_output(command)):
+        counts[version["function"].rpartition("/")[2]] += version["executions"]
+    return counts
+
+
+def read_container_id(cluster: LocalCluster, painted_number: str, **params: object) -> Any:
+    file = io.BytesIO(encode_photograph(painted_number))
     chunks = list(iter(lambda: file.read(CHUNK_BYTES), b""))
     params["chunks"] = [hashlib.sha256(chunk).hexdigest() for chunk in chunks]
     return call_function(cluster, "/example/read-container-id", params, chunks)["container_id"]
@@ -66,10 +82,31 @@ def test_ocr_refuses_a_wrong_check_digit(cluster: LocalCluster) -> None:
 
 
 def test_ocr_reads_only_the_crop(cluster: LocalCluster) -> None:
-    crop = {"x": 500, "y": 80, "width": 750, "height": 150}
+    crop = get_crop(0)
     assert read_container_id(cluster, "CSQU3054383", crop=crop) == "CSQU3054383"
     with pytest.raises(CallError, match="no lettering"):
         read_container_id(cluster, "CSQU3054383", crop=crop | {"y": 400})
+
+
+def test_devices_and_parents_share_each_stage(cluster: LocalCluster) -> None:
+    numbers = [f"MSKU{index:06}" for index in range(907030, 907038)]
+    numbers = [number + str(compute_check_digit(number)) for number in numbers]
+    chunks, edges = [Blob(encode_photograph(*numbers))], cluster.list_edges()
+
+    def run_camera(index: int) -> object:
+        crop = get_crop(index % 8)
+        crop["x"] += index
+        with Client(edges[index % len(edges)]) as client:
+            if index % 3:
+                return read_number(client, chunks, crop)["container_id"]
+            result = client.call("/example/read-container-id", {"chunks": chunks, "crop": crop})
+            return result.parse_json()["container_id"]
+
+    initial_counts = count_executions(cluster)
+    with ThreadPoolExecutor(24) as pool:
+        assert list(pool.map(run_camera, range(24))) == numbers * 3
+    expected_counts = {"detect": 1, "crop": 8, "recognize": 8, "read-container-id": 8}
+    assert count_executions(cluster) - initial_counts == expected_counts
 
 
 def test_a_bad_photograph_fails_only_its_own_request(cluster: LocalCluster) -> None:
