@@ -51,9 +51,12 @@ def replay_requests(
 
 
 def run_replay(target: Target, history_directory: Path, process_count: int) -> None:
-    requests = select_requests(history_directory)
-    # In recorded order, the bulk requests are adjacent and would exceed `max_transfer_bytes`.
-    Random(0).shuffle(requests)
-    partitions = [requests[index::process_count] for index in range(process_count)]
-    with ProcessPoolExecutor(process_count) as pool:
-        list(pool.map(partial(replay_requests, target, history_directory), partitions))
+    replayed: set[tuple[str, str]] = set()
+    # A parent that first runs in the replay makes new requests, which need a replay too.
+    while requests := sorted(set(select_requests(history_directory)) - replayed):
+        replayed.update(requests)
+        # In sorted order, the bulk requests are adjacent and would exceed `max_transfer_bytes`.
+        Random(0).shuffle(requests)
+        partitions = [requests[index::process_count] for index in range(process_count)]
+        with ProcessPoolExecutor(process_count) as pool:
+            list(pool.map(partial(replay_requests, target, history_directory), partitions))
