@@ -22,7 +22,8 @@ const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
 pub(super) struct Prober {
     pub probe_timeout: Duration,
     last_probe: Time,
-    last_call_start: Time,
+    /// When a call last started or advanced.
+    pub last_activity: Time,
     /// `None` while the device is idle, and so has no timer and sends nothing.
     pub in_use_until: Option<Time>,
 }
@@ -44,7 +45,7 @@ impl Prober {
         out: &mut impl Outbox,
     ) {
         let was_idle = self.in_use_until.replace(now + RETENTION_PERIOD).is_none();
-        let last_use = std::mem::replace(&mut self.last_call_start, now);
+        let last_use = std::mem::replace(&mut self.last_activity, now);
         for open in pool.connections.iter_mut().flatten() {
             if was_idle || !(has_calls || open.is_probed) {
                 open.silence.start_waiting(now);
@@ -123,15 +124,14 @@ impl Prober {
     }
 
     /// Returns the earliest time at which silence causes a probe of `edge`. The active edge router's
-    /// probes back off with the age of the newest call, so that many devices can wait for one long run.
-    /// The others are probed only while it is suspected.
+    /// probes back off while no call advances. The others are probed only while it is suspected.
     fn get_earliest_probe(&self, pool: &Pool, edge: usize, has_calls: bool) -> Time {
         let Some(open) = pool.get_connection(edge).filter(|open| !open.is_probed) else {
             return Time::ZERO;
         };
         let (answered_at, _) = open.get_sample().unwrap_or_default();
         if edge == pool.active && has_calls {
-            (answered_at + (answered_at - self.last_call_start) / 2).max(open.get_earliest_probe())
+            (answered_at + (answered_at - self.last_activity) / 2).max(open.get_earliest_probe())
         } else if edge != pool.active
             && pool
                 .get_active()

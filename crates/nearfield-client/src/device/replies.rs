@@ -293,6 +293,7 @@ impl Device {
         }
         call.last_progress = call.last_progress.max(advanced);
         call.fraction = progress.fraction;
+        self.links.prober.last_activity = now;
         self.events.push_back(Event::Progress {
             id: report.token,
             progress,

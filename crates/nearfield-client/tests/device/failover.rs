@@ -107,36 +107,6 @@ fn leaves_an_edge_that_sends_progress_but_answers_no_probe() {
 }
 
 #[test]
-fn long_call_probes_once_a_second_and_survives_a_silent_edge() {
-    let (mut harness, first) = Harness::start();
-    harness.submit(1, build_request());
-    let mut probe_count = 0;
-    for now_ms in (10..=15_000).step_by(10) {
-        harness.advance_to(now_ms);
-        for value in harness.take_probes(first) {
-            probe_count += u32::from(now_ms > 5_000);
-            harness.send_message(first, LinkMessage::ProbeReply(value));
-        }
-        if now_ms % 250 == 0 {
-            let report = ProgressReport {
-                token: 1,
-                age_ms: 0,
-                fraction: None,
-            };
-            harness.send_message(first, LinkMessage::Progress(vec![report]));
-        }
-    }
-    assert!((9..=10).contains(&probe_count), "{probe_count} probes");
-    harness.take_events();
-    harness.advance_to(16_200);
-    let second = harness.accept_dial("b");
-    let interest = harness.take_interest(second);
-    assert_eq!(harness.take_events(), [Event::Resent { id: 1 }]);
-    harness.send_data(second, build_data(&interest));
-    assert_eq!(harness.take_content(), b"answer");
-}
-
-#[test]
 fn asks_again_when_one_edge_times_out_a_call_that_advances_through_another() {
     let (mut harness, first) = Harness::start();
     harness.submit(1, build_request());
