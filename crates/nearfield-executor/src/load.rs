@@ -33,11 +33,8 @@ pub(crate) struct LoadMonitor {
 
 impl LoadMonitor {
     pub fn record_claim(&mut self, now: Time, duration: Duration) {
-        // A claim that is still slow reverses the decay, so routers leave again after a few requests.
-        // See `journal/load-shares.md`.
-        let previous_mean = (duration.min(self.mean_claim_time)).max(self.get_claim_time(now));
         let sample = duration.min(MAX_CLAIM_SAMPLE).mul_f64(CLAIM_WEIGHT);
-        self.mean_claim_time = previous_mean.mul_f64(1.0 - CLAIM_WEIGHT) + sample;
+        self.mean_claim_time = self.get_claim_time(now).mul_f64(1.0 - CLAIM_WEIGHT) + sample;
         self.sampled_at = now;
     }
 

@@ -41,19 +41,6 @@ fn slow_claims_are_reported_until_the_node_has_been_left_alone() {
 }
 
 #[test]
-fn first_claim_after_an_idle_period_confirms_or_ends_the_slowness() {
-    for (claim_ms, expected_delays_ms) in [(40, 60..=80), (2, 0..=15)] {
-        let mut cluster = Cluster::new();
-        (0..40).for_each(|number| run_request(&mut cluster, number, 40));
-        cluster.advance_time(5000);
-        run_request(&mut cluster, 40, claim_ms);
-        cluster.advance_time(50);
-        let delay_ms = get_reported_delay_ms(&cluster, PLAIN);
-        assert!(expected_delays_ms.contains(&delay_ms), "{delay_ms} ms");
-    }
-}
-
-#[test]
 fn lasting_backlog_is_reported_for_its_function_only() {
     let mut cluster = Cluster::with_slots(1);
     cluster.delivers_executor_messages = false;
