@@ -64,6 +64,7 @@ at a steady p99 of 63.
 
 The gain is not established, and one run was worse than before. A likely cause of that run: a node reports again only once its delay has doubled, while a share falls at
 1.5 times the median plus 10 ms. A report just under that threshold can therefore hide a delay of nearly twice as much. That is the next thing to try.
+The change also failed the simulator test `goodput_returns_within_3_s_of_a_cpu_shortage`, with ten `busy` replies after the third second.
 
 ## Ten thousand devices that wait for one plan (reverted)
 
