@@ -11,6 +11,12 @@ export function formatDuration(milliseconds) {
   return `${formatNumber(milliseconds / 1000)} s`;
 }
 
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
+  return `${formatNumber(byteCount / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB", "PB", "EB"][exponent]}`;
+}
+
 /** @param {number} fraction */
 export function formatPercent(fraction) {
   return `${Math.round(fraction * 100)}%`;

@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { describeEmptyList, findInterval } from "./edges.js";
-import { formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
+import { formatBytes, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderRows } from "./tables.js";
 
 const STAGES = ["upload", "queue", "claim", "run", "store"];
@@ -42,6 +42,16 @@ function formatTraffic(traffic, isMeasured) {
   ];
 }
 
+/**
+ * @param {SavedResults | null} saved
+ * @param {VersionSummary} version
+ */
+function formatSavedResults(saved, version) {
+  if (!saved) return "unknown";
+  const results = saved.versions.find((other) => formatVersion(other) === formatVersion(version));
+  return `${saved.is_estimate ? "~" : ""}${formatNumber(results?.count ?? 0)} (${formatBytes(results?.bytes ?? 0)})`;
+}
+
 /** @param {Overview} overview */
 export function renderVersions(overview) {
   const { versions, recent_traffic } = overview;
@@ -56,6 +66,7 @@ export function renderVersions(overview) {
       isDegraded ? createElement("span", "badge error", workers) : workers,
       formatNumber(version.running),
       formatNumber(version.queued),
+      formatSavedResults(overview.saved_results, version),
     ];
   });
   renderRows("versions", rows, "No function is deployed.");

@@ -114,5 +114,11 @@ interface Overview {
   failing_versions: string[];
   versions: VersionSummary[];
   recent_traffic: RecentTraffic[];
+  saved_results: SavedResults | null;
   slow_requests: SlowRequest[];
+}
+
+interface SavedResults {
+  is_estimate: boolean;
+  versions: { function: string; version: string; count: number; bytes: number }[];
 }

@@ -31,7 +31,9 @@ mod topology;
 
 pub use ballot::Ballot;
 pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
-pub use engine::{Engine, GrantReport, KeyReport, Match, OutcomeReport, SearchPage, Statistics};
+pub use engine::{
+    Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,
+};
 pub use event::{
     Event, FailureReason, Notice, ReadError, ReadEvent, ReadId, ResetResult, UploadEvent,
 };

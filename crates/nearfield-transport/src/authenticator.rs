@@ -16,7 +16,7 @@ use crate::LocalNode;
 use crate::http::Refusal;
 use crate::security::{
     Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
-    SecurityError, TokenVerifier, write_private_file,
+    SecurityError, TokenVerifier, load_installed_revocations, write_private_file,
 };
 
 /// Keeps one faulty device from using up a node's file descriptors.
@@ -67,9 +67,7 @@ impl Authenticator {
             }
             saved => saved.unwrap_or_default(),
         };
-        let mut revocations = RevocationList::new(RevokedNodes::from_authority_pem(
-            &credentials.read_authority()?,
-        )?);
+        let mut revocations = load_installed_revocations(credentials)?;
         for signed in String::from_utf8_lossy(&saved).lines() {
             if let Err(error) = revocations.insert(&verifier, signed) {
                 tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");

@@ -72,6 +72,15 @@ impl Selector {
             && (self.matches_undated() || !other.matches_undated())
     }
 
+    /// Returns the selector of those selected outcomes that are undated or were saved before `end`.
+    pub fn restrict_to_saved_before(&self, end: u64) -> Self {
+        Self {
+            saved_before: Some(end.min(self.get_times().end)),
+            includes_undated: self.matches_undated(),
+            ..self.clone()
+        }
+    }
+
     fn get_times(&self) -> Range<u64> {
         self.saved_since.unwrap_or(0)..self.saved_before.unwrap_or(u64::MAX)
     }

@@ -5,19 +5,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anstream::{eprintln, print, println};
+use anstream::{print, println};
 use anyhow::{Context, bail, ensure};
-use futures_util::future::join_all;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
-use nearfield_daemon::process::raise_file_limit;
-use nearfield_transport::http::REVOCATIONS_PATH;
-use nearfield_transport::security::{
-    Access, CredentialsDirectory, RevokedNodes, Rights, write_private_file,
-};
-use nearfield_transport::{AdminError, create_runtime};
+use nearfield_transport::security::{Access, CredentialsDirectory, Rights, write_private_file};
 use nearfield_wire::FunctionName;
 
-const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::revocations::publish_revocations;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -230,7 +224,7 @@ fn revoke_tokens(
         Ok(issuer.issue_revocation(name)?)
     })?;
     directory.save_revoked_names(&issuer)?;
-    create_runtime()?.block_on(send_revocations(config, directory, &revocations))?;
+    publish_revocations(config, &revocations)?;
     if let Some(name) = node_name {
         bail!(
             "{name:?} is also a node, whose certificate stays valid; to end that, run `nearfield credentials revoke-node {name}`"
@@ -252,58 +246,7 @@ fn revoke_nodes(
         .iter()
         .map(|name| directory.revoke_node(name))
         .collect::<Result<Vec<_>, _>>()?;
-    create_runtime()?.block_on(send_revocations(config, directory, &revocations))?;
+    publish_revocations(config, &revocations)?;
     println!("Devices refuse these nodes once they have the updated authority.pem.");
-    Ok(())
-}
-
-/// Succeeds only if every running node has saved `revocations`. A stopped one gets them from its
-/// neighbours before any route.
-async fn send_revocations(
-    config: &ClusterConfig,
-    directory: &CredentialsDirectory,
-    revocations: &[String],
-) -> anyhow::Result<()> {
-    raise_file_limit()?;
-    let client = config
-        .create_admin_client()?
-        .with_timeout(REVOCATION_TIMEOUT);
-    let revoked_nodes = RevokedNodes::from_authority_pem(&directory.read_authority()?)?;
-    let nodes = config.nodes.iter().filter(|node| {
-        let certificate = directory.load_certificate(&node.name);
-        !certificate.is_ok_and(|certificate| revoked_nodes.check_certificate(&certificate).is_err())
-    });
-    let outcomes =
-        join_all(nodes.map(|node| client.post_json::<()>(node, REVOCATIONS_PATH, &revocations)))
-            .await;
-    let errors: Vec<_> = outcomes
-        .iter()
-        .filter_map(|outcome| outcome.as_ref().err())
-        .collect();
-    errors.iter().for_each(|error| eprintln!("{error}"));
-    let confirmed_count = outcomes.len() - errors.len();
-    ensure!(confirmed_count > 0, "no node confirmed the revocation");
-    let is_stopped = |error: &&&AdminError| {
-        matches!(
-            error,
-            AdminError::Unreachable {
-                is_stopped: true,
-                ..
-            }
-        )
-    };
-    let unconfirmed_count = errors.len() - errors.iter().filter(is_stopped).count();
-    ensure!(
-        unconfirmed_count == 0,
-        "{unconfirmed_count} node(s) may be running without the revocation; {confirmed_count} saved it and relay it when the others reconnect"
-    );
-    println!(
-        "{confirmed_count} of {} nodes saved {} revocation(s)",
-        outcomes.len(),
-        revocations.len()
-    );
-    if !errors.is_empty() {
-        println!("The others receive them from a neighbour when they reconnect.");
-    }
     Ok(())
 }

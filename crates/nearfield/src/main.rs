@@ -1,8 +1,10 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
+mod backup;
 mod credentials;
 mod deploy;
 mod requests;
+mod revocations;
 
 use std::process::ExitCode;
 
@@ -35,6 +37,8 @@ enum Command {
     Router(nearfield_daemon::router::Command),
     #[command(flatten)]
     Deploy(crate::deploy::Command),
+    #[command(flatten)]
+    Backup(backup::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
         Command::Controller(command) => command.run(),
         Command::Router(command) => command.run(),
         Command::Deploy(command) => command.run(),
+        Command::Backup(command) => command.run(),
         Command::Credentials(command) => command.run(),
     };
     outcome.unwrap_or_else(|error| {

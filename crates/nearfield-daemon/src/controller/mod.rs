@@ -12,4 +12,7 @@ mod process;
 mod raft;
 
 pub use api::BootstrapResponse;
-pub use commands::{Command, ControllerClient};
+pub use commands::{
+    Catalog, Command, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
+    decode_checksummed_line, encode_checksummed_line,
+};

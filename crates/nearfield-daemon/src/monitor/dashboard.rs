@@ -20,12 +20,15 @@ use crate::monitor::history::{History, MAX_WINDOW, RecentTraffic};
 use crate::monitor::interval::Interval;
 use crate::monitor::overview::Overview;
 use crate::monitor::polling::poll_nodes_with_time;
+use crate::monitor::saved_results::SavedResults;
 use crate::monitor::status::{NodeStatus, STATUS_PATH};
 use crate::process::NodeContext;
 
 const OVERVIEW_PATH: &str = "/v1/overview";
 /// Viewers share a poll that ended less than this long ago.
 const CACHE_LIFETIME: Duration = Duration::from_millis(1500);
+/// A sample of the saved results reads every compute node's disk.
+const RESULT_SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -40,6 +43,8 @@ struct ClusterPoll {
     end_time: Instant,
     statuses: BTreeMap<String, NodeStatus>,
     history: History,
+    /// With the time of their sample.
+    saved_results: (Instant, Option<SavedResults>),
     json: Bytes,
 }
 
@@ -49,6 +54,7 @@ struct OverviewBody {
     overview: Overview,
     interval: Option<Interval>,
     recent_traffic: Vec<RecentTraffic>,
+    saved_results: Option<SavedResults>,
 }
 
 impl Dashboard {
@@ -111,7 +117,19 @@ async fn poll_cluster(
     nodes: &[NodeConfig],
     previous: Option<ClusterPoll>,
 ) -> ClusterPoll {
-    let (responses, sample_time) = poll_nodes_with_time(client, nodes, STATUS_PATH).await;
+    let refresh_saved_results = async {
+        match previous.as_ref().map(|poll| &poll.saved_results) {
+            Some(cached @ (time, _)) if time.elapsed() < RESULT_SAMPLE_LIFETIME => cached.clone(),
+            _ => (
+                Instant::now(),
+                SavedResults::sample_cluster(client, nodes).await,
+            ),
+        }
+    };
+    let ((responses, sample_time), saved_results) = tokio::join!(
+        poll_nodes_with_time(client, nodes, STATUS_PATH),
+        refresh_saved_results
+    );
     let (mut interval, mut history) = (None, History::default());
     if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_WINDOW) {
         let duration = sample_time - poll.sample_time;
@@ -123,6 +141,7 @@ async fn poll_cluster(
         overview: Overview::new(&responses),
         interval,
         recent_traffic: history.summarize_versions(),
+        saved_results: saved_results.1.clone(),
     };
     ClusterPoll {
         sample_time,
@@ -132,6 +151,7 @@ async fn poll_cluster(
             .filter_map(|(node, response)| Some((node.name.clone(), response.ok()?)))
             .collect(),
         history,
+        saved_results,
         json: serde_json::to_vec(&body)
             .expect("an overview has only text keys")
             .into(),

@@ -10,6 +10,8 @@ pub const FUNCTIONS_PATH: &str = "/v1/functions";
 /// `POST` of a manifest returns the hexadecimal digests of the chunks that the node lacks. `POST` of
 /// one of them to `PACKAGES_PATH/DIGEST` stores it.
 pub const PACKAGES_PATH: &str = "/v1/admin/packages";
+/// `GET` with a hexadecimal digest appended returns that chunk or manifest of a stored package.
+pub const CHUNKS_PATH: &str = "/v1/admin/chunks/";
 /// `POST` of `[FUNCTION, VERSION]` starts the workers of a stopped version.
 pub const START_WORKERS_PATH: &str = "/v1/admin/start-workers";
 /// A version counts as failing after this many consecutive failed runs.

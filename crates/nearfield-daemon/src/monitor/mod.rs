@@ -16,6 +16,7 @@ mod metrics;
 mod overview;
 mod polling;
 pub mod requests;
+pub mod saved_results;
 pub mod search;
 pub mod status;
 pub mod traffic;

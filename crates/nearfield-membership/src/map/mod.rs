@@ -204,6 +204,12 @@ impl ClusterMap {
             && branch.is_none_or(|branch| branch == position.branch)
     }
 
+    /// Like [`descends_from`](Self::descends_from), but false for a position that precedes the
+    /// lineage, as the lost versions before a recovery do.
+    pub fn has_ancestor(&self, position: MapPosition) -> bool {
+        self.descends_from(position) && self.lineage.find_branch(position.version).is_some()
+    }
+
     /// Returns whether `position` is a later version of this map, or a fork of it.
     pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
         position.cluster_id == self.cluster_id

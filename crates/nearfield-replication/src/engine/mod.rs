@@ -41,7 +41,7 @@ use self::parking::Parking;
 use self::reads::Reads;
 use self::repair::Repair;
 pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
-pub use self::search::{Match, SearchPage};
+pub use self::search::{Match, ResultSample, SearchPage};
 use self::shared::Shared;
 use self::uploads::Uploads;
 use self::wakeup::Wakeup;

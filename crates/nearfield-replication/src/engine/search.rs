@@ -1,12 +1,16 @@
-//! Finds the outcomes on this node's disk that an operator has selected.
+//! Finds and counts the outcomes on this node's disk for an operator.
 
-use nearfield_wire::{Identity, Key, Selector};
+use std::collections::BTreeMap;
+
+use nearfield_wire::binding::strip_binding;
+use nearfield_wire::limits::SHARD_COUNT;
+use nearfield_wire::{Identity, Key, Selector, Shard};
 
 use super::Engine;
 use crate::database::{get_first_key, get_next_key};
 use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
 use crate::outcome::OutcomeRecord;
-use crate::{Storage, StorageError};
+use crate::{OutcomeKind, Storage, StorageError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Match {
@@ -21,6 +25,23 @@ pub struct SearchPage {
     pub matches: Vec<Match>,
     /// Where the search continues, unless it is complete.
     pub next_key: Option<Key>,
+}
+
+/// The results in a part of the key space. Keys are hashes, so any part is a uniform sample.
+#[derive(Debug, Default)]
+pub struct ResultSample {
+    /// The count and the content bytes of results, by encoded function name and version.
+    pub totals: BTreeMap<(Vec<u8>, Vec<u8>), (u64, u64)>,
+    /// The size of the part, out of [`KEY_SPACE_SIZE`](Self::KEY_SPACE_SIZE).
+    pub key_range_size: u64,
+    /// The number of outcomes read, of any kind.
+    pub read_count: usize,
+    next_key: Option<Key>,
+}
+
+impl ResultSample {
+    /// In values of a key's first eight bytes, two of which are its shard.
+    pub const KEY_SPACE_SIZE: u64 = (SHARD_COUNT as u64) << 48;
 }
 
 impl SearchPage {
@@ -89,6 +110,49 @@ impl<S: Storage> Engine<S> {
         Ok(page)
     }
 
+    /// Adds one batch of the shards that this replica counts to `sample`. Returns whether more may remain.
+    pub fn extend_sample(&mut self, sample: &mut ResultSample) -> Result<bool, StorageError> {
+        let next_key = sample.next_key.unwrap_or(get_first_key(0));
+        let mut shards = next_key.get_shard()..SHARD_COUNT as Shard;
+        let Some(first_shard) = shards.find(|shard| self.counts_shard(*shard)) else {
+            return Ok(false);
+        };
+        let end_shard = (shards.find(|shard| !self.counts_shard(*shard))).unwrap_or(shards.end);
+        let start = next_key.max(get_first_key(first_shard));
+        let replica = &mut self.acceptor.replica;
+        if !(replica.database).prefetch_outcome_range(start, end_shard, SCAN_BATCH_SIZE) {
+            return Ok(true);
+        }
+        let records = (replica.database).read_outcomes(start, end_shard, SCAN_BATCH_SIZE)?;
+        for (_, record) in &records {
+            if record.header.kind == OutcomeKind::Result && !replica.lifetimes.has_ended(record) {
+                let identity = record.identity.as_ref();
+                let version = (
+                    identity.function.into(),
+                    strip_binding(identity.version).into(),
+                );
+                let (count, byte_count) = sample.totals.entry(version).or_default();
+                *count += 1;
+                *byte_count += record.get_content_length() as u64;
+            }
+        }
+        let end = (records.get(SCAN_BATCH_SIZE - 1))
+            .map_or(get_first_key(end_shard), |(key, _)| get_next_key(*key));
+        let get_prefix =
+            |key: Key| u64::from_be_bytes(*key.0.first_chunk().expect("8 of 32 bytes"));
+        sample.key_range_size += get_prefix(end) - get_prefix(start);
+        sample.read_count += records.len();
+        sample.next_key = Some(end);
+        Ok(end < get_first_key(SHARD_COUNT as Shard))
+    }
+
+    /// Returns whether this node is the one replica that counts the outcomes of `shard`.
+    fn counts_shard(&self, shard: Shard) -> bool {
+        let topology = &self.shared.topology;
+        let mut members = topology.get_configuration(shard).members.iter();
+        members.find(|member| !topology.is_evicted(**member)) == Some(&topology.local)
+    }
+
     fn scan_outcomes(
         &mut self,
         selector: &Selector,
@@ -123,11 +187,9 @@ impl<S: Storage> Engine<S> {
         {
             return None;
         }
-        let mut members = topology.get_configuration(key.get_shard()).members.iter();
-        let first_member = members.find(|member| !topology.is_evicted(**member));
         Some(Match {
             has_time: saved_at.is_some(),
-            is_counted: first_member == Some(&topology.local) && !record.is_tombstone(),
+            is_counted: self.counts_shard(key.get_shard()) && !record.is_tombstone(),
             identity: record.identity,
         })
     }

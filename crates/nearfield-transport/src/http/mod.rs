@@ -33,7 +33,7 @@ use crate::socket::{DEVICE_TCP_SETTINGS, accept_stream};
 use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, LocalNode, spawn_task};
 
-/// Takes a JSON array of signed revocations.
+/// `POST` takes a JSON array of signed revocations, and `GET` returns those that the node has.
 pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
 
 /// Serves `handler` on the node's `http_address`, in background tasks.
@@ -184,7 +184,7 @@ impl Connection {
         } else {
             match self.authorize(&request) {
                 Ok(_) if request.uri().path() == REVOCATIONS_PATH => {
-                    Box::pin(self.add_revocations(request))
+                    Box::pin(self.serve_revocations(request))
                         .await
                         .unwrap_or_else(|failure| create_failure_response(&failure))
                 }
@@ -245,10 +245,15 @@ impl Connection {
         Ok(caller.clone())
     }
 
-    async fn add_revocations(&self, request: Request) -> Result<Response, Failure> {
+    async fn serve_revocations(&self, request: Request) -> Result<Response, Failure> {
         let authenticator = self.context.authenticator.as_ref().ok_or_else(|| {
             Failure::new(ErrorCode::InvalidParams, "this node has no credentials")
         })?;
+        if request.method() == Method::GET {
+            let revocations = authenticator.revocations.borrow();
+            let signed = Vec::from_iter(revocations.list_signed());
+            return Ok(create_json_response(hyper::StatusCode::OK, &signed));
+        }
         for signed in read_json::<Vec<String>>(request).await? {
             authenticator
                 .add_revocation(&signed)

@@ -1,5 +1,6 @@
 //! The files of a credentials directory.
 
+use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -20,9 +21,9 @@ use crate::security::{
     TokenVerifier, certificates,
 };
 
-const AUTHORITY_CERTIFICATE: &str = "authority.pem";
+pub(super) const AUTHORITY_CERTIFICATE: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
-const TOKEN_PUBLIC_KEY: &str = "token.pub";
+pub(super) const TOKEN_PUBLIC_KEY: &str = "token.pub";
 const TOKEN_KEY: &str = "token.key";
 const ADMIN_TOKEN: &str = "admin.token";
 const MONITOR_TOKEN: &str = "monitor.token";
@@ -30,6 +31,20 @@ const CALL_TOKEN: &str = "call.token";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
 const MONITOR_CERTIFICATE: &str = "monitor.pem";
 const REVOKED_NAMES: &str = "revoked-names.txt";
+/// Every file but those of the nodes.
+const CLUSTER_FILES: [&str; 10] = [
+    AUTHORITY_CERTIFICATE,
+    AUTHORITY_KEY,
+    TOKEN_PUBLIC_KEY,
+    TOKEN_KEY,
+    ADMIN_TOKEN,
+    MONITOR_TOKEN,
+    CALL_TOKEN,
+    ADMIN_CERTIFICATE,
+    MONITOR_CERTIFICATE,
+    REVOKED_NAMES,
+];
+const NODES_DIRECTORY: &str = "nodes";
 /// Starts a line of a compute node's file, outside its PEM blocks.
 const WORKER_TOKEN_PREFIX: &str = "Worker token: ";
 
@@ -226,6 +241,37 @@ impl CredentialsDirectory {
         )
     }
 
+    /// Returns the content of each credentials file, by relative path. The private keys must exist.
+    pub fn read_files(&self) -> Result<BTreeMap<PathBuf, String>, SecurityError> {
+        let path = self.0.join(NODES_DIRECTORY);
+        let entries = (path
+            .read_dir()
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>))
+        .map_err(|error| SecurityError::File { path, error })?;
+        let node_files = entries.iter().filter_map(|entry| {
+            Some(get_node_file_name(
+                entry.file_name().to_str()?.strip_suffix(".pem")?,
+            ))
+        });
+        (node_files.chain(CLUSTER_FILES.map(String::from)))
+            .filter(|name| {
+                matches!(&**name, AUTHORITY_KEY | TOKEN_KEY) || self.0.join(name).exists()
+            })
+            .map(|name| Ok((PathBuf::from(&name), self.read(&name)?)))
+            .collect()
+    }
+
+    /// Returns whether the directory has another cluster's keys than `files`, which is a result of
+    /// [`read_files`](Self::read_files).
+    pub fn has_other_keys(&self, files: &BTreeMap<PathBuf, String>) -> Result<bool, SecurityError> {
+        if !self.get_authority_path().exists() {
+            return Ok(false);
+        }
+        let other = files.get(Path::new(AUTHORITY_CERTIFICATE));
+        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes());
+        Ok(parse(&self.read_authority()?)? != parse(other.map_or("", String::as_str))?)
+    }
+
     /// Never replaces a key, which would invalidate everything that it has signed.
     fn load_or_create_key(
         &self,
@@ -248,12 +294,12 @@ impl CredentialsDirectory {
         })
     }
 
-    fn read(&self, file_name: &str) -> Result<String, SecurityError> {
+    pub(super) fn read(&self, file_name: &str) -> Result<String, SecurityError> {
         let path = self.0.join(file_name);
         std::fs::read_to_string(&path).map_err(|error| SecurityError::File { path, error })
     }
 
-    fn write(&self, file_name: &str, content: &str) -> Result<(), SecurityError> {
+    pub(super) fn write(&self, file_name: &str, content: &str) -> Result<(), SecurityError> {
         write_private_file(&self.0.join(file_name), content)
     }
 }
@@ -267,7 +313,7 @@ fn generate_token_key() -> Result<KeyPair, rcgen::Error> {
 
 /// The certificate and its key share a file, so that a renewal replaces both atomically.
 fn get_node_file_name(name: &str) -> String {
-    format!("nodes/{name}.pem")
+    format!("{NODES_DIRECTORY}/{name}.pem")
 }
 
 /// Atomically writes a file that only its owner can read, creating its directory.

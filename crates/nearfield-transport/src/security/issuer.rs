@@ -7,7 +7,7 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::Serialize;
 
 use crate::security::tokens::{NODE_NAME_PREFIX, Revocation, get_unix_us};
-use crate::security::{Access, Grant, Rights, SecurityError};
+use crate::security::{Access, Grant, RevokedNodes, Rights, SecurityError};
 
 pub struct TokenIssuer {
     key: EncodingKey,
@@ -82,6 +82,31 @@ impl TokenIssuer {
             revoked_unix_us,
             epoch,
         })
+    }
+
+    /// Signs the latest revocation of each name again, and that of each of `nodes`.
+    pub(crate) fn reissue_revocations(
+        &self,
+        nodes: &RevokedNodes,
+    ) -> Result<Vec<String>, SecurityError> {
+        // An epoch is its revocation's time, unless the clock had stepped back.
+        let names = self.epochs.iter().map(|(name, &epoch)| {
+            self.sign(&Revocation {
+                revoked_name: name.clone(),
+                revoked_unix_us: epoch,
+                epoch,
+            })
+        });
+        let nodes =
+            (nodes.list_times()).map(|(name, unix_us)| self.issue_node_revocation(name, unix_us));
+        names.chain(nodes).collect()
+    }
+
+    /// Makes later grants of `name` survive a revocation with `epoch`. Release 0.3.0's have epoch 0.
+    pub(crate) fn raise_epoch(&mut self, name: &str, epoch: u64) {
+        if epoch > self.epochs.get(name).copied().unwrap_or(0) {
+            self.epochs.insert(name.into(), epoch);
+        }
     }
 
     pub(crate) fn issue_node_revocation(

@@ -13,6 +13,8 @@ mod node_certificate;
 #[cfg(feature = "server")]
 mod node_tls;
 #[cfg(feature = "server")]
+mod recorded_revocations;
+#[cfg(feature = "server")]
 mod revocations;
 mod revoked_nodes;
 mod tls;
@@ -30,6 +32,10 @@ pub use issuer::TokenIssuer;
 pub use node_certificate::NodeCertificate;
 #[cfg(feature = "server")]
 pub use node_tls::NodeTls;
+#[cfg(feature = "server")]
+pub use recorded_revocations::{
+    load_installed_revocations, merge_recorded_revocations, record_revocations,
+};
 #[cfg(feature = "server")]
 pub use revocations::RevocationList;
 pub use revoked_nodes::RevokedNodes;

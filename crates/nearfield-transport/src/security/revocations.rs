@@ -96,6 +96,11 @@ impl RevocationList {
         self.digest
     }
 
+    /// Lists each revoked name, with the epoch and the Unix microseconds of its latest revocation.
+    pub fn list_epochs_and_times(&self) -> impl Iterator<Item = (&str, u64, u64)> {
+        (self.latest.iter()).map(|(name, ((epoch, unix_us), _))| (&**name, *epoch, *unix_us))
+    }
+
     pub fn list_signed(&self) -> impl Iterator<Item = &str> {
         self.latest.values().map(|(_, signed)| signed.as_str())
     }

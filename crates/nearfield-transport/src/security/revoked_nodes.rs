@@ -44,6 +44,10 @@ impl RevokedNodes {
         self.0.get(name).copied()
     }
 
+    pub fn list_times(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.0.iter().map(|(name, unix_us)| (&**name, *unix_us))
+    }
+
     pub fn check_certificate(&self, certificate: &NodeCertificate) -> Result<(), SecurityError> {
         if self.get_revocation_time(&certificate.name) >= Some(certificate.issued_unix_us) {
             return Err(SecurityError::RevokedCertificate(certificate.name.clone()));

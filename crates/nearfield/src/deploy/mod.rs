@@ -63,7 +63,9 @@ impl Command {
                 config_path.display()
             );
         }
-        println!("Back up {directory}/credentials and keep it private: it controls the cluster.");
+        println!(
+            "Keep {directory}/credentials private: it controls the cluster. `nearfield backup` saves it."
+        );
         Ok(ExitCode::SUCCESS)
     }
 }

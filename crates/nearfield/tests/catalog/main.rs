@@ -1,6 +1,8 @@
 //! What a function version is, and how it gets to a running cluster.
 
+mod backup;
 mod deployment;
 mod pinning;
+mod saved_results;
 mod standby;
 mod support;

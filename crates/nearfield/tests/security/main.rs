@@ -1,5 +1,6 @@
 //! Each refusal that `docs/security.md` promises, against real processes.
 
+mod backup;
 mod commands;
 mod limits;
 mod listeners;

@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{bail, ensure};
+use futures_util::future::select_ok;
 use nearfield_membership::{ClusterMap, Operation};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Role};
-use tokio::time::{Instant, sleep};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::ClusterConfig;
 use crate::controller::api::{
     BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
 
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a restart of the controllers, their catch-up and an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Covers the start of compute nodes, which open their stores before they connect.
@@ -37,9 +40,7 @@ impl ControllerClient {
             config.list_nodes(Role::Controller).next().is_some(),
             "the cluster file has no controller"
         );
-        let admin = config
-            .create_admin_client()?
-            .with_timeout(Duration::from_secs(2));
+        let admin = config.create_admin_client()?.with_timeout(REQUEST_TIMEOUT);
         Ok(Self {
             config,
             admin,
@@ -75,6 +76,16 @@ impl ControllerClient {
             self.report_and_wait(progress).await;
         }
         self.read_map().await
+    }
+
+    /// Returns whether any controller accepts a connection.
+    pub async fn has_listening_controller(&self) -> bool {
+        let connections = (self.config.list_nodes(Role::Controller))
+            .map(|node| Box::pin(TcpStream::connect(&node.http_address)));
+        matches!(
+            timeout(REQUEST_TIMEOUT, select_ok(connections)).await,
+            Ok(Ok(_))
+        )
     }
 
     /// Returns the latest committed map.

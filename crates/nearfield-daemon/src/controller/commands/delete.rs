@@ -6,14 +6,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use nearfield_membership::{ClusterMap, NodeState, Operation};
+use nearfield_membership::{ClusterId, ClusterMap, Deletion, NodeState, Operation};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::ControllerClient;
 use super::functions::bindings::CallGraph;
+use super::{ControllerClient, DatedDeletion, LogEntry, RestoreLog};
 use crate::monitor::search::{MAP_VERSION_PATH, SearchKind, TargetArguments, search_node};
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
@@ -99,17 +99,52 @@ impl ControllerClient {
         selector: &Selector,
         offline_nodes: &[String],
     ) -> anyhow::Result<()> {
+        let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
+        let (cluster_id, deletion) = self.commit_deletion(selector).await?;
+        let unix_time = UNIX_EPOCH.elapsed()?;
+        let entry = LogEntry::Deletion(DatedDeletion {
+            cluster_id,
+            deletion,
+            unix_seconds: unix_time.as_secs(),
+            is_time_upper_bound: false,
+        });
+        let second_end =
+            Instant::now() + Duration::from_secs(unix_time.as_secs() + 1).abs_diff(unix_time);
+        (log.append_entries(&[entry]))
+            .context("the deletion is committed, but not logged; repeat the command")?;
+        self.confirm_deletion(&selector.function.to_string(), offline_nodes)
+            .await?;
+        // A restored deletion covers its whole second, which no later result may therefore have.
+        sleep_until(second_end).await;
+        Ok(())
+    }
+
+    /// Returns the map's entry for the deletion.
+    pub(super) async fn commit_deletion(
+        &self,
+        selector: &Selector,
+    ) -> anyhow::Result<(ClusterId, Deletion)> {
         let map_version = self.read_map().await?.get_version();
         let operation = Operation::Delete {
             selector: selector.clone(),
             map_version,
         };
-        self.commit_operation(&operation, |map| {
-            map.find_deletion(selector, map_version).is_some()
-        })
-        .await?;
-        let names =
-            (self.wait_for_confirmations(&selector.function.to_string(), offline_nodes)).await?;
+        loop {
+            self.submit_operation(&operation).await?;
+            let map = self.read_map().await?;
+            if let Some(deletion) = map.find_deletion(selector, map_version) {
+                return Ok((map.get_cluster_id(), deletion.clone()));
+            }
+        }
+    }
+
+    /// Fails unless every running node has stopped serving the deleted outcomes of `function`.
+    pub(super) async fn confirm_deletion(
+        &self,
+        function: &str,
+        offline_nodes: &[String],
+    ) -> anyhow::Result<()> {
+        let names = self.wait_for_confirmations(function, offline_nodes).await?;
         ensure!(
             names.is_empty(),
             "the deletion is committed, but these nodes have not confirmed it and may still serve the old bytes: {}\n\

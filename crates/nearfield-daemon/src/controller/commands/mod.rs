@@ -5,6 +5,8 @@ mod delete;
 mod functions;
 mod node;
 mod reset;
+mod restore_deletions;
+mod restore_log;
 
 use std::process::ExitCode;
 
@@ -14,6 +16,10 @@ use nearfield_wire::Role;
 
 pub use self::client::ControllerClient;
 use self::functions::FunctionCommand;
+pub use self::functions::{Catalog, PackageDownloader};
+pub use self::restore_log::{
+    DatedDeletion, LogEntry, RestoreLog, decode_checksummed_line, encode_checksummed_line,
+};
 use crate::config::{ClusterArguments, NodeArguments};
 use crate::controller::process::run_controller;
 use crate::process::run_node;

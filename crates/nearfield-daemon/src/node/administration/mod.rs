@@ -20,15 +20,16 @@ use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
-use crate::monitor::functions::{FUNCTIONS_PATH, PACKAGES_PATH, START_WORKERS_PATH};
+use crate::monitor::functions::{CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, START_WORKERS_PATH};
 use crate::monitor::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
     ReplicaRecord,
 };
+use crate::monitor::saved_results::RESULT_SAMPLE_PATH;
 use crate::monitor::search::{MAP_VERSION_PATH, SEARCH_PATH};
 use crate::monitor::serve_node_endpoint;
 use crate::node::driver::Driver;
-use crate::node::functions::{FunctionHost, handle_start_request, handle_upload};
+use crate::node::functions::{FunctionHost, handle_download, handle_start_request, handle_upload};
 use crate::node::status::get_status;
 use crate::process::NodeContext;
 
@@ -49,6 +50,7 @@ pub(crate) async fn handle_request(
     let result = match (request.method(), request.uri().path()) {
         (&Method::POST, INSPECT_PATH) => handle_inspection(&reactor, request).await,
         (&Method::POST, SEARCH_PATH) => search::handle_search(&reactor, request).await,
+        (&Method::GET, RESULT_SAMPLE_PATH) => search::handle_result_sample(&reactor).await,
         (&Method::GET, MAP_VERSION_PATH) => search::handle_map_version(&reactor),
         (&Method::POST, RESET_PATH) => handle_reset(&reactor, request).await,
         (&Method::GET, FUNCTIONS_PATH) => Ok(create_json_response(
@@ -58,6 +60,9 @@ pub(crate) async fn handle_request(
         (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
         (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
             handle_upload(&functions, request).await
+        }
+        (&Method::GET, path) if path.starts_with(CHUNKS_PATH) => {
+            handle_download(&functions, &path[CHUNKS_PATH.len()..]).await
         }
         _ => Ok(create_not_found_response(&request)),
     };

@@ -1,17 +1,20 @@
-//! The endpoints behind `delete`, and behind `reset` and `inspect` without parameters.
+//! The endpoints behind `delete` and the counts of results, and behind `reset` and `inspect` without parameters.
 
 use std::time::Duration;
 
 use hyper::StatusCode;
-use nearfield_replication::Engine;
+use nearfield_replication::{Engine, ResultSample};
 use nearfield_store::DiskStorage;
 use nearfield_transport::Reactor;
 use nearfield_transport::http::{Request, Response, create_json_response, read_json};
-use nearfield_wire::{ErrorCode, Failure};
+use nearfield_wire::{ErrorCode, Failure, format_name};
 use tokio::time::{Instant, sleep};
 
 use super::create_unregistered_error;
 use crate::monitor::inspection::InspectRequest;
+use crate::monitor::saved_results::{
+    MAX_SAMPLE_DURATION, MAX_SAMPLE_SIZE, NodeSample, VersionResults,
+};
 use crate::monitor::search::{PAGE_DURATION, SearchKind, SearchRequest, SearchResponse};
 use crate::node::driver::Driver;
 
@@ -52,6 +55,30 @@ pub(super) async fn handle_search(
         }
         sleep(BATCH_PAUSE).await;
     }
+}
+
+pub(super) async fn handle_result_sample(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
+    let deadline = Instant::now() + MAX_SAMPLE_DURATION;
+    let mut sample = ResultSample::default();
+    while read_engine(reactor, |engine| engine.extend_sample(&mut sample))?
+        .map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?
+        && sample.read_count < MAX_SAMPLE_SIZE
+        && Instant::now() < deadline
+    {
+        sleep(BATCH_PAUSE).await;
+    }
+    let versions =
+        (sample.totals.iter()).map(|((function, version), &(count, bytes))| VersionResults {
+            function: format_name(function),
+            version: String::from_utf8_lossy(version).into(),
+            count,
+            bytes,
+        });
+    let response = NodeSample {
+        key_range_size: sample.key_range_size,
+        versions: versions.collect(),
+    };
+    Ok(create_json_response(StatusCode::OK, &response))
 }
 
 pub(super) fn handle_map_version(reactor: &Reactor<Driver>) -> Result<Response, Failure> {

@@ -1,5 +1,6 @@
 //! Keeps the functions that this node runs equal to those that the cluster map gives it.
 
+mod download;
 mod hints;
 mod installation;
 mod packages;
@@ -24,6 +25,7 @@ use nearfield_worker::package::{
 };
 use tokio::sync::oneshot;
 
+pub(crate) use self::download::handle_download;
 pub(crate) use self::hints::append_files_hint;
 use self::packages::Packages;
 pub(crate) use self::relay::PackageRelay;

@@ -102,6 +102,20 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Stops the cluster, copies every node's disk to `snapshot`, and resumes.
+    pub fn copy_disks_to(&mut self, snapshot: &Path) -> Result<()> {
+        self.stop()?;
+        replace_directory(&self.get_directory().join("nodes"), snapshot)?;
+        self.resume(&[])
+    }
+
+    /// Stops the cluster, and resumes it with the disks in `snapshot`.
+    pub fn roll_back_disks(&mut self, snapshot: &Path) -> Result<()> {
+        self.stop()?;
+        replace_directory(snapshot, &self.get_directory().join("nodes"))?;
+        self.resume(&[])
+    }
+
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
     }
@@ -219,6 +233,15 @@ impl Drop for LocalCluster {
             Err(error) => panic!("{error:#}"),
         }
     }
+}
+
+fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        std::fs::remove_dir_all(destination)?;
+    }
+    let status = (Command::new("cp").arg("-a").args([source, destination])).status()?;
+    ensure!(status.success(), "cannot copy {}", source.display());
+    Ok(())
 }
 
 fn send_signal(pid: u32, signal: Signal) -> Result<()> {

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{ClusterMap, FunctionChange, FunctionVersion, QUORUM};
+use nearfield_membership::{ClusterMap, FunctionChange, FunctionVersion, QUORUM, VersionState};
+use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
-use nearfield_worker::package::{FileScanner, Manifest};
+use nearfield_worker::package::{ChunkLocation, FileScanner, Manifest};
 
 use super::retention::RetentionChange;
 use super::scanning::scan_declaration;
@@ -25,8 +26,9 @@ const STALE_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Deployment {
     name: String,
-    config: FunctionConfig,
     manifest: Manifest,
+    /// Includes every chunk of `manifest`.
+    chunks: Vec<ChunkLocation>,
     version: FunctionVersion,
     /// The same version, if it was published before this command.
     previous: Option<FunctionVersion>,
@@ -58,7 +60,7 @@ impl Deployment {
         }
         Ok(Self {
             name,
-            config: local.config,
+            chunks: manifest.locate_chunks(&local.config.directory),
             manifest,
             version,
             previous,
@@ -71,6 +73,13 @@ impl Deployment {
         self.previous
             .as_ref()
             .is_some_and(|previous| !previous.is_package())
+    }
+
+    fn create_publication(&self) -> FunctionChange {
+        FunctionChange::Publish {
+            version: self.version.version.clone(),
+            digest: self.version.digest,
+        }
     }
 
     fn describe(&self) -> String {
@@ -108,28 +117,29 @@ impl Deployment {
             "no running compute node satisfies the `nodes`, `labels` and `gpus` of {}; nodes read their labels and GPUs when they start",
             self.describe()
         );
-        let is_stored = self
-            .version
-            .files_digest
-            .map(hex::encode)
-            .is_none_or(|digest| {
-                statuses
-                    .iter()
-                    .filter(|(_, status)| status.stored_packages.contains(&digest))
-                    .count()
-                    >= QUORUM
-            });
         let progress = if fetching_count > 0 || ready_workers < expected_workers {
             format!(
                 "{fetching_count} nodes installing, {ready_workers} of {expected_workers} workers ready"
             )
-        } else if !is_stored {
+        } else if !is_stored_by_quorum(statuses, &self.version) {
             format!("waiting for {QUORUM} nodes to sync the package")
         } else {
             return Ok(None);
         };
         Ok(Some(format!("{}: {progress}", self.describe())))
     }
+}
+
+fn is_stored_by_quorum(
+    statuses: &[(&NodeConfig, FunctionsStatus)],
+    version: &FunctionVersion,
+) -> bool {
+    version.files_digest.map(hex::encode).is_none_or(|digest| {
+        let holders = statuses
+            .iter()
+            .filter(|(_, status)| status.stored_packages.contains(&digest));
+        holders.count() >= QUORUM
+    })
 }
 
 impl ControllerClient {
@@ -158,21 +168,7 @@ impl ControllerClient {
                 .iter()
                 .filter(|deployment| !deployment.is_installed()),
         );
-        if let Err(error) = self.stage_versions(&map, &packages).await {
-            for deployment in &packages {
-                let FunctionVersion {
-                    version, digest, ..
-                } = deployment.version.clone();
-                let change = match &deployment.previous {
-                    Some(previous) => FunctionChange::Deploy(previous.clone().into()),
-                    None => FunctionChange::Discard { version, digest },
-                };
-                if let Err(error) = self.change_function(&deployment.name, change).await {
-                    eprintln!("cannot take back {}: {error:#}", deployment.describe());
-                }
-            }
-            return Err(error);
-        }
+        self.stage_or_revert_versions(&map, &packages).await?;
         let mut lines = Vec::new();
         for deployment in &deployments {
             lines.push(self.publish_version(deployment, activate).await?);
@@ -184,6 +180,68 @@ impl ControllerClient {
         Ok(lines.join("\n"))
     }
 
+    /// Deploys `version` of the function `name` from a backup, and moves no traffic.
+    pub(super) async fn deploy_saved_version(
+        &self,
+        name: &FunctionName,
+        version: &FunctionVersion,
+        manifest: Manifest,
+        chunks: Vec<ChunkLocation>,
+    ) -> anyhow::Result<()> {
+        let map = self.read_map().await?;
+        let previous = map.require_published(&name.to_string(), &version.version);
+        let deployment = Deployment {
+            name: name.to_string(),
+            manifest,
+            chunks,
+            version: FunctionVersion {
+                state: VersionState::Staged,
+                ..version.clone()
+            },
+            previous: previous.ok().cloned(),
+            retention_change: None,
+        };
+        self.stage_or_revert_versions(&map, &[&deployment]).await?;
+        self.change_function(&deployment.name, deployment.create_publication())
+            .await?;
+        self.wait_for_propagation(name).await
+    }
+
+    /// Returns whether enough running nodes have synced the package of `version`.
+    pub(super) async fn is_package_stored(
+        &self,
+        map: &ClusterMap,
+        version: &FunctionVersion,
+    ) -> anyhow::Result<bool> {
+        Ok(is_stored_by_quorum(
+            &self.poll_functions(map).await?,
+            version,
+        ))
+    }
+
+    async fn stage_or_revert_versions(
+        &self,
+        map: &ClusterMap,
+        deployments: &[&Deployment],
+    ) -> anyhow::Result<()> {
+        let Err(error) = self.stage_versions(map, deployments).await else {
+            return Ok(());
+        };
+        for deployment in deployments {
+            let FunctionVersion {
+                version, digest, ..
+            } = deployment.version.clone();
+            let change = match &deployment.previous {
+                Some(previous) => FunctionChange::Deploy(previous.clone().into()),
+                None => FunctionChange::Discard { version, digest },
+            };
+            if let Err(error) = self.change_function(&deployment.name, change).await {
+                eprintln!("cannot take back {}: {error:#}", deployment.describe());
+            }
+        }
+        Err(error)
+    }
+
     async fn stage_versions(
         &self,
         map: &ClusterMap,
@@ -192,14 +250,13 @@ impl ControllerClient {
         let mut map_version = 0;
         for Deployment {
             name,
-            config,
             manifest,
+            chunks,
             version,
             ..
         } in deployments
         {
-            self.upload_package(map, &config.directory, manifest)
-                .await?;
+            self.upload_package(map, manifest, chunks).await?;
             let change = FunctionChange::Deploy(version.clone().into());
             map_version = self.change_function(name, change).await?.get_version();
         }
@@ -209,12 +266,11 @@ impl ControllerClient {
             let statuses = self.poll_functions(&map).await?;
             let mut lines = Vec::new();
             for deployment in deployments {
-                let FunctionVersion {
-                    version, digest, ..
-                } = deployment.version.clone();
                 // This fails if another command has replaced the version.
-                (FunctionChange::Publish { version, digest }.apply_to(&map, &deployment.name))
-                    .map_err(anyhow::Error::msg)?;
+                (deployment
+                    .create_publication()
+                    .apply_to(&map, &deployment.name))
+                .map_err(anyhow::Error::msg)?;
                 self.start_stopped_workers(
                     &statuses,
                     &deployment.name,
@@ -239,26 +295,17 @@ impl ControllerClient {
         deployment: &Deployment,
         activate: bool,
     ) -> anyhow::Result<String> {
-        let Deployment {
-            name,
-            config,
-            version: FunctionVersion {
-                version, digest, ..
-            },
-            ..
-        } = deployment;
-        let change = FunctionChange::Publish {
-            version: version.clone(),
-            digest: *digest,
-        };
-        let map = self.change_function(name, change).await?;
+        let (name, version) = (&deployment.name, &deployment.version.version);
+        let map = self
+            .change_function(name, deployment.create_publication())
+            .await?;
         let active = map.find_active_version(name).map(|active| &active.version);
         let state = if activate || active.is_none() {
-            self.activate_function(&config.name, version, FULL_SHARE_PPM, false)
+            self.activate_function(&name.parse()?, version, FULL_SHARE_PPM, false)
                 .await?;
             "active".into()
         } else {
-            self.wait_for_propagation(&config.name).await?;
+            self.wait_for_propagation(&name.parse()?).await?;
             match active == Some(version) {
                 true => "active".into(),
                 false => format!(

@@ -1,5 +1,6 @@
 //! `function list`.
 
+use bytesize::ByteSize;
 use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_wire::FunctionName;
 use serde::Serialize;
@@ -7,6 +8,7 @@ use serde::Serialize;
 use super::bindings::CallGraph;
 use super::{ControllerClient, FULL_SHARE_PPM, format_share};
 use crate::monitor::functions::VersionStatus;
+use crate::monitor::saved_results::SavedResults;
 use crate::monitor::{LatencyHistogram, format_table};
 
 /// One version, summed over the nodes that answer. Each counts since it started the version.
@@ -23,6 +25,10 @@ struct VersionSummary<'a> {
     executions: u64,
     error_rate: Option<f64>,
     p99_runtime_ms: Option<f64>,
+    /// Over the version's whole life, or `None` if no node has counted them.
+    saved_results: Option<u64>,
+    saved_result_bytes: Option<u64>,
+    is_saved_estimate: bool,
     calls: Vec<FunctionName>,
     /// The bound versions that its requests get, if it has `calls`.
     bindings: Vec<String>,
@@ -37,6 +43,7 @@ impl<'a> VersionSummary<'a> {
         name: &'a str,
         pinned: &'a FunctionVersion,
         statuses: &[&VersionStatus],
+        saved: Option<&SavedResults>,
     ) -> Self {
         let function = &map.get_functions()[name];
         let canary_share = function
@@ -65,7 +72,12 @@ impl<'a> VersionSummary<'a> {
                 bindings = graph.list_bindings(&function, &pinned.version);
             }
         }
+        let (saved_results, saved_result_bytes) =
+            (saved.map(|saved| saved.get_count_and_bytes(name, &pinned.version))).unzip();
         Self {
+            saved_results,
+            saved_result_bytes,
+            is_saved_estimate: saved.is_some_and(|saved| saved.is_estimate),
             calls,
             binding_error: bindings.iter().find_map(|binding| binding.clone().err()),
             bindings: bindings.into_iter().flatten().collect(),
@@ -100,7 +112,8 @@ impl<'a> VersionSummary<'a> {
         bindings.into_iter().chain(error).collect()
     }
 
-    fn format_row(&self) -> [String; 9] {
+    fn format_row(&self) -> [String; 11] {
+        let prefix = if self.is_saved_estimate { "~" } else { "" };
         [
             self.function.into(),
             self.version.into(),
@@ -113,6 +126,10 @@ impl<'a> VersionSummary<'a> {
                 .map_or("-".into(), |rate| format!("{:.1}%", 100.0 * rate)),
             self.p99_runtime_ms
                 .map_or("-".into(), |p99| format!("{p99:.1} ms")),
+            (self.saved_results).map_or("-".into(), |count| format!("{prefix}{count}")),
+            (self.saved_result_bytes).map_or("-".into(), |bytes| {
+                format!("{prefix}{}", ByteSize(bytes).display().si())
+            }),
         ]
     }
 }
@@ -120,7 +137,11 @@ impl<'a> VersionSummary<'a> {
 impl ControllerClient {
     pub(super) async fn list_functions(&self, as_json: bool) -> anyhow::Result<String> {
         let map = self.read_map().await?;
-        let statuses = self.poll_functions(&map).await?;
+        let (statuses, saved) = tokio::join!(
+            self.poll_functions(&map),
+            SavedResults::sample_cluster(&self.admin, &self.config.nodes)
+        );
+        let statuses = statuses?;
         let (graph, mut summaries) = (CallGraph::new(&map), Vec::new());
         for (name, function) in map.get_functions() {
             for pinned in &function.versions {
@@ -133,6 +154,7 @@ impl ControllerClient {
                     name,
                     pinned,
                     &Vec::from_iter(statuses),
+                    saved.as_ref(),
                 ));
             }
         }
@@ -142,7 +164,7 @@ impl ControllerClient {
         let table = format_table(
             [
                 "FUNCTION", "VERSION", "DIGEST", "STATE", "SHARE", "WORKERS", "RUNS", "ERRORS",
-                "P99",
+                "P99", "RESULTS", "BYTES",
             ],
             summaries.iter().map(VersionSummary::format_row),
         );

@@ -2,8 +2,10 @@
 
 mod activate;
 pub(super) mod bindings;
+mod catalog;
 mod deploy;
 mod development;
+mod download;
 mod list;
 mod propagation;
 mod retention;
@@ -20,6 +22,8 @@ use nearfield_membership::{ClusterMap, FunctionChange, Operation};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{FunctionName, Role};
 
+pub use self::catalog::Catalog;
+pub use self::download::PackageDownloader;
 use super::{ControllerClient, run_with_client};
 use crate::config::ClusterArguments;
 use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
@@ -43,7 +47,7 @@ pub enum FunctionCommand {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Show each version's digest, ready workers, share, error rate and p99 runtime
+    /// Show each version's digest, ready workers, share, error rate, p99 runtime and saved results
     List {
         /// Print JSON
         #[arg(long)]

@@ -1,7 +1,6 @@
 //! Sends a package to the first of its keepers that takes it. The other nodes pull it from there.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::time::Duration;
 
 use anstream::eprintln;
@@ -11,7 +10,7 @@ use hyper::Method;
 use nearfield_membership::ClusterMap;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Sha256Digest};
-use nearfield_worker::package::{Manifest, format_short_digest, list_keepers};
+use nearfield_worker::package::{ChunkLocation, Manifest, format_short_digest, list_keepers};
 
 use super::ControllerClient;
 use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, PACKAGES_PATH};
@@ -24,8 +23,8 @@ impl ControllerClient {
     pub(super) async fn upload_package(
         &self,
         map: &ClusterMap,
-        directory: &Path,
         manifest: &Manifest,
+        chunks: &[ChunkLocation],
     ) -> anyhow::Result<()> {
         let Some(digest) = manifest.compute_digest() else {
             return Ok(());
@@ -41,8 +40,7 @@ impl ControllerClient {
                 self.admin
                     .get_json::<FunctionsStatus>(node, FUNCTIONS_PATH)
                     .await?;
-                self.upload_to_node(node, &digest, directory, manifest)
-                    .await
+                self.upload_to_node(node, &digest, manifest, chunks).await
             };
             match upload.await {
                 Ok(()) => return Ok(()),
@@ -60,20 +58,20 @@ impl ControllerClient {
         &self,
         node: &NodeConfig,
         digest: &Sha256Digest,
-        directory: &Path,
         manifest: &Manifest,
+        chunks: &[ChunkLocation],
     ) -> anyhow::Result<()> {
         let missing_chunks = self
             .post_content(node, PACKAGES_PATH, manifest.encode())
             .await?;
-        let locations = manifest.locate_chunks(directory).into_iter();
-        let locations: HashMap<_, _> = locations
+        let locations: HashMap<_, _> = chunks
+            .iter()
             .map(|location| (hex::encode(location.digest), location))
             .collect();
         let missing = Vec::from_iter(
             missing_chunks
                 .iter()
-                .filter_map(|digest| locations.get(digest).cloned()),
+                .filter_map(|digest| locations.get(digest).copied().cloned()),
         );
         eprintln!(
             "package {}: {} files, {:.1} MB; uploading {:.1} MB to {}",

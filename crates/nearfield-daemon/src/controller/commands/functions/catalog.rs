@@ -1,0 +1,235 @@
+//! The functions of a cluster as a backup holds them, and their restoration.
+
+use std::collections::BTreeMap;
+
+use anstream::println;
+use anyhow::{Context, ensure};
+use futures_util::future::join_all;
+use nearfield_membership::{
+    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, VersionState,
+};
+use nearfield_wire::{FunctionName, Sha256Digest};
+use nearfield_worker::package::{ChunkLocation, Manifest};
+use serde::{Deserialize, Serialize};
+
+use super::{ControllerClient, FULL_SHARE_PPM, format_share};
+
+#[derive(Serialize, Deserialize)]
+pub struct Catalog {
+    map_position: MapPosition,
+    /// Has only published and retired versions.
+    functions: BTreeMap<String, Function>,
+    active_versions: BTreeMap<String, String>,
+}
+
+impl Catalog {
+    /// Omits unfinished deployments.
+    pub fn from_map(map: &ClusterMap) -> Self {
+        let (mut functions, mut active_versions) = (BTreeMap::new(), BTreeMap::new());
+        for (name, function) in map.get_functions() {
+            let mut function = Function::clone(function);
+            (function.versions).retain(|version| version.state != VersionState::Staged);
+            for version in &mut function.versions {
+                if version.state == VersionState::Restaged {
+                    version.state = VersionState::Retired;
+                }
+            }
+            functions.insert(name.clone(), function);
+            let active = map.find_active_version(name);
+            active_versions.extend(active.map(|active| (name.clone(), active.version.clone())));
+        }
+        Self {
+            map_position: map.get_position(),
+            functions,
+            active_versions,
+        }
+    }
+
+    /// Maps the digest of each package to a description of a published version that has it.
+    pub(super) fn list_packages(&self) -> BTreeMap<Sha256Digest, String> {
+        let packages = self.functions.iter().flat_map(|(name, function)| {
+            (function.versions.iter())
+                .filter(|version| version.is_package() && version.state == VersionState::Published)
+                .filter_map(|version| {
+                    Some((version.files_digest?, describe_version(name, version)))
+                })
+        });
+        packages.collect()
+    }
+}
+
+/// The restoration of one function.
+struct FunctionRestoration<'a> {
+    client: &'a ControllerClient,
+    name: &'a str,
+    parsed_name: FunctionName,
+    saved: &'a Function,
+    saved_active_version: Option<&'a String>,
+    manifests: &'a [Manifest],
+    chunks: &'a [ChunkLocation],
+    /// The map before the restoration.
+    map: &'a ClusterMap,
+    /// `map` has every change up to the backup, so each difference is a later decision.
+    is_map_newer: bool,
+}
+
+impl ControllerClient {
+    /// Gives the cluster the versions and traffic of `catalog`, and prints each change. `chunks`
+    /// locates the files of `manifests`. One function's failure does not stop the others.
+    pub async fn restore_catalog(
+        &self,
+        catalog: &Catalog,
+        manifests: &[Manifest],
+        chunks: &[ChunkLocation],
+    ) -> anyhow::Result<()> {
+        let map = &self.read_map().await?;
+        let is_map_newer = map.has_ancestor(catalog.map_position);
+        let restorations = catalog.functions.iter().map(async |(name, saved)| {
+            let restoration = FunctionRestoration {
+                client: self,
+                name,
+                parsed_name: name.parse()?,
+                saved,
+                saved_active_version: catalog.active_versions.get(name),
+                manifests,
+                chunks,
+                map,
+                is_map_newer,
+            };
+            restoration.restore_function().await
+        });
+        combine_errors(join_all(restorations).await)
+            .context("these versions are not restored; correct the cause and repeat the command")?;
+        println!(
+            "The cluster has the backup's {} function(s).",
+            catalog.functions.len()
+        );
+        Ok(())
+    }
+}
+
+impl FunctionRestoration<'_> {
+    async fn restore_function(&self) -> anyhow::Result<()> {
+        let (mut results, mut restored_versions) = (Vec::new(), Vec::new());
+        for saved in &self.saved.versions {
+            let result = self.restore_version(saved).await;
+            restored_versions.extend(result.is_ok().then_some(saved));
+            results.push(result.with_context(|| describe_version(self.name, saved)));
+        }
+        // A version is never removed, so one that the backup lacks was deployed after it.
+        let has_newer_version = (self.map.find_active_version(self.name))
+            .is_some_and(|active| self.saved.find_version(&active.version).is_none());
+        if !self.is_map_newer && !has_newer_version {
+            // An activation ends the canary, and must precede the retirement of its predecessor.
+            restored_versions
+                .sort_by_key(|saved| Some(&saved.version) != self.saved_active_version);
+            for saved in restored_versions {
+                let result = self.restore_traffic(saved).await;
+                results.push(result.with_context(|| describe_version(self.name, saved)));
+            }
+        }
+        combine_errors(results)
+    }
+
+    /// Restores the declaration and the package of `saved`. It retires nothing and moves no traffic.
+    async fn restore_version(&self, saved: &FunctionVersion) -> anyhow::Result<()> {
+        let description = describe_version(self.name, saved);
+        let current = (self.map.get_functions().get(self.name))
+            .and_then(|function| function.find_version(&saved.version))
+            .filter(|current| current.state != VersionState::Staged);
+        ensure!(
+            current.is_none_or(|current| current.digest == saved.digest),
+            "the cluster has given this version another declaration or other files"
+        );
+        let target = match current {
+            Some(current) if self.is_map_newer || saved.state == VersionState::Retired => current,
+            Some(current) if saved.shortens_retention(current) => {
+                println!(
+                    "{description} is left as it is, because the backup's shorter retention would delete results; to apply that, deploy it again"
+                );
+                current
+            }
+            // The nodes' own functions files decide the settings of an installed version.
+            Some(current) if !current.is_package() && current.state == saved.state => current,
+            _ => saved,
+        };
+        let is_unchanged = current == Some(target);
+        if target.is_package() && target.state == VersionState::Published {
+            if is_unchanged && self.client.is_package_stored(self.map, target).await? {
+                return Ok(());
+            }
+            let manifest = (self.manifests.iter())
+                .find(|manifest| manifest.compute_digest() == target.files_digest);
+            let manifest = manifest.cloned().unwrap_or_default();
+            if manifest.compute_digest() != target.files_digest {
+                // The backup has no package of a version that was retired at its time.
+                return Ok(());
+            }
+            let (name, chunks) = (&self.parsed_name, self.chunks.to_vec());
+            (self
+                .client
+                .deploy_saved_version(name, target, manifest, chunks))
+            .await?;
+        } else if is_unchanged {
+            return Ok(());
+        } else {
+            let change = FunctionChange::Deploy(target.clone().into());
+            self.client.change_function(self.name, change).await?;
+        }
+        println!("{description} is restored");
+        Ok(())
+    }
+
+    /// Gives `saved` the share that it has in the backup, or retires it.
+    async fn restore_traffic(&self, saved: &FunctionVersion) -> anyhow::Result<()> {
+        let (client, name, version) = (self.client, &self.parsed_name, &saved.version);
+        let description = describe_version(self.name, saved);
+        let map = client.read_map().await?;
+        if saved.state == VersionState::Retired {
+            if map.require_published(self.name, version).is_ok() {
+                let is_function_removed = self.saved_active_version.is_none();
+                (client.retire_function(name, version, is_function_removed)).await?;
+                println!("{description} is retired");
+            }
+            return Ok(());
+        }
+        let active_version = (map.find_active_version(self.name)).map(|active| &active.version);
+        let get_share = |function: &Function, active_version| match active_version == Some(version)
+        {
+            true => FULL_SHARE_PPM,
+            false => function.get_canary_share(version),
+        };
+        let share_ppm = get_share(self.saved, self.saved_active_version);
+        let has_activation_failed =
+            share_ppm < FULL_SHARE_PPM && active_version != self.saved_active_version;
+        if has_activation_failed
+            || share_ppm == get_share(&map.get_functions()[self.name], active_version)
+        {
+            return Ok(());
+        }
+        match (client.activate_function(name, version, share_ppm, false)).await {
+            Ok(()) if share_ppm == FULL_SHARE_PPM => println!("{description} is active"),
+            Ok(()) => println!(
+                "{description} gets {} of the requests",
+                format_share(share_ppm)
+            ),
+            Err(error) if !saved.is_package() => println!(
+                "{description} is an installed function, whose code a backup lacks; install and activate it ({})",
+                error.to_string().lines().last().unwrap_or_default()
+            ),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+fn describe_version(name: &str, version: &FunctionVersion) -> String {
+    format!("version {} of {name}", version.version)
+}
+
+fn combine_errors(results: Vec<anyhow::Result<()>>) -> anyhow::Result<()> {
+    let errors = results.into_iter().filter_map(Result::err);
+    let messages = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+    ensure!(messages.is_empty(), messages.join("\n"));
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! `nearfield restore`. Every step only adds what is missing, so the command can be repeated.
+
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anstream::println;
+use anyhow::Context;
+use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::controller::{ControllerClient, LogEntry, RestoreLog};
+use nearfield_transport::security::{CredentialsDirectory, RevocationList};
+use nearfield_worker::package::ChunkLocation;
+
+use super::archive::{Index, read_archive};
+use super::local_files::{
+    check_replaceable, complete_log, rename_credentials, restore_cluster_file,
+    restore_revocation_files, write_missing_files,
+};
+use crate::revocations::{fetch_revocations, send_revocations};
+
+const START_INSTRUCTION: &str = "The cluster is not running, so its functions and deletions are not restored yet.\n\
+    Start it with these files (`nearfield init` and `bootstrap`, or `nearfield up`), and repeat this command.";
+
+struct Restoration<'a> {
+    index: Index,
+    chunks: Vec<ChunkLocation>,
+    config: ClusterConfig,
+    /// The entries of the backup and of the log.
+    log_entries: Vec<LogEntry>,
+    offline_nodes: &'a [String],
+}
+
+pub async fn restore_backup(
+    path: &Path,
+    cluster: &ClusterArguments,
+    offline_nodes: &[String],
+) -> anyhow::Result<()> {
+    let (mut index, chunks) =
+        read_archive(path).with_context(|| format!("cannot restore {}", path.display()))?;
+    let has_new_cluster_file = restore_cluster_file(&index, &cluster.get_config_path())?;
+    let config = cluster.load_config()?;
+    let mut log_entries = std::mem::take(&mut index.log_entries);
+    log_entries.extend(RestoreLog::read_entries(&config)?);
+    println!("The backup is from {}.", format_time(index.unix_seconds));
+    let log_path = RestoreLog::get_path(&config);
+    if !log_path.exists() {
+        println!(
+            "There is no {}, so repeat any `revoke` or `delete` since then.",
+            log_path.display()
+        );
+    }
+    let restoration = Restoration {
+        index,
+        chunks,
+        config,
+        log_entries,
+        offline_nodes,
+    };
+    restoration.restore_cluster(has_new_cluster_file).await
+}
+
+impl Restoration<'_> {
+    async fn restore_cluster(&self, mut has_new_files: bool) -> anyhow::Result<()> {
+        let (files, mut revocations) = (&self.index.credentials, None);
+        match &self.config.credentials {
+            _ if files.is_empty() => {}
+            None => println!("The cluster file has no `credentials`, so none are restored."),
+            Some(path) => {
+                let directory = CredentialsDirectory::new(path);
+                if directory.has_other_keys(files)? {
+                    return self.replace_credentials(path).await;
+                }
+                has_new_files |= !directory.get_authority_path().exists();
+                write_missing_files(path, files)?;
+                // The nodes may know revocations whose log is lost. They need not be running yet.
+                let node_revocations = fetch_revocations(&self.config).await.unwrap_or_default();
+                revocations = Some(self.record_revocations(&directory, &node_revocations)?);
+            }
+        }
+        complete_log(&self.config, &self.log_entries)?;
+        let client = ControllerClient::new(self.config.clone())?;
+        if has_new_files && !client.has_listening_controller().await {
+            println!("{START_INSTRUCTION}");
+            return Ok(());
+        }
+        let signed = revocations.iter().flat_map(RevocationList::list_signed);
+        let signed = Vec::from_iter(signed.map(String::from));
+        if !signed.is_empty() {
+            send_revocations(&self.config, &signed, self.offline_nodes).await?;
+        }
+        self.restore_map(&client).await
+    }
+
+    /// Restores a new cluster that has created its own keys. Its nodes trust those until they restart.
+    async fn replace_credentials(&self, path: &Path) -> anyhow::Result<()> {
+        check_replaceable(path)?;
+        let client = ControllerClient::new(self.config.clone())?;
+        let is_running = client.has_listening_controller().await;
+        if is_running {
+            self.restore_map(&client).await?;
+        }
+        let renamed_path = rename_credentials(path)?;
+        write_missing_files(path, &self.index.credentials)?;
+        complete_log(&self.config, &self.log_entries)?;
+        self.record_revocations(&CredentialsDirectory::new(path), &[])?;
+        println!(
+            "The backup's credentials have replaced the cluster's own, which are now in {}.",
+            renamed_path.display()
+        );
+        match is_running {
+            true => println!(
+                "Restart all nodes together with them (`nearfield init` and each `install.sh`, or `nearfield up`)."
+            ),
+            false => println!("{START_INSTRUCTION}"),
+        }
+        Ok(())
+    }
+
+    fn record_revocations(
+        &self,
+        directory: &CredentialsDirectory,
+        node_revocations: &[String],
+    ) -> anyhow::Result<RevocationList> {
+        let revocations = restore_revocation_files(directory, &self.log_entries, node_revocations)?;
+        match (revocations.list_epochs_and_times()).max_by_key(|(.., unix_us)| *unix_us) {
+            None => println!("No revocation is known."),
+            Some((name, _, unix_us)) => println!(
+                "The last known revocation, of {name}, is from {}.",
+                format_time(unix_us / 1_000_000)
+            ),
+        }
+        Ok(revocations)
+    }
+
+    /// Deletions come first, so that no restored version serves a deleted result.
+    async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
+        let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
+        match deletions.iter().max_by_key(|dated| dated.unix_seconds) {
+            None => println!("No deletion is known."),
+            Some(last) => println!(
+                "The last known deletion, in {}, is from {}{}.",
+                last.deletion.selector.function,
+                if last.is_time_upper_bound {
+                    "before "
+                } else {
+                    ""
+                },
+                format_time(last.unix_seconds)
+            ),
+        }
+        let restored_count = (client.restore_deletions(deletions, self.offline_nodes)).await?;
+        println!("Restored {restored_count} deletion(s) that the cluster lacked.");
+        (client.restore_catalog(&self.index.catalog, &self.index.manifests, &self.chunks)).await
+    }
+}
+
+fn format_time(unix_seconds: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_seconds))
+}

@@ -1,0 +1,213 @@
+//! `backup` and `restore` of functions and deletions.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::Result;
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn create_backup(project: &Project, cluster: &LocalCluster) -> Result<String> {
+    let path = project.get_path("backup").to_string_lossy().into_owned();
+    cluster.run_command(&["backup", &path])?;
+    Ok(path)
+}
+
+fn list_states(cluster: &LocalCluster) -> Result<Value> {
+    let rows = list_versions(cluster)?.into_iter();
+    Ok(rows
+        .map(|row| json!([row["version"], row["state"], row["share_ppm"]]))
+        .collect())
+}
+
+/// Returns the identifier of the execution that produced the result of request `index`.
+fn get_execution_id(cluster: &LocalCluster, index: u64) -> Result<Value> {
+    let params = build_ocr_params(index, 1).to_string();
+    Ok(cluster
+        .call("edge-0", OCR_FUNCTION, &params)?
+        .into_result()?["execution_id"]
+        .take())
+}
+
+fn delete_result(cluster: &LocalCluster, index: u64) -> Result<String> {
+    let params = build_ocr_params(index, 1).to_string();
+    cluster.run_command(&["delete", OCR_FUNCTION, "--params", &params, "--yes"])
+}
+
+#[test]
+fn a_new_cluster_and_older_disks_get_the_versions_packages_and_shares() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    let weights = Vec::from_iter((0..2_500_000).map(|index| (index % 251) as u8));
+    project.write_file("weights.txt", &weights)?;
+    project.deploy_model(&cluster, "1", "first")?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    project.deploy_model(&cluster, "2", "second")?;
+    project.deploy_model(&cluster, "3", "third")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "3"])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2", "--share", "30%"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    let list_answers = |cluster: &LocalCluster| {
+        Result::<Vec<_>>::from_iter((0..12).map(|index| call_model(cluster, index)))
+    };
+    let expected = (list_states(&cluster)?, list_answers(&cluster)?);
+    let backup = create_backup(&project, &cluster)?;
+    let metadata = fs::metadata(&backup)?;
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    assert_eq!(
+        metadata.len() as usize / weights.len(),
+        1,
+        "a shared file is stored once"
+    );
+
+    let new_cluster = cluster.start_beside(&["--compute-nodes", "3", "--zone-routers", "1"])?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    for cluster in [&new_cluster, &cluster, &new_cluster] {
+        cluster.run_command(&["restore", &backup])?;
+        assert_eq!((list_states(cluster)?, list_answers(cluster)?), expected);
+    }
+    assert_fails_with(
+        project.deploy_model(&new_cluster, "1", "other"),
+        "exists with another declaration",
+    );
+    Ok(())
+}
+
+#[test]
+fn an_old_backup_replaces_lost_packages_and_undoes_no_later_activation() -> Result<()> {
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    project.deploy_model(&cluster, "2", "second")?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    let expected_states = list_states(&cluster)?;
+    for node in NODES {
+        cluster.run_command(&["fault", "kill", node])?;
+        fs::remove_dir_all(
+            cluster
+                .get_directory()
+                .join(format!("nodes/{node}/packages")),
+        )?;
+    }
+    for node in NODES {
+        cluster.run_command(&["fault", "restart", node])?;
+    }
+    wait_for_status_text(&cluster, "if every copy is lost")?;
+    cluster.run_command(&["restore", &backup])?;
+    cluster.run_command(&["status", "--wait", "1m"])?;
+    assert_eq!(list_states(&cluster)?, expected_states);
+    assert_answers(&cluster, 0..3, "2", "second");
+    Ok(())
+}
+
+#[test]
+fn a_restored_deletion_spares_the_results_that_were_saved_after_it() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    let list_ids = |cluster: &LocalCluster| {
+        Result::<Vec<_>>::from_iter((0..3).map(|index| get_execution_id(cluster, index)))
+    };
+    let original_ids = list_ids(&cluster)?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    // Only the backup has the first deletion, and only the log the second.
+    delete_result(&cluster, 0)?;
+    fs::remove_file(cluster.get_directory().join("restore-log-v1.txt"))?;
+    let backup = create_backup(&project, &cluster)?;
+    delete_result(&cluster, 1)?;
+    let rerun_ids = list_ids(&cluster)?;
+    let output = cluster.run_command(&["restore", &backup])?;
+    assert!(
+        output.contains("last known deletion, in /port/ocr-container-id, is from 2"),
+        "{output}"
+    );
+    assert_eq!(list_ids(&cluster)?, rerun_ids);
+
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    assert_eq!(list_ids(&cluster)?, original_ids);
+    cluster.run_command(&["restore", &backup])?;
+    let restored_ids = list_ids(&cluster)?;
+    assert_eq!(
+        [0, 1, 2].map(|index| restored_ids[index] == original_ids[index]),
+        [false, false, true]
+    );
+    assert!(
+        cluster
+            .run_command(&["restore", &backup])?
+            .contains("Restored 0 deletion(s)")
+    );
+    assert_eq!(list_ids(&cluster)?, restored_ids);
+
+    cluster.run_command(&["delete", OCR_FUNCTION, "--older-than", "0s", "--yes"])?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    let later_id = get_execution_id(&cluster, 3)?;
+    cluster.run_command(&["restore", &backup])?;
+    assert_ne!(get_execution_id(&cluster, 2)?, original_ids[2]);
+    assert_eq!(get_execution_id(&cluster, 3)?, later_id);
+    Ok(())
+}
+
+#[test]
+fn restore_neither_redefines_a_version_nor_shortens_a_retention() -> Result<()> {
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    let other_cluster = cluster.start_beside(&["--compute-nodes", "3", "--zone-routers", "1"])?;
+    project.deploy_model(&other_cluster, "1", "first")?;
+    project.write_declaration(&format!("version = '1'\nretention = '1s'\n{WORKER_KEYS}"))?;
+    project.deploy(&cluster)?;
+    project.deploy_model(&cluster, "2", "second")?;
+    project.deploy_model(&other_cluster, "2", "other")?;
+    let backup = create_backup(&project, &cluster)?;
+    for expected in [
+        "version 1 of /test/model is left as it is",
+        "version 2 of /test/model: the cluster has given this version another",
+    ] {
+        assert_fails_with(other_cluster.run_command(&["restore", &backup]), expected);
+    }
+    other_cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&other_cluster, 0..3, "2", "other");
+    Ok(())
+}
+
+#[test]
+fn damaged_files_are_refused() -> Result<()> {
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    delete_result(&cluster, 0)?;
+    let backup = create_backup(&project, &cluster)?;
+    let content = fs::read_to_string(&backup)?;
+    for (damaged, expected) in [
+        ("", "not a Nearfield backup"),
+        (
+            &content.replacen("backup 1", "backup 2", 1),
+            "format version \"2\"",
+        ),
+        (&content[..100], "index is damaged"),
+        (
+            &content.replacen("params_sha256", "params_sha257", 1),
+            "index is damaged",
+        ),
+        (&content[..content.len() - 1], "bytes instead of"),
+        (
+            &content.replace("first\n", "wrong\n"),
+            "damaged within the 6 bytes",
+        ),
+    ] {
+        fs::write(&backup, damaged)?;
+        assert_fails_with(cluster.run_command(&["restore", &backup]), expected);
+    }
+
+    fs::write(&backup, content)?;
+    let log_path = cluster.get_directory().join("restore-log-v1.txt");
+    fs::write(&log_path, &fs::read(&log_path)?[..50])?;
+    delete_result(&cluster, 1)?;
+    assert_fails_with(cluster.run_command(&["restore", &backup]), "line 1 of");
+    fs::write(&log_path, &fs::read(&log_path)?[50..])?;
+    cluster.run_command(&["restore", &backup])?;
+
+    let other_file = project.get_path("model.txt");
+    assert_fails_with(
+        cluster.run_command(&["backup", &other_file.to_string_lossy()]),
+        "exists and is not a Nearfield backup",
+    );
+    Ok(())
+}

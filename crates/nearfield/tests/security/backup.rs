@@ -1,0 +1,103 @@
+//! `backup` and `restore` of credentials and revocations.
+
+use std::fs;
+
+use anyhow::Result;
+use nearfield_transport::security::RevokedNodes;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+fn issue_tokens(cluster: &SecureCluster) -> Result<Vec<String>> {
+    (0..3)
+        .map(|index| cluster.issue_token(&format!("crane-{index}"), "--prefix=/test"))
+        .collect()
+}
+
+fn list_statuses(cluster: &SecureCluster, tokens: &[String]) -> Result<Vec<u16>> {
+    (tokens.iter())
+        .map(|token| Ok(cluster.send_request(EDGE, CALL, token)?.status))
+        .collect()
+}
+
+#[test]
+fn older_disks_get_the_revocations_of_the_backup_and_of_the_log() -> Result<()> {
+    let (mut cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let (backup, disks) = (
+        directory.path().join("backup"),
+        directory.path().join("disks"),
+    );
+    let mut tokens = issue_tokens(&cluster)?;
+    let local = &mut cluster.local;
+    local.copy_disks_to(&disks)?;
+    local.run_command(&["credentials", "revoke", "crane-0"])?;
+    local.run_command(&["backup", &backup.to_string_lossy()])?;
+    local.run_command(&["credentials", "revoke", "crane-1"])?;
+    local.roll_back_disks(&disks)?;
+    assert_eq!(list_statuses(&cluster, &tokens)?, [200; 3]);
+
+    // The operator's machine is lost as well, except for a copy of the log.
+    let credentials = cluster.local.get_directory().join("credentials");
+    let log = fs::read(credentials.join("restore-log-v1.txt"))?;
+    fs::remove_dir_all(&credentials)?;
+    fs::create_dir(&credentials)?;
+    fs::write(credentials.join("restore-log-v1.txt"), log)?;
+    let output = (cluster.local).run_command(&["restore", &backup.to_string_lossy()])?;
+    assert!(
+        output.contains("last known revocation, of crane-1, is from 2"),
+        "{output}"
+    );
+    tokens.push(cluster.issue_token("crane-1", "--prefix=/test")?);
+    assert_eq!(list_statuses(&cluster, &tokens)?, [401, 401, 200, 200]);
+    Ok(())
+}
+
+#[test]
+fn a_new_cluster_starts_with_the_restored_keys_and_revocations() -> Result<()> {
+    let (mut cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let backup = directory.path().join("backup");
+    let tokens = issue_tokens(&cluster)?;
+    let credentials = cluster.local.get_directory().join("credentials");
+    (cluster.local).run_command(&["credentials", "revoke", "crane-0"])?;
+    // Only the nodes know a revocation that was made from another copy of the credentials.
+    fs::remove_file(credentials.join("restore-log-v1.txt"))?;
+    fs::remove_file(credentials.join("revoked-names.txt"))?;
+    (cluster.local).run_command(&["credentials", "revoke-node", EDGE])?;
+    let revoked_certificate = cluster.credentials.load_certificate(EDGE)?;
+    (cluster.local).run_command(&["backup", &backup.to_string_lossy()])?;
+    let device_tls = cluster.device_tls.clone();
+    drop(cluster);
+
+    cluster = SecureCluster::start(&[])?;
+    (cluster.local).run_command(&["restore", &backup.to_string_lossy()])?;
+    cluster.local.stop()?;
+    cluster.local.resume(&[])?;
+    cluster.device_tls = device_tls;
+    assert_eq!(list_statuses(&cluster, &tokens)?, [401, 200, 200]);
+    let revoked_nodes = RevokedNodes::from_authority_pem(&cluster.credentials.read_authority()?)?;
+    assert!(
+        revoked_nodes
+            .check_certificate(&revoked_certificate)
+            .is_err()
+    );
+    Ok(())
+}
+
+#[test]
+fn credentials_with_their_own_revocations_are_not_replaced() -> Result<()> {
+    let directory = TempDir::new()?;
+    let backup = directory.path().join("backup");
+    (SecureCluster::start(&[])?.local).run_command(&["backup", &backup.to_string_lossy()])?;
+    let cluster = SecureCluster::start(&[])?;
+    (cluster.local).run_command(&["credentials", "revoke", "crane-0"])?;
+    let files = cluster.credentials.read_files()?;
+    let result = (cluster.local).run_command(&["restore", &backup.to_string_lossy()]);
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("its own revocations")
+    );
+    assert_eq!(cluster.credentials.read_files()?, files);
+    Ok(())
+}
