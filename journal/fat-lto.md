@@ -1,9 +1,20 @@
 # Fat LTO
 
-A prototype measured 0.96 of the server CPU with `lto = "fat"`. Releases still use thin LTO.
+A prototype measured 0.96 of the server CPU with `lto = "fat"`. The first attempt to confirm that failed: on a busy host the last step
+had used 5 min 21 s of one core and over 2 GB when I stopped it, and a comparison on a quiet machine exceeded its limit of 340 s.
 
-The last step of a fat build runs on one core. On a busy 32-core host it had used 5 min 21 s of CPU and over 2 GB when I stopped it.
-A comparison on a quiet machine, which ran three builds at once and then built an example, exceeded its limit of 340 s. So no fat
-binary was tested, and the gain was not confirmed.
+The second ran both builds of one commit at the same time on the same 24 cores. CPU of the event loops with fat LTO and one codegen
+unit, against thin LTO:
 
-The README's first command and CI both build `release`. Fat LTO would fit a separate profile for distributed binaries, once measured.
+| Load | Edge router | Compute node |
+|---|---|---|
+| Images, first series | 0.99, 0.99 | 0.98, 0.99 |
+| Images, an hour later, with the same two files | 0.91, 0.91, 0.91 | 0.89, 0.89, 0.88 |
+| No images | 0.94, 0.96, 0.93 | 0.93, 0.95, 0.90 |
+
+Rounds agree within a series, and the series do not. I did not find why. How the page cache holds each executable may matter
+([code-layout.md](code-layout.md)). So the gain is between 1% and 12%, and no run showed a loss.
+
+The `release` profile now has it, so `cargo install` from a checkout gets it. A separate profile would have reached almost nobody.
+The build took 4 min 16 s against 1 min 36 s on 24 cores, with about the same CPU time, and 6 min 48 s beside other builds. CI overrides
+the profile by environment, and the `simulation` profile keeps thin LTO.

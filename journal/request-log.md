@@ -36,3 +36,13 @@ The router-wide limit of 10,000 failure records a second is gone: the bounded qu
 
 A version's window grew until it held 200 replies, idle time included, so a new canary's rate was up to 20 times too low. A rate now covers
 at most ten seconds, and no window reaches back before the version's first reply.
+
+## Its cost
+
+Each record had eight strings, which the writer's thread freed, and each batch faulted in a new buffer and compressor. The event loop
+now appends a borrowed record to one buffer, and the writer reuses its own. The files are unchanged.
+
+That did not reach 2%. Beside a cluster with `router.result_log_bytes = 0`, at 150 requests/s per edge router without images or TLS,
+the log costs the event loop 1.9, 3.5 and 2.9 µs per request and its thread 2.8 to 3.0, which is 4% of 138 µs. With images the same
+time is about 2.5% (calculated). I expected the thread to gain a third, as page faults and unmapping had that share of its profile. It
+gained nothing: it now builds the strings itself. A binary file would remove its JSON and most of its compression, and was not built.

@@ -1,0 +1,64 @@
+# The image request's cost, profiled again
+
+The goal was half of the peer's server CPU, from 0.87. It was missed: alternating runs on a quiet machine ended at 0.86.
+
+## Profile
+
+Six compute nodes and three edge routers on four cores, with ext4, before the changes below. Per first-seen request:
+
+| Thread | µs at 2,400/s | Switches | Largest items in a second run under `perf`, µs | µs at 7,000/s, saturated, fat LTO |
+|---|---|---|---|---|
+| Compute node's loop | 803 | 10.0 | Waking others 130, SHA-256 56, allocator 45, switching 39, copies 29, AES 20 | 465 |
+| Its sync thread | 293 | 11.4 | `pwrite` 234, of which notifying the device 45; waking the loop 29 | 115 |
+| Its flush thread | 56 | 0.1 | Includes the one training of a dictionary | 36 |
+| Edge router | 335 | 3.3 | Waking others 46, copies 31, AES 28, allocator 20 | 300 |
+| Client with the generator | 460 | | Waking others 106, SHA-256 53, copies 17, AES 13 | 484 |
+
+Only the device and the executor hash an image. No function of ours exceeds 1.5% of a server's loop. Eight of the compute loops' ten
+wake-ups are the protocol's: the Interest, the worker's reply, and a message, a sync and a vote in each of two rounds. A 5 KiB image
+costs 1,544 µs, so bytes are not the cost. Half of the peer would need fewer rounds or syncs, and the proof needs them all.
+
+## Changes
+
+Clusters ran at the same time on the same 24 cores, with data on tmpfs, for two or three rounds. Ratios are of the event loops' CPU.
+
+| Change | Gain | Kept |
+|---|---|---|
+| [Fat LTO](fat-lto.md) | 1% to 12% | Yes |
+| One TLS read buffer per thread, and [the log's queue](request-log.md#its-cost), with images | Edge 1% to 2%, compute under 1%. Not measured apart. | Yes |
+| That queue, and a prompt result in place of the probe ahead of a call, without images | Edge 3% to 6%. But compute nodes, which neither touches, gained 2% to 7% between these builds. | The queue |
+| One allocation for an HTTP body of known length | Edge 0.5% and 3%, which the second row may explain; a third fewer page faults | Yes |
+| tcmalloc for mimalloc 3 | Edge 6% to 7%, compute 5% | No: it adds a C++ build |
+| mimalloc 2 | Edge 2% to 3%, compute 1% to 2%, with eight times the page faults or more in compute nodes | No |
+| glibc's allocator | Edge 4% worse, compute 4% better | No |
+| jemalloc | 2% to 4% worse | No |
+| No purging in mimalloc | None | No |
+| SHA-256 from aws-lc or sha2 0.11 | None: each takes 38 µs for 64 KiB in a warm loop | No |
+| Profile-guided optimization | Not measured: `llvm-profdata` 22.1.2 crashed in its merge | |
+
+I took the profile's 53 µs of SHA-256, against OpenSSL's 38, for a slow library, which was wrong. A shared core for the sync thread and
+io_uring stay rejected, since their gain ends when cores are busy ([sync-cost.md](sync-cost.md)).
+
+## Against 0.4.0
+
+Three alternating runs on a quiet 32-core machine, with the first four rows:
+
+| | 0.4.0 | After |
+|---|---|---|
+| Images: server CPU, µs | 1,571, 1,778, 1,517 | 1,729, 1,631, 1,696 |
+| Client CPU, µs | 554, 615, 542 | 499, 486, 489 |
+| Highest rate, thousands/s | 8.2, 6.8, 6.8 | 6.3, 6.8, 7.5 |
+| Two thirds of the port without images: edge cores | 5.30, 5.34, 5.25 | 5.89, 5.83, 5.82 |
+| Compute cores | 15.7, 16.2, 16.0 | 15.1, 15.5, 15.6 |
+| p99, ms | 38, 27, 27 | 46, 36, 32 |
+| Steal, cores | 4.6, 0.7, 1.0 | 3.5, 1.7, 0.4 |
+
+The edge routers' [regression](one-host-latency.md#after-040) fell from 15% to 10%, and the servers' sum is level. Heartbeats and the log
+remain. The log is no longer most of the tail: in small simultaneous clusters p99 was 25.4 and 26.8 ms for 0.4.0, 31.2 and 31.0 now, and
+29.8 and 30.2 without the log. A third round was disturbed, at 47 to 70 for all. My untested guess for the other 4 ms is that a request
+now queues at its replica where 0.4.0 tried another node.
+
+## HTTPS under a stall
+
+In two runs on a busy host, in which the Rust client's added p99 was 25 and 70 ms, over 1% of the HTTPS requests got no result. The
+generator opens a connection for each concurrent request, so a stall probably causes handshakes that prolong it. That was not examined.
