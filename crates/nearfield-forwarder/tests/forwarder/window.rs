@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use nearfield_wire::link::CANNOT_SERVE;
 use nearfield_wire::{ErrorCode, InterestFlags, Peer, Priority, Time, compute_sha256};
 
 use crate::blobs::{Download, create_content};
@@ -228,6 +229,24 @@ fn refusals_close_the_window_only_for_the_same_device_and_a_similar_deadline() {
             assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
         }
     }
+}
+
+#[test]
+fn busy_replies_relayed_by_a_zone_router_do_not_close_the_window() {
+    let (mut network, zone) = create_direct_zone(1, |_| {});
+    for id in 0..200 {
+        network.advance_ms(10);
+        // The entries that stay pending exceed the lowest limit.
+        network.start_job(&zone, &Call::new(2 * id));
+        let direct_job = network.start_job(&zone, &Call::new(2 * id + 1));
+        assert!(!direct_job.flags.contains(InterestFlags::NO_NEW_WORK));
+        network.send_refusal(&direct_job, ErrorCode::Busy, Some(CANNOT_SERVE));
+        let relayed_job = expect_one(network.take_jobs(&zone.computes));
+        assert_ne!(relayed_job.face, direct_job.face);
+        network.send_refusal(&relayed_job, ErrorCode::Busy, Some(CANNOT_SERVE));
+        network.assert_failure(zone.devices[0], ErrorCode::Busy);
+    }
+    assert_eq!(network.get_statistics(zone.edges[0]).shed, 0);
 }
 
 #[test]
