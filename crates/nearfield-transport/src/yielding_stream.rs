@@ -12,13 +12,12 @@ use tokio::task::{JoinHandle, yield_now};
 pub(crate) const BYTES_PER_TURN: usize = 128 << 10;
 /// The most streams that continue a long copy in one turn. Timers and replies wait for whole turns.
 const STREAMS_PER_TURN: usize = 4;
-/// Growing a larger buffer would copy for too long.
-const MAX_REALLOCATED_BYTES: usize = 1 << 20;
 
-/// Makes room for `additional_bytes` in a buffer that will hold at most `max_bytes`. A large buffer
-/// gets that capacity at once, which costs no memory until it is written.
+/// Makes room for `additional_bytes` in a buffer that will hold at most `max_bytes`. A buffer
+/// above 128 KiB gets that capacity at once, which costs no memory until it is written.
+/// Doubling it would copy more than a turn allows.
 pub fn grow_buffer(buffer: &mut Vec<u8>, additional_bytes: usize, max_bytes: usize) {
-    if buffer.len() + additional_bytes > MAX_REALLOCATED_BYTES {
+    if buffer.len() + additional_bytes > BYTES_PER_TURN {
         buffer.reserve_exact(max_bytes.saturating_sub(buffer.len()));
     } else {
         buffer.reserve(additional_bytes);

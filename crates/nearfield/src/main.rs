@@ -1,6 +1,7 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
 mod backup;
+mod allocator;
 mod credentials;
 mod deploy;
 mod requests;
@@ -11,10 +12,6 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use clap::Parser;
 use nearfield_transport::security::SecurityError;
-
-// Its `no_thp` feature is on, because in a virtual machine faulting a huge page in can take 10 ms.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -52,6 +49,9 @@ fn main() -> ExitCode {
             | Command::Router(_)
             | Command::Controller(nearfield_daemon::controller::Command::Controller { .. })
     );
+    if is_node {
+        allocator::start_purge_thread();
+    }
     let outcome = match command {
         Command::Client(command) => command.run(),
         Command::Local(command) => command.run(),
