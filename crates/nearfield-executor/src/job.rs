@@ -230,6 +230,8 @@ pub(crate) struct Job {
     pub result_age_seconds: Option<u32>,
     /// A lookup has started, and has not yet found nothing.
     pub is_looking_up: bool,
+    /// The job has left its first lookup to a sweep, and that lookup has not ended.
+    pub has_deferred_lookup: bool,
     /// Until when the job may be in overflow, once it has been.
     pub overflow_deadline: Option<Time>,
     /// When to tell the replicas of the job, unless this node is one.
@@ -255,6 +257,7 @@ impl Job {
             remote_executor: None,
             result_age_seconds: None,
             is_looking_up: false,
+            has_deferred_lookup: false,
             overflow_deadline: None,
             advanced_at: None,
             fraction: None,
@@ -284,6 +287,10 @@ impl Job {
     /// Returns whether a reference has supplied the blob `digest`.
     pub fn is_referenced(&self, digest: &Sha256Digest) -> bool {
         (self.referenced.as_ref()).is_some_and(|results| results.contents.contains_key(digest))
+    }
+
+    pub fn end_lookup(&mut self) {
+        (self.is_looking_up, self.has_deferred_lookup) = (false, false);
     }
 
     pub fn record_advance(&mut self, time: Time, fraction: Option<f32>) {

@@ -58,6 +58,13 @@ fn high_uneven_utilization_stays_near_steady() {
 }
 
 #[test]
+fn claims_that_take_longer_than_runs_do_not_idle_the_workers() {
+    let (_, phases) = measure_phases(Situation::SlowReplicas, 3);
+    assert!(phases.iter().all(|phase| phase.failure_counts.is_empty()));
+    assert!(phases[1].worker_utilization >= 0.75);
+}
+
+#[test]
 fn goodput_returns_within_3_s_of_a_cpu_shortage() {
     let (steady, phases) = measure_phases(Situation::CpuShortage, 3);
     (phases[2..].iter()).for_each(|phase| assert_near_steady(phase, &steady, 0.999));

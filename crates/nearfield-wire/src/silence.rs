@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// The pause after a probe reply, in multiples of the time that the probe has spent in queues.
+const PROBE_BACKOFF_MULTIPLIER: u32 = 10;
+
 /// The sender must send a probe now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SilenceEvent {
@@ -17,12 +20,16 @@ pub enum SilenceEvent {
 ///
 /// After `min_timeout` without a reply the neighbour is probed. The probe's timeout is twice the
 /// slowest recent probe round trip, so a false suspicion lengthens it, and prompt replies shorten it
-/// again. A suspected neighbour is probed at doubling intervals.
+/// again. A suspected neighbour is probed at doubling intervals. A congested one is probed less often,
+/// since probes would add to its queues. See `journal/congestion-feedback.md`.
 #[derive(Clone, Copy, Debug)]
 pub struct SilenceDetector {
     min_timeout: Duration,
     timeout: Duration,
     last_reply: Option<Time>,
+    min_round_trip: Duration,
+    /// Silence causes no probe before this time.
+    backoff_until: Time,
     /// The last reply, or the request that ended an idle period.
     silent_since: Time,
     probe: Option<Probe>,
@@ -48,6 +55,8 @@ impl SilenceDetector {
             min_timeout,
             timeout: min_timeout,
             last_reply: None,
+            min_round_trip: Duration::MAX,
+            backoff_until: Time::ZERO,
             silent_since: Time::ZERO,
             probe: None,
             is_suspected: false,
@@ -100,6 +109,7 @@ impl SilenceDetector {
     #[inline]
     pub fn record_reply(&mut self, now: Time, sent_at: Time) -> bool {
         // The latency includes the work, so it is only an upper bound of the round trip.
+        self.min_round_trip = self.min_round_trip.min(now - sent_at);
         if self.timeout > self.min_timeout {
             let decayed = (self.timeout * 3 / 4).max(2 * (now - sent_at));
             self.timeout = decayed.clamp(self.min_timeout, self.timeout);
@@ -110,6 +120,9 @@ impl SilenceDetector {
 
     /// Like [`record_reply`](Self::record_reply), for a probe.
     pub fn record_probe_reply(&mut self, now: Time, sent_at: Time) -> bool {
+        let queueing_delay = (now - sent_at).saturating_sub(self.min_round_trip);
+        self.backoff_until =
+            now + (PROBE_BACKOFF_MULTIPLIER * queueing_delay).min(Self::MAX_TIMEOUT);
         // Later probes that waited in the same backlog must not shorten the timeout again.
         let sent_at = if self.probe.is_some() {
             sent_at
@@ -120,13 +133,18 @@ impl SilenceDetector {
         self.record_reply(now, sent_at)
     }
 
+    /// Lets silence cause a probe again, once the sender knows that its own link is not congested.
+    pub fn end_backoff(&mut self) {
+        self.backoff_until = Time::ZERO;
+    }
+
     /// Returns when to call [`handle_timeout`](Self::handle_timeout), or [`Time::MAX`]. `is_waiting`
     /// is whether the neighbour owes a reply to a request.
     #[inline]
     pub fn poll_timeout(&self, is_waiting: bool) -> Time {
         match self.probe {
             Some(probe) => probe.expiry,
-            None if is_waiting => self.silent_since + self.min_timeout,
+            None if is_waiting => (self.silent_since + self.min_timeout).max(self.backoff_until),
             None => Time::MAX,
         }
     }
@@ -197,6 +215,22 @@ mod tests {
         assert_eq!(list_events(detector, 2000), [(100, Probe), (200, Suspect)]);
         assert!(detector.has_just_answered(Time::from_millis(1130)));
         assert!(!detector.has_just_answered(Time::from_millis(1131)));
+    }
+
+    #[test]
+    fn queueing_delay_postpones_the_next_probe_but_distance_does_not() {
+        let mut detector = create_detector();
+        for (sent_ms, round_trip_ms, expected_ms) in [
+            (0, 40, 100),
+            (1000, 45, 100),
+            (2000, 80, 400),
+            (3000, 900, 1000),
+            (5000, 40, 100),
+        ] {
+            let now_ms = sent_ms + round_trip_ms;
+            detector.record_probe_reply(Time::from_millis(now_ms), Time::from_millis(sent_ms));
+            assert_eq!(list_events(detector, now_ms), [(expected_ms, Probe)]);
+        }
     }
 
     #[test]

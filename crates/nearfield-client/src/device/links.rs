@@ -94,6 +94,11 @@ impl Links {
         if is_slow || !open.is_ready {
             self.postpone_return(now, edge);
         }
+        if let Some(active) = self.pool.get_connection_mut(self.pool.active)
+            && (active.get_sample()).is_some_and(|(_, own)| is_slower(own, round_trip))
+        {
+            active.silence.end_backoff();
+        }
         if edge == self.pool.active && is_slower(round_trip, Duration::ZERO) {
             self.keep_spares_until = now + RETENTION_PERIOD;
         }

@@ -230,7 +230,7 @@ impl<S: Storage> Executor<S> {
                 self.enqueue_job(now, key, work);
                 // A claim finds a saved outcome too, so only a job that must wait looks it up.
                 if needs_lookup && self.scheduler.select_job_to_claim(now) != Some(key) {
-                    self.start_lookup(now, key);
+                    self.start_or_defer_lookup(now, key, index);
                 }
             }
             (None, None) => self.request_inputs(now, key, index, preparation, out),

@@ -33,7 +33,7 @@ impl<S: Storage> Executor<S> {
             return;
         }
         self.engine.cancel_operation(now, key);
-        self.jobs.get_job_mut(key).is_looking_up = false;
+        self.jobs.get_job_mut(key).end_lookup();
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
         self.scheduler
@@ -46,7 +46,7 @@ impl<S: Storage> Executor<S> {
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
         if let Event::NotFound { key } = event {
-            self.jobs.get_job_mut(key).is_looking_up = false;
+            self.jobs.get_job_mut(key).end_lookup();
         }
         match event {
             Event::Step(step) => self.steps.push(step),

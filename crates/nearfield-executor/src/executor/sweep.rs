@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_replication::Storage;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
-use nearfield_wire::{FaceId, Outbox, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::phases::create_timeout_reply;
@@ -38,6 +38,7 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn sweep_jobs(&mut self, now: Time, out: &mut impl Outbox) {
+        self.start_deferred_lookups(now);
         self.review_waiting_jobs(now, out);
         self.process_events(now, out);
         self.report_progress(now, out);
@@ -136,6 +137,29 @@ impl<S: Storage> Executor<S> {
         };
         for key in self.jobs.list_keys(is_unneeded) {
             self.abort_job(now, key, create_timeout_reply(), out);
+        }
+    }
+
+    /// Leaves the first lookup of a queued job to the next sweep, if it is unlikely to find anything
+    /// and neither a refusal nor a progress report is due by then. Most jobs claim sooner, so a short
+    /// queue adds few messages. See `journal/congestion-feedback.md`.
+    pub(super) fn start_or_defer_lookup(&mut self, now: Time, key: Key, function_index: usize) {
+        let job = self.jobs.get_job_mut(key);
+        let (lookup_end, deadline) = (now + 2 * PROGRESS_INTERVAL, job.waiters.get_deadline());
+        job.has_deferred_lookup = self
+            .next_sweep
+            .is_some_and(|time| time < now + MIN_REPORTED_AGE)
+            && self.engine.is_probably_new(key)
+            && !(self.scheduler).would_finish_late(lookup_end, function_index, deadline);
+        if !job.has_deferred_lookup {
+            self.start_lookup(now, key);
+        }
+    }
+
+    fn start_deferred_lookups(&mut self, now: Time) {
+        let is_due = |job: &Job| job.has_deferred_lookup && matches!(job.phase, Phase::Queued(_));
+        for key in self.jobs.list_keys(is_due) {
+            self.start_lookup(now, key);
         }
     }
 

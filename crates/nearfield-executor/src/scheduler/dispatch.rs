@@ -11,8 +11,9 @@ use super::queue::{Flow, Precedence, Ticket};
 use super::sharing::STALL_TIMEOUT;
 use super::{MAX_GRANT_WAIT, RunId, Scheduler};
 
-/// A slower claim shows a fault, and says nothing about the next one.
-const MAX_CLAIM_SAMPLE: Duration = Duration::from_millis(15);
+/// A claim counts as at most this much slower than the average. One that a fault has delayed then
+/// changes little, while a lasting delay is followed, so that it does not idle the workers.
+const MAX_CLAIM_EXCESS: Duration = Duration::from_millis(15);
 
 impl Scheduler {
     /// Selects the queued job that should claim now: by rank, and then from the function that has
@@ -79,7 +80,8 @@ impl Scheduler {
     }
 
     pub fn record_claim_latency(&mut self, latency: Duration) {
-        self.claim_latency = (self.claim_latency * 7 + latency.min(MAX_CLAIM_SAMPLE)) / 8;
+        let sample = latency.min(self.claim_latency + MAX_CLAIM_EXCESS);
+        self.claim_latency = (self.claim_latency * 7 + sample) / 8;
     }
 
     pub fn remove_grant(&mut self, index: usize, key: Key) {

@@ -207,7 +207,8 @@ impl FunctionState {
     /// A late claim idles a worker, while an early one costs little. So a queued job claims early
     /// enough for a slow claim and a late timer.
     fn get_early_claim_lead(&self, claim_lead: Duration) -> Duration {
-        (2 * self.get_claim_lead(claim_lead) + EARLY_CLAIM_MARGIN).min(BATCH_CLAIM_LEAD)
+        (2 * self.get_claim_lead(claim_lead) + EARLY_CLAIM_MARGIN)
+            .min(BATCH_CLAIM_LEAD.max(claim_lead))
     }
 
     /// Like [`Self::count_committed_slots`], at the time when a claim that starts now is granted.

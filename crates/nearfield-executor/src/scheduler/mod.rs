@@ -291,8 +291,9 @@ impl Scheduler {
             .flatten()
     }
 
+    /// A grant waits for the margin beyond `claim_latency`, which must be below [`MAX_GRANT_WAIT`].
     fn get_claim_lead(&self) -> Duration {
-        self.claim_latency * 3 / 2 + TIMER_SLACK
+        self.claim_latency + self.claim_latency.min(MAX_GRANT_WAIT) / 2 + TIMER_SLACK
     }
 
     /// Predicts the time from a job's claim to its reply. The store and the reply's path each take about as long as a claim.

@@ -72,3 +72,18 @@ fn node_without_workers_replicas_or_a_lease_reports_that_it_cannot_serve() {
     cluster.advance_time(9000);
     assert_eq!(get_reported_delay_ms(&cluster, PLAIN), CANNOT_SERVE);
 }
+
+#[test]
+fn queued_job_defers_its_lookup_to_the_sweep_unless_its_deadline_is_near() {
+    for (lifetime_ms, is_deferred) in [(2000, true), (400, false)] {
+        let mut cluster = Cluster::without_handoffs();
+        cluster.send_call(0, &create_plain_identity(1), Call::new());
+        cluster.advance_time(100);
+        let message_count = cluster.claim_message_count;
+        let call = Call::new().with_lifetime(lifetime_ms);
+        cluster.send_call(0, &create_plain_identity(2), call);
+        assert_eq!(cluster.claim_message_count == message_count, is_deferred);
+        cluster.advance_time(200);
+        assert!(cluster.claim_message_count > message_count);
+    }
+}

@@ -68,6 +68,14 @@ impl<S: Storage> Engine<S> {
         matches!(self.acceptor.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
     }
 
+    /// Returns whether this node replicates `key`, and has seen neither a claim nor an outcome for it.
+    /// A lookup then finds something only if this replica lags.
+    pub fn is_probably_new(&self, key: Key) -> bool {
+        self.is_replica(key)
+            && self.acceptor.replica.get_record(key).is_none()
+            && !self.has_local_outcome(key)
+    }
+
     /// Returns the version of the map whose deletions and retentions this node applies.
     pub fn get_map_version(&self) -> u64 {
         self.shared.topology.map.get_version()

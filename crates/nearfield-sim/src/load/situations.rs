@@ -35,6 +35,10 @@ pub enum Situation {
     SlowEdgeCpu,
     /// One edge router in sixteen is 50 ms slower
     SlowEdgeNetwork,
+    /// 80% of all workers are busy, and every compute node's packets take 20 ms longer
+    SlowReplicas,
+    /// The requests need twice the workers that the cluster has
+    WorkerOverload,
 }
 
 impl Situation {
@@ -53,6 +57,12 @@ impl Situation {
                 run.run_steady_phase();
                 run.run_phase("80% busy", 3, 1.5);
                 run.run_phase("90% busy", 4, 1.69);
+            }
+            Self::SlowReplicas => run.slow_down_replicas(),
+            Self::WorkerOverload => {
+                run.run_steady_phase();
+                run.run_phase("2x 0-3 s", 3, 3.75);
+                run.run_phase("2x 3-6 s", 3, 3.75);
             }
             Self::CpuShortage => run.withhold_cpu(),
             Self::SlowUplink => run.slow_down_uplink(),
@@ -147,6 +157,15 @@ impl LoadRun {
         self.run_phase("slow 0-3 s", 3, 1.0);
         self.run_phase("slow 3-10 s", 7, 1.0);
         self.run_phase("slow 10-13 s", 3, 1.0);
+    }
+
+    fn slow_down_replicas(&mut self) {
+        self.run_steady_phase();
+        for host in self.simulation.list_hosts(Role::Compute) {
+            self.simulation.network.host_links[host].extra_delay = Duration::from_millis(20);
+        }
+        self.run_phase("slow 0-2 s", 2, 1.5);
+        self.run_phase("slow 2-5 s", 3, 1.5);
     }
 
     fn limit_cpu_to_recent_use(&mut self, host: HostId) {
