@@ -31,8 +31,16 @@ visited all of them, and a reply needs several turns against a margin of 25 ms. 
 | Four streams continue per turn | At a raised priority 20, 37; on an idle machine 4 to 18, by at most 66 ms |
 | And only 16 KiB for other streams meanwhile | 24, 43, 12 against 27, 52, 3. No gain; reverted. |
 
-The remaining late replies come in groups, behind single stalls of up to 100 ms. The event loop's profile then shows copies, page
-faults and unmapping, but the stall's cause is not established.
+The remaining late replies came in groups. `perf` samples of the event loop, matched to each group's time, showed two causes. The
+longest stalls, up to 70 ms, were `madvise`: once a second, mimalloc returns all free memory within some `free`. A purge thread had
+been deleted as tuning for crowded hosts, which was wrong. Stalls of 30 ms were page faults in copies.
+
+| Code; two alternating runs | Late |
+|---|---|
+| Before | 21, 15 |
+| A body's buffer gets its full capacity at 128 KiB instead of 1 MiB | 14, 24 |
+| A purge thread | 1, 2 |
+| Both (chosen) | 0, and 1 by 1 ms |
 
 ## The late reply of a draining edge router
 

@@ -125,7 +125,8 @@ The last row separates two causes of similar size.
 | Pacing the fetches removes the delay | It lowered the sources' peak load, but the copy took 2 to 3.5 s instead of about 1 s, and p99 stayed high for longer. |
 | Checking a parked message's keys again on each retry dominates | The time after completed reads and syncs did not fall: 76 ms in 2 s, against 60 ms without the change. |
 
-Not tried: fewer map versions per return (about 60 a second now), and spreading the reconnections over a longer time.
+Not tried: fewer map versions per return (about 60 a second now), and spreading the reconnections over a longer time. On a network that is
+short of packets, [feedback](congestion-feedback.md) mattered more than either.
 
 ## Old against new on 48 machines
 

@@ -1,0 +1,61 @@
+# Why congestion outlasted a zone's return
+
+## Problem
+
+Twelve compute nodes with two workers each served 1,200 requests/s behind an emulator that carries 26,000 packets/s. The steady
+load used half of that. In the 9 s after a lost zone returned, 23% to 64% of the requests got no result.
+
+## Finding the cause
+
+The emulator recorded every packet, and each was classified by its first message. Packets per second, in one run:
+
+| | Steady | First 0.5 s after the heal | 2 to 3 s after it |
+|---|---|---|---|
+| All | 13,200 | 18,000 | 26,100 |
+| Devices' probes and their replies | 780 | 1,120 | 2,630 |
+| Edge routers' probes and their replies | 0 | 90 | 900 |
+| Lookups, without their replies | 90 | 120 | 1,820 |
+| Progress | 0 | 0 | 1,550 |
+| Stores | 580 | 740 | 560 |
+| Longest queue in the network, ms | 5 | 4 | 82 |
+
+Reconnections and map versions were over within a second, with the network's queue at about 20 ms. They are only the trigger, which
+is why pacing the catch-up had [gained nothing](zone-loss.md). Three reactions to a longer round trip then sustained it:
+
+- **Workers idled.** A claim counted as at most 15 ms and started at most 25 ms early, while claims took 86 ms. So queues grew.
+- **Every queued job asked both other replicas** for a saved outcome, and later claimed as well.
+- **Every call older than 100 ms caused probes.** They backed off only above a round trip of 100 ms.
+
+## Options
+
+Requests without a result in the 9 s after the heal, with data on tmpfs and two runs at a time on a shared host:
+
+| Change | Alone | All four except this one |
+|---|---|---|
+| None | 32% | 0, 0 with all four |
+| The claim lead follows a lasting claim latency | 11% | 0 |
+| A replica that knows nothing of an identity defers its lookup to the next sweep | 17% | 10%, 15%, 0 |
+| The next probe waits ten times the last one's queueing delay | 24% | 5% |
+| Gap reports are renewed together, so that they share packets | 33% | **0, 0, 0** (chosen) |
+
+Gap reports are a tenth of the packets during the cut, so I expected the fourth to matter. It was dropped. The first stays although
+one run passed without it, because slow disks or links would otherwise idle workers at any load (`nearfield-sim load slow-replicas`).
+
+The experiment skipped the lookup altogether. A lagging replica could then refuse a saved result, so the final version only defers it,
+and not when the deadline is near. The price of the probe back-off is that a link that has just been congested is probed up to 1 s later.
+
+p99 is still 200 to 400 ms for up to 3 s after the heal, against 55 ms when steady, since the trigger remains.
+
+## Out of CPU time
+
+Eight edge routers and three compute nodes with TLS shared two cores, and 600 devices ran on others. One run, with all four changes:
+
+| Offered per second | 4,000 | 5,000 | 7,500 | 15,000 |
+|---|---|---|---|---|
+| Results per second, in the second half of each step | 4,080 | 5,050 | 5,790 | 7,320 |
+| Executions per second | 1,970 | 2,410 | 2,520 | 2,340 |
+| `busy` | 0 | 0.9% | 24% | 52% |
+
+Results exceed the highest rate because repeats are cheap. At 15,000 the generator fell 1.5 s behind and sent only 12,700 a second, so its
+results are overstated; the executions are the servers' own count. The simulator, with four times the devices, went from 91% to 92% of
+its highest rate at 1.5 times, and from 35% to 55% at three times, in seconds 6 to 16.
