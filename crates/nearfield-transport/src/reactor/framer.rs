@@ -93,7 +93,9 @@ impl Framer {
             emit(FramerEvent::Refused { head, failure }, self.partial_arrival);
         } else {
             let next_read_bytes = (length - self.partial.len()).min(BYTES_PER_TURN);
-            grow_buffer(&mut self.partial, next_read_bytes, length);
+            // An oversized `length` also gets here, until the head for its refusal is complete.
+            let max_bytes = length.min(MAX_FRAME_BYTES);
+            grow_buffer(&mut self.partial, next_read_bytes, max_bytes);
         }
         count
     }
