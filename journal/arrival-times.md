@@ -42,6 +42,9 @@ been deleted as tuning for crowded hosts, which was wrong. Stalls of 30 ms were 
 | A purge thread | 1, 2 |
 | Both (chosen) | 0, and 1 by 1 ms |
 
+Three later runs of a release build, beside builds and tests on the other cores, had 0, 1 and 3 late replies, by at most 23 ms. They were
+not profiled. The lower threshold at first let the framer reserve an unchecked length, which the test of corrupted Interests caught.
+
 ## The late reply of a draining edge router
 
 The audit once read a reply 32 ms after its deadline. A draining edge router closes the connection with each reply, and the audit

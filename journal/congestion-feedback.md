@@ -42,7 +42,8 @@ Gap reports are a tenth of the packets during the cut, so I expected the fourth 
 one run passed without it, because slow disks or links would otherwise idle workers at any load (`nearfield-sim load slow-replicas`).
 
 The experiment skipped the lookup altogether. A lagging replica could then refuse a saved result, so the final version only defers it,
-and not when the deadline is near. The price of the probe back-off is that a link that has just been congested is probed up to 1 s later.
+and not when the deadline or a progress report is near. The price of the probe back-off is that a link that has just been congested is
+probed up to 1 s later.
 
 p99 is still 200 to 400 ms for up to 3 s after the heal, against 55 ms when steady, since the trigger remains.
 
@@ -59,3 +60,19 @@ Eight edge routers and three compute nodes with TLS shared two cores, and 600 de
 Results exceed the highest rate because repeats are cheap. At 15,000 the generator fell 1.5 s behind and sent only 12,700 a second, so its
 results are overstated; the executions are the servers' own count. The simulator, with four times the devices, went from 91% to 92% of
 its highest rate at 1.5 times, and from 35% to 55% at three times, in seconds 6 to 16.
+
+## What each mechanism gains
+
+`nearfield-sim load` with six compute nodes and one part switched off. Figures are results per second, for seed 0 unless three are given.
+
+| Without | Effect | Decision |
+|---|---|---|
+| The claim lead's tracking | Slow replicas: 3,678 → 2,789 | Kept |
+| Overdue entries as samples of the window | 1.5 times the CPU: 1,154 → 160 | Kept |
+| The window's limit after refusals | Twice the workers' capacity: 5,669 → 5,260, with twice the images | Kept |
+| The window's small step | The same: 5,669 → 5,250 | Kept |
+| The window's reservations for offered inputs | 1.5 times the CPU: 21%, 11% and 7% less in seconds 1 to 6, then 10%, 2% and 5% more | Kept, for the first seconds |
+| The routers' retry budget | 3 s after a CPU shortage: 2,163 → 2,140 | Kept as a bound |
+| The devices' budget for dials; their 1 s pause after a late probe; their back-off while no call advances | Each within 8% from second 6 of an overload. With all three off, and shares from every zone router, the emulated return lost 0, 0.01% and 26%. | Kept |
+| No dial for slowness after `busy` | Three times the CPU: 461 → 407 | Kept |
+| The 4 s before a device's third dial, with 1 s instead | Three times the CPU, seconds 1 to 6: 25%, 20% and 21% less | Kept |

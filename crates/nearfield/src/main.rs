@@ -1,7 +1,7 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
-mod backup;
 mod allocator;
+mod backup;
 mod credentials;
 mod deploy;
 mod requests;
