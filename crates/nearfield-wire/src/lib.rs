@@ -10,6 +10,8 @@ pub mod canonical;
 pub mod config;
 mod endpoint;
 mod failure;
+#[cfg(feature = "harness")]
+pub mod harness;
 mod identity;
 pub mod limits;
 mod lineage;

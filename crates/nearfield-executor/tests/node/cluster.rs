@@ -7,6 +7,7 @@ use nearfield_executor::ComputeSettings;
 pub use nearfield_executor::ExecutionResult;
 use nearfield_membership::{ClusterMap, ControlMessage, Function, MapDelta, NodeDescriptor};
 use nearfield_replication::describe_message;
+use nearfield_wire::harness::{Network, VirtualClock};
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::*;
 
@@ -72,6 +73,7 @@ impl Call<'_> {
 pub struct Cluster {
     pub now: Time,
     pub hosts: Vec<Host>,
+    pub network: Network,
     pub renews_leases: bool,
     /// Without them, no node learns of another's backlog, so queued jobs stay where they are.
     pub delivers_executor_messages: bool,
@@ -79,10 +81,6 @@ pub struct Cluster {
     pub claim_message_count: usize,
     pub executor_message_count: usize,
     last_token: u64,
-}
-
-pub fn get_face(peer_index: usize) -> FaceId {
-    slotmap::KeyData::from_ffi(peer_index as u64).into()
 }
 
 pub fn get_name(peer_index: usize) -> String {
@@ -127,6 +125,26 @@ fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
     }
     map.apply_delta(&delta).unwrap();
     map
+}
+
+impl VirtualClock for Cluster {
+    fn get_time(&self) -> Time {
+        self.now
+    }
+
+    fn run_step(&mut self, limit: Time) {
+        self.now = limit.min(self.now + Duration::from_millis(1));
+        for host in self.hosts.iter_mut().filter(|host| !host.is_paused) {
+            if host
+                .node
+                .poll_timeout()
+                .is_some_and(|time| time <= self.now)
+            {
+                host.node.handle_timeout(self.now, &mut host.out);
+            }
+        }
+        self.deliver_frames();
+    }
 }
 
 impl Cluster {
@@ -177,14 +195,19 @@ impl Cluster {
         }));
         let map = Arc::new(create_map(descriptors.clone()));
         let now = Time::from_millis(100_000);
+        let mut network = Network::default();
         let hosts = descriptors
             .into_iter()
             .take(NODE_COUNT)
-            .map(|descriptor| Host::new(now, descriptor, &map, settings.clone()))
+            .enumerate()
+            .map(|(index, descriptor)| {
+                Host::new(now, index, descriptor, &map, settings.clone(), &mut network)
+            })
             .collect();
         let mut cluster = Self {
             now,
             hosts,
+            network,
             renews_leases: true,
             delivers_executor_messages: true,
             election_message_count: 0,
@@ -302,9 +325,9 @@ impl Cluster {
 
     /// Reports to every other node that its connection to the node has closed.
     pub fn close_faces_to_node(&mut self, node_index: usize) {
-        for host in &mut self.hosts {
-            host.node
-                .handle_close(self.now, get_face(node_index), &mut host.out);
+        for host in (self.hosts.iter_mut()).filter(|host| host.index != node_index) {
+            let face = self.network.ensure_face(host.index, node_index);
+            host.node.handle_close(self.now, face, &mut host.out);
         }
     }
 
@@ -338,40 +361,28 @@ impl Cluster {
 
     pub fn advance_time(&mut self, duration_ms: u64) {
         self.deliver_frames();
-        for _ in 0..duration_ms {
-            self.now += Duration::from_millis(1);
-            for host in self.hosts.iter_mut().filter(|host| !host.is_paused) {
-                if host
-                    .node
-                    .poll_timeout()
-                    .is_some_and(|time| time <= self.now)
-                {
-                    host.node.handle_timeout(self.now, &mut host.out);
-                }
-            }
-            self.deliver_frames();
-        }
+        self.run_for(Duration::from_millis(duration_ms));
     }
 
     fn deliver_frames(&mut self) {
-        loop {
+        for host in &mut self.hosts {
+            host.flush_scripted_frames(&mut self.network);
+        }
+        let mut has_input = true;
+        while has_input {
             for index in 0..NODE_COUNT {
-                for (face, frame) in self.hosts[index].run_batch(self.now) {
+                for (face, frame) in self.hosts[index].run_batch(self.now, &mut self.network) {
                     self.route_frame(index, face, frame);
                 }
+                self.hosts[index].flush_scripted_frames(&mut self.network);
             }
-            if self
-                .hosts
-                .iter()
-                .all(|host| host.is_paused || host.inbox.is_empty())
-            {
-                return;
-            }
+            has_input = (self.hosts.iter())
+                .any(|host| !host.is_paused && self.network.has_input(host.index));
         }
     }
 
     fn route_frame(&mut self, source: usize, face: FaceId, frame: Vec<u8>) {
-        let target = (0..).find(|index| get_face(*index) == face).unwrap();
+        let target = self.network.get_peer(face);
         match (target, Packet::parse(&frame).unwrap()) {
             (ROUTER, packet) => self.hosts[source].record_packet(packet),
             (CONTROLLER, Packet::Message(_, payload)) => {
@@ -393,7 +404,7 @@ impl Cluster {
                     self.election_message_count += usize::from(description.contains("Upload("));
                     self.claim_message_count += usize::from(description.contains("Claim("));
                 }
-                self.hosts[target].inbox.push_back((source, frame));
+                self.network.send_frame(face, frame);
             }
         }
     }

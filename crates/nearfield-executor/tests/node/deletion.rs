@@ -31,12 +31,12 @@ fn delayed_reply_to_a_handoff_is_not_relayed() {
     cluster.hosts[0].is_paused = true;
     cluster.finish_execution(receiver, Ok(b"deleted"));
     cluster.advance_time(200);
-    let delayed_frames = std::mem::take(&mut cluster.hosts[0].inbox);
+    let delayed_frames = cluster.network.hold_inputs(0);
     cluster.hosts[0].is_paused = false;
 
     delete_results(&mut cluster);
     let token = cluster.send_call(0, &create_plain_identity(2), Call::new());
-    cluster.hosts[0].inbox.extend(delayed_frames);
+    cluster.network.release_inputs(delayed_frames);
     cluster.advance_time(100);
     assert_eq!(cluster.get_reply(token), None);
     assert_eq!(cluster.count_executions(), 3);

@@ -1,6 +1,6 @@
 //! One compute node, with a driver and a router that record what it sends.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nearfield_executor::{
@@ -9,6 +9,7 @@ use nearfield_executor::{
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_membership::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
 use nearfield_replication::MemoryStorage;
+use nearfield_wire::harness::{Input, Network};
 use nearfield_wire::link::{
     Announcement, LinkMessage, LoadReport, ProgressReport, RangeRequest, RequestState,
     TransferMessage, decode_token,
@@ -17,7 +18,7 @@ use nearfield_wire::transfer::serve_range;
 use nearfield_wire::*;
 
 use crate::cluster::{
-    BATCHED, CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_face, get_name,
+    BATCHED, CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_name,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +31,7 @@ pub enum Reply {
 
 /// A node, and everything that it has sent to its router and its driver.
 pub struct Host {
+    pub index: usize,
     pub node: ComputeNode<MemoryStorage>,
     pub out: MemoryOutbox,
     pub is_paused: bool,
@@ -58,7 +60,8 @@ pub struct Host {
     /// The devices answer only in `serve_range_requests`.
     pub are_uploads_paused: bool,
     range_requests: Vec<RangeRequest>,
-    pub inbox: VecDeque<(usize, Vec<u8>)>,
+    /// What the router and the controller are about to send, each with its source.
+    scripted_frames: Vec<(usize, Vec<u8>)>,
 }
 
 pub fn list_functions() -> Vec<FunctionConfig> {
@@ -84,11 +87,12 @@ pub fn list_functions() -> Vec<FunctionConfig> {
 impl Host {
     pub fn new(
         now: Time,
+        index: usize,
         descriptor: NodeDescriptor,
         map: &Arc<ClusterMap>,
         settings: ComputeSettings,
+        network: &mut Network,
     ) -> Self {
-        let own_name = descriptor.name.clone();
         let config = ComputeConfig {
             work_spawner: None,
             descriptor,
@@ -100,6 +104,7 @@ impl Host {
             seed: 1,
         };
         let mut host = Self {
+            index,
             node: ComputeNode::new(now, config, MemoryStorage::new()).unwrap(),
             out: MemoryOutbox::default(),
             is_paused: false,
@@ -122,21 +127,18 @@ impl Host {
             upload_count: 0,
             are_uploads_paused: false,
             range_requests: Vec::new(),
-            inbox: VecDeque::new(),
+            scripted_frames: Vec::new(),
         };
         let roles = [Role::Compute; NODE_COUNT]
             .into_iter()
             .chain([Role::ZoneRouter, Role::Controller]);
-        for (index, role) in roles
-            .enumerate()
-            .filter(|(index, _)| get_name(*index) != own_name)
-        {
+        for (peer, role) in roles.enumerate().filter(|(peer, _)| *peer != index) {
             host.node.handle_open(
                 now,
-                get_face(index),
+                network.ensure_face(index, peer),
                 &Peer {
                     capabilities: Capabilities::SUPPORTED,
-                    ..Peer::new_node(get_name(index), role, "")
+                    ..Peer::new_node(get_name(peer), role, "")
                 },
                 &mut host.out,
             );
@@ -164,16 +166,24 @@ impl Host {
     pub fn push_frame(&mut self, source: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let mut frame = Vec::new();
         write(&mut frame);
-        self.inbox.push_back((source, frame));
+        self.scripted_frames.push((source, frame));
     }
 
-    pub fn run_batch(&mut self, now: Time) -> Vec<(FaceId, Vec<u8>)> {
+    pub fn flush_scripted_frames(&mut self, network: &mut Network) {
+        for (source, frame) in self.scripted_frames.drain(..) {
+            network.send_to_node(source, self.index, frame);
+        }
+    }
+
+    pub fn run_batch(&mut self, now: Time, network: &mut Network) -> Vec<(FaceId, Vec<u8>)> {
         if self.is_paused {
             return Vec::new();
         }
-        for (source, frame) in self.inbox.drain(..) {
+        while let Some(delivery) = network.pop_input(|node| node == self.index)
+            && let Input::Frame(frame) = delivery.input
+        {
             self.node
-                .handle_frame(now, get_face(source), &frame, &mut self.out);
+                .handle_frame(now, delivery.face, &frame, &mut self.out);
         }
         self.node.handle_batch_end(now, &mut self.out);
         while let Some(id) = self.node.get_storage().unwrap().get_pending_sync() {

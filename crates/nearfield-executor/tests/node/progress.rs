@@ -84,7 +84,7 @@ fn failover_to_a_queue_reports_no_progress_while_its_first_lookup_is_pending() {
     cluster.send_interest(0, &create_plain_identity(1));
     cluster.advance_time(100);
     assert_eq!(cluster.count_executions(), 2);
-    cluster.hosts[1].inbox.clear();
+    drop(cluster.network.hold_inputs(1));
     for host in &mut cluster.hosts {
         host.is_paused = !host.is_paused;
     }

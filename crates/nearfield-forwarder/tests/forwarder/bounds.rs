@@ -90,7 +90,7 @@ fn full_send_queue_to_the_next_hop_answers_busy() {
     let (mut network, zone) = create_zone(1, 1);
     network.set_paused(zone.routers[0], true);
     let upstream_face = network.list_faces(zone.edges[0])[0];
-    network.out.frames.push((upstream_face, vec![0; 65 << 20]));
+    network.out.send_frame(upstream_face, vec![0; 65 << 20]);
     network.send_call(zone.devices[0], &Call::new(1));
     network.assert_failure(zone.devices[0], ErrorCode::Busy);
     network.assert_tables_empty();
@@ -108,12 +108,7 @@ fn unread_replies_of_all_devices_are_bounded_together() {
         network.set_paused(device, true);
         (0..10).for_each(|_| network.send_call(device, &Call::new(1)));
     }
-    let queued_bytes: usize = network
-        .out
-        .frames
-        .iter()
-        .map(|(_, frame)| frame.len())
-        .sum();
+    let queued_bytes: usize = network.out.iter_frames().map(Vec::len).sum();
     assert!(
         (600_000..=1 << 20).contains(&queued_bytes),
         "{queued_bytes} bytes"

@@ -152,7 +152,7 @@ fn copies_for_slow_stock_clients_stay_within_the_transfer_limit() {
     send_large_result(&mut network, &job, &content);
     for _ in 0..25 {
         network.advance_ms(100);
-        assert!(network.out.frames.len() <= 3);
+        assert!(network.out.iter_frames().count() <= 3);
     }
     assert!(network.take_replies(devices[5]) == [Ok(content.to_vec())]);
     network.assert_tables_empty();

@@ -4,11 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nearfield_forwarder::{Forwarder, ForwarderConfig, Observer, ReplyRecord, Statistics};
+use nearfield_wire::harness::{self, Delivery, Input};
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{
-    Endpoint, FaceId, Failure, MemoryOutbox, Packet, Peer, Role, Sha256Digest, Time,
-};
-use slotmap::SlotMap;
+use nearfield_wire::{Endpoint, FaceId, Failure, Packet, Peer, Role, Sha256Digest, Time};
 
 pub type NodeId = usize;
 
@@ -39,17 +37,11 @@ struct Node {
     is_paused: bool,
 }
 
-struct LinkEnd {
-    node: NodeId,
-    remote: FaceId,
-}
-
 pub struct Network {
     pub now: Time,
     /// Frames for a paused node stay here, where they count as queued bytes.
-    pub out: MemoryOutbox,
+    pub out: harness::Network,
     nodes: Vec<Node>,
-    links: SlotMap<FaceId, LinkEnd>,
     configure: fn(&mut ForwarderConfig),
 }
 
@@ -64,9 +56,8 @@ impl Network {
     pub fn new(configure: fn(&mut ForwarderConfig)) -> Self {
         Self {
             now: Time::from_millis(1_000_000),
-            out: MemoryOutbox::default(),
+            out: harness::Network::default(),
             nodes: Vec::new(),
-            links: SlotMap::default(),
             configure,
         }
     }
@@ -96,15 +87,7 @@ impl Network {
     }
 
     pub fn connect_nodes(&mut self, first: NodeId, second: NodeId) {
-        let first_face = self.links.insert(LinkEnd {
-            node: first,
-            remote: FaceId::default(),
-        });
-        let second_face = self.links.insert(LinkEnd {
-            node: second,
-            remote: first_face,
-        });
-        self.links[first_face].remote = second_face;
+        let [first_face, second_face] = self.out.add_connection(first, second);
         for (node, face, remote) in [(first, first_face, second), (second, second_face, first)] {
             let peer = self.nodes[remote].peer.clone();
             self.run_handler(node, |forwarder, now, out| {
@@ -115,21 +98,12 @@ impl Network {
     }
 
     pub fn close_link(&mut self, face: FaceId) {
-        let Some(end) = self.links.get(face) else {
-            return;
-        };
-        for face in [face, end.remote] {
-            let node = self.links.remove(face).unwrap().node;
-            self.run_handler(node, |forwarder, now, out| {
-                forwarder.handle_close(now, face, out)
-            });
-        }
+        self.out.close_face(face);
+        self.deliver_frames();
     }
 
     pub fn disconnect_node(&mut self, node: NodeId) {
-        for face in self.list_faces(node) {
-            self.close_link(face);
-        }
+        self.out.close_connections(node);
         self.deliver_frames();
     }
 
@@ -145,17 +119,13 @@ impl Network {
     }
 
     pub fn list_faces(&self, node: NodeId) -> Vec<FaceId> {
-        self.links
-            .iter()
-            .filter(|(_, end)| end.node == node)
-            .map(|(face, _)| face)
-            .collect()
+        self.out.list_faces(node)
     }
 
     pub fn run_handler<R>(
         &mut self,
         node: NodeId,
-        handler: impl FnOnce(&mut Forwarder<FailureLog>, Time, &mut MemoryOutbox) -> R,
+        handler: impl FnOnce(&mut Forwarder<FailureLog>, Time, &mut harness::Network) -> R,
     ) -> Option<R> {
         let forwarder = self.nodes[node].forwarder.as_mut()?;
         let result = handler(forwarder, self.now, &mut self.out);
@@ -187,24 +157,19 @@ impl Network {
     }
 
     pub fn deliver_frames(&mut self) {
-        loop {
-            while let Some(face) = self.out.closed.pop() {
-                self.close_link(face);
-            }
-            self.out
-                .frames
-                .retain(|(face, _)| self.links.contains_key(*face));
-            let get_receiver = |face: FaceId| self.links[self.links[face].remote].node;
-            let Some(index) = self
-                .out
-                .frames
-                .iter()
-                .position(|(face, _)| !self.nodes[get_receiver(*face)].is_paused)
-            else {
-                return;
+        while let Some(delivery) = self.out.pop_input(|node| !self.nodes[node].is_paused) {
+            let Delivery {
+                receiver: node,
+                face,
+                input,
+                ..
+            } = delivery;
+            let Input::Frame(frame) = input else {
+                self.run_handler(node, |forwarder, now, out| {
+                    forwarder.handle_close(now, face, out)
+                });
+                continue;
             };
-            let (sender_face, frame) = self.out.frames.remove(index);
-            let (node, face) = (get_receiver(sender_face), self.links[sender_face].remote);
             if self
                 .run_handler(node, |forwarder, now, out| {
                     forwarder.handle_frame(now, face, &frame, out)

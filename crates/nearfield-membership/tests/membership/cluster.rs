@@ -1,14 +1,16 @@
 //! Runs agents and a controller on a virtual clock, an ideal log and replicas without data.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::*;
+pub use nearfield_wire::harness::VirtualClock;
+use nearfield_wire::harness::{Delivery, Input, Network};
 use nearfield_wire::{Channel, Time, encode_message};
 
 const CONTROLLER_NAME: &str = "controller";
+const CONTROLLER_INDEX: usize = usize::MAX;
 /// The one-way delay of every message.
 const TIME_STEP: Duration = Duration::from_millis(10);
 
@@ -37,8 +39,7 @@ pub struct Cluster {
     pub sent_bytes: usize,
     /// Every reconfiguration that has reached its seal, in order.
     pub sealed: Vec<Reconfiguration>,
-    /// Sender, receiver and message. `None` is the controller.
-    messages: Vec<(Option<usize>, Option<usize>, ControlMessage)>,
+    network: Network<ControlMessage>,
 }
 
 pub fn describe_node(index: usize, zone: usize) -> NodeDescriptor {
@@ -51,6 +52,23 @@ pub fn describe_node(index: usize, zone: usize) -> NodeDescriptor {
 
 pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
+}
+
+fn parse_peer_index(name: &str) -> usize {
+    name.parse().unwrap_or(CONTROLLER_INDEX)
+}
+
+impl VirtualClock for Cluster {
+    fn get_time(&self) -> Time {
+        self.now
+    }
+
+    fn run_step(&mut self, limit: Time) {
+        self.now = limit.min(self.now + TIME_STEP);
+        self.deliver_messages();
+        self.run_controller();
+        (0..self.hosts.len()).for_each(|index| self.run_host(index));
+    }
 }
 
 impl Cluster {
@@ -80,7 +98,7 @@ impl Cluster {
             hosts: Vec::new(),
             sent_bytes: 0,
             sealed: Vec::new(),
-            messages: Vec::new(),
+            network: Network::default(),
         };
         (0..node_count).for_each(|index| cluster.add_host(index % zone_count));
         cluster
@@ -153,11 +171,6 @@ impl Cluster {
             .count()
     }
 
-    pub fn run_for(&mut self, duration: Duration) {
-        let end = self.now + duration;
-        self.run_until(duration, |cluster| cluster.now >= end);
-    }
-
     #[track_caller]
     pub fn run_until_healthy(&mut self, timeout: Duration) {
         self.run_until(timeout, |cluster| {
@@ -171,26 +184,17 @@ impl Cluster {
         });
     }
 
-    /// Returns the time that `condition` took to become true.
-    #[track_caller]
-    pub fn run_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> Duration {
-        let start = self.now;
-        while !condition(self) {
-            assert!(
-                self.now < start + timeout,
-                "the condition is still false after {timeout:?}"
-            );
-            self.now += TIME_STEP;
-            self.deliver_messages();
-            self.run_controller();
-            (0..self.hosts.len()).for_each(|index| self.run_host(index));
-        }
-        self.now - start
-    }
-
     fn deliver_messages(&mut self) {
         let mut buffer = Vec::new();
-        for (sender, receiver, message) in mem::take(&mut self.messages) {
+        while let Some(Delivery {
+            sender,
+            receiver,
+            input: Input::Frame(message),
+            ..
+        }) = self.network.pop_input(|_| true)
+        {
+            let [sender, receiver] =
+                [sender, receiver].map(|index| (index != CONTROLLER_INDEX).then_some(index));
             buffer.clear();
             // Encoding every copy of the map would dominate the tests' run time.
             if !matches!(message, ControlMessage::Snapshot(_)) {
@@ -238,7 +242,8 @@ impl Cluster {
     fn perform_action(&mut self, action: ControllerAction) {
         match (action, &mut self.stalled_log) {
             (ControllerAction::Send { to, message }, _) => {
-                self.messages.push((None, to.parse().ok(), message))
+                self.network
+                    .send_to_node(CONTROLLER_INDEX, parse_peer_index(&to), message)
             }
             (request, Some(requests)) => requests.push(request),
             (ControllerAction::ConfirmQuorum(id), None) => {
@@ -271,7 +276,8 @@ impl Cluster {
         while let Some(action) = host.agent.poll_action() {
             match action {
                 AgentAction::Send { to, message } => {
-                    self.messages.push((Some(index), to.parse().ok(), message))
+                    self.network
+                        .send_to_node(index, parse_peer_index(&to), message)
                 }
                 AgentAction::Connect { .. } => {}
                 AgentAction::Registered { disk_label, .. } => {

@@ -110,7 +110,7 @@ fn losing_the_survivor_before_the_deferred_copy_waits_for_every_disk() {
             assert!(!is_first_copyset_open(&cluster));
             cluster.restart_host(member);
         }
-        cluster.run_until(seconds(2), is_first_copyset_open);
+        cluster.run_until(seconds(2), |cluster| is_first_copyset_open(cluster));
     }
 }
 
@@ -162,7 +162,7 @@ fn a_survivor_waits_for_every_executor_to_reassert_its_claims_or_die() {
     cluster.stop_hosts(&members[..2]);
     cluster.run_for(seconds(40));
     cluster.stop_hosts(&[executor]);
-    cluster.run_until(seconds(14), is_first_copyset_open);
+    cluster.run_until(seconds(14), |cluster| is_first_copyset_open(cluster));
     assert!(cluster.is_dead(executor));
 }
 
@@ -177,7 +177,7 @@ fn an_incomplete_survivor_waits_for_both_disks() {
     cluster.run_for(seconds(120));
     assert!(!is_first_copyset_open(&cluster));
     cluster.restart_host(second);
-    cluster.run_until(seconds(1), is_first_copyset_open);
+    cluster.run_until(seconds(1), |cluster| is_first_copyset_open(cluster));
 }
 
 #[test]

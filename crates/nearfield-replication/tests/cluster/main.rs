@@ -9,7 +9,6 @@ mod harness;
 mod history;
 mod lagging_maps;
 mod large_outcomes;
-mod network;
 mod node;
 mod random_faults;
 mod removed_rules;

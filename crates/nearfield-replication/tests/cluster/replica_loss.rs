@@ -304,7 +304,7 @@ fn power_loss_on_every_node_loses_no_reported_outcome() {
         cluster.delay_probability = 0.5;
         for request in 0..500 {
             cluster.start_call(Call::Claim, request as usize % node_count, request);
-            cluster.run_tick();
+            cluster.run_for_millis(1);
         }
         (0..node_count).for_each(|node| cluster.cut_power(node, 0));
         assert!((400..500).contains(&cluster.history.outcomes.len()));

@@ -16,11 +16,11 @@ use nearfield_replication::{
     read_stored_map,
 };
 use nearfield_wire::Time;
+use nearfield_wire::harness::{Network, VirtualClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::history::History;
-use crate::network::Network;
 use crate::node::*;
 
 #[derive(Clone, Copy)]
@@ -344,7 +344,7 @@ impl Cluster {
     }
 
     pub fn run_for_millis(&mut self, millis: u64) {
-        (0..millis).for_each(|_| self.run_tick());
+        self.run_for(Duration::from_millis(millis));
     }
 
     /// Returns the simulated time that passes until `condition` holds.
@@ -352,18 +352,9 @@ impl Cluster {
     pub fn wait_until(
         &mut self,
         timeout_seconds: u64,
-        mut condition: impl FnMut(&mut Self) -> bool,
+        condition: impl FnMut(&mut Self) -> bool,
     ) -> Duration {
-        let start = self.now;
-        while !condition(self) {
-            assert!(
-                (self.now - start).as_secs() < timeout_seconds,
-                "the condition is false after {timeout_seconds} s: {:?}",
-                self.get_map().get_copysets()
-            );
-            self.run_tick();
-        }
-        self.now - start
+        self.run_until(Duration::from_secs(timeout_seconds), condition)
     }
 
     /// Waits until every shard has all its replicas on running nodes, and those know it.

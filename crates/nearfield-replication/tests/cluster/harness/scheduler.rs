@@ -5,16 +5,24 @@ use std::time::Duration;
 
 use nearfield_membership::{AgentAction, ControlMessage, ControllerAction, ExitReason};
 use nearfield_replication::{Engine, Event};
+use nearfield_wire::harness::{Delivery, Input, VirtualClock};
 use nearfield_wire::{MemoryOutbox, Packet, Peer, Role, Time};
 use rand::Rng;
 
 use super::Cluster;
-use crate::network::Input;
 use crate::node::{CONTROLLER_NAME, Process};
 
-impl Cluster {
-    pub fn run_tick(&mut self) {
-        self.now += Duration::from_millis(1);
+impl VirtualClock for Cluster {
+    fn get_time(&self) -> Time {
+        self.now
+    }
+
+    fn describe_state(&self) -> String {
+        format!("{:?}", self.get_map().get_copysets())
+    }
+
+    fn run_step(&mut self, limit: Time) {
+        self.now = limit.min(self.now + Duration::from_millis(1));
         if !self.is_controller_down {
             self.run_controller();
         }
@@ -45,7 +53,9 @@ impl Cluster {
             .into_iter()
             .for_each(|(face, frame)| self.network.send_frame(face, frame));
     }
+}
 
+impl Cluster {
     fn run_controller(&mut self) {
         if self
             .controller
@@ -157,15 +167,21 @@ impl Cluster {
             engine.get_storage_mut().complete_sync(id);
             engine.handle_sync_completed(now, id);
         }
-        for input in self.network.take_inputs(index, is_delayed) {
+        for Delivery {
+            sender,
+            face,
+            input,
+            ..
+        } in self.network.take_inputs(index, is_delayed)
+        {
             match input {
-                Input::Open(face, peer) => engine.handle_open(
+                Input::Open => engine.handle_open(
                     now,
                     face,
-                    &Peer::new_node(peer.to_string(), Role::Compute, ""),
+                    &Peer::new_node(sender.to_string(), Role::Compute, ""),
                 ),
-                Input::Close(face) => engine.handle_close(face),
-                Input::Frame(face, frame) => match Packet::parse(&frame) {
+                Input::Close => engine.handle_close(face),
+                Input::Frame(frame) => match Packet::parse(&frame) {
                     Ok(Packet::Message(_, payload)) => engine.handle_message(now, face, payload),
                     packet => panic!("an engine sent {packet:?}"),
                 },
@@ -242,7 +258,7 @@ impl Cluster {
             .unwrap_or_default()
         {
             if self.nodes[peer].get_engine().is_some() {
-                self.network.connect(index, peer);
+                self.network.dial_node(index, peer);
             }
         }
     }
