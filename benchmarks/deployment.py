@@ -18,6 +18,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from cluster import format_function
+
 MODEL_FUNCTION = "/benchmark/model"
 IMAGE_FUNCTION = "/port/read-image"
 # Loading the model is one pass over its bytes.
@@ -59,8 +61,7 @@ def write_package(directory: Path, model_mb: int, **keys: object) -> tuple[str, 
     keys |= {"version": version, "kind": "worker", "command": WORKER_COMMAND}
     keys |= {"files": ["model.bin"], "blobs": ["chunks"]}
     path = directory / "functions.toml"
-    lines = [f"{key} = {json.dumps(value)}" for key, value in keys.items()]
-    path.write_text("\n".join(["[[function]]", *lines]))
+    path.write_text(format_function(keys))
     return str(path), version
 
 

@@ -8,15 +8,13 @@ import shlex
 import signal
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from cluster import Cluster, start_cluster
+
 OCR_FUNCTION = "/port/ocr-container-id"
-READY_TIMEOUT_S = 120
 CONNECT_ALLOWANCE_S = 10
 STOP_DURATION_S = 0.03
 RUN_DURATION_S = 0.02
@@ -40,29 +38,8 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-@contextmanager
-def start_cluster(arguments: argparse.Namespace) -> Iterator[str]:
-    """Yields the data directory of a running cluster."""
-    with tempfile.TemporaryDirectory(prefix="nearfield-", dir=arguments.data_parent) as directory:
-        command = [arguments.binary, "up", "--data-dir", directory, *shlex.split(arguments.up)]
-        command += ["--edge-routers", arguments.edge_routers]
-        command += ["--compute-nodes", arguments.compute_nodes]
-        start = time.monotonic()
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as cluster:
-            try:
-                while not Path(directory, "cluster.json").exists():
-                    if cluster.poll() is not None or time.monotonic() - start > READY_TIMEOUT_S:
-                        sys.exit("the cluster did not become ready")
-                    time.sleep(0.05)
-                print(f"ready_s={time.monotonic() - start:.1f}", end=" ", flush=True)
-                yield directory
-            finally:
-                cluster.terminate()
-
-
-def slow_down_node(directory: str, name: str, end_time: float) -> None:
-    nodes = json.loads(Path(directory, "cluster.json").read_bytes())["nodes"]
-    group = os.getpgid(next(node["pid"] for node in nodes if node["name"] == name))
+def slow_down_node(cluster: Cluster, name: str, end_time: float) -> None:
+    group = os.getpgid(next(node["pid"] for node in cluster.list_nodes() if node["name"] == name))
     while time.time() < end_time:
         os.killpg(group, signal.SIGSTOP)
         time.sleep(STOP_DURATION_S)
@@ -70,9 +47,9 @@ def slow_down_node(directory: str, name: str, end_time: float) -> None:
         time.sleep(RUN_DURATION_S)
 
 
-def run_load(arguments: argparse.Namespace, directory: str) -> tuple[int, bytes]:
+def run_load(arguments: argparse.Namespace, cluster: Cluster) -> tuple[int, bytes]:
     """Returns the exit code and the JSON report of `nearfield bench`."""
-    command = [arguments.binary, "bench", "--json", "--data-dir", directory]
+    command = cluster.build_command("bench", "--json")
     command += ["--devices", arguments.devices, "--rate", arguments.rate]
     command += ["--duration", f"{arguments.duration}s", *shlex.split(arguments.bench)]
     start_time = int(time.time()) + CONNECT_ALLOWANCE_S
@@ -83,10 +60,9 @@ def run_load(arguments: argparse.Namespace, directory: str) -> tuple[int, bytes]
         if has_fault:
             time.sleep(start_time + arguments.duration / 2 - time.time())
         if arguments.slow:
-            slow_down_node(directory, arguments.slow, start_time + arguments.duration)
+            slow_down_node(cluster, arguments.slow, start_time + arguments.duration)
         if arguments.fault:
-            fault = [arguments.binary, "fault", "--data-dir", directory, *arguments.fault.split()]
-            subprocess.run(fault, check=True, stdout=subprocess.DEVNULL)
+            cluster.run_command("fault", *arguments.fault.split())
         output, _ = bench.communicate()
     return bench.returncode, output
 
@@ -111,8 +87,12 @@ def format_summary(report: dict[str, Any]) -> str:
 
 def main() -> int:
     arguments = parse_arguments()
-    with start_cluster(arguments) as directory:
-        exit_code, output = run_load(arguments, directory)
+    options = ["--edge-routers", arguments.edge_routers, "--compute-nodes", arguments.compute_nodes]
+    options += shlex.split(arguments.up)
+    start = time.monotonic()
+    with start_cluster(arguments.binary, *options, data_parent=arguments.data_parent) as cluster:
+        print(f"ready_s={time.monotonic() - start:.1f}", end=" ", flush=True)
+        exit_code, output = run_load(arguments, cluster)
     if output:
         print(format_summary(json.loads(output)))
         if arguments.report:

@@ -5,16 +5,14 @@ import argparse
 import itertools
 import json
 import math
-import subprocess
 import sys
 import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
-from port import start_cluster
+from cluster import Cluster, start_cluster
 
 ClusterMap = dict[str, Any]
 RECOVERY_TIMEOUT_S = 600
@@ -33,36 +31,23 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--double-loss", action="store_true", help="kill two replicas and the leading controller"
     )
-    arguments = parser.parse_args()
-    arguments.edge_routers = "3"
-    arguments.up = (
-        f"--slots 1024 --set control.copyset_width={arguments.copyset_width}"
-        f" --set 'control.repair_delay=\"{REPAIR_DELAY_S}s\"'"
-        " --set router.limits.content_store_bytes=0"
-    )
-    return arguments
+    return parser.parse_args()
 
 
-class Cluster:
-    def __init__(self, binary: str, directory: str) -> None:
-        self.binary, self.directory = binary, directory
-        nodes = json.loads(Path(directory, "cluster.json").read_text())["nodes"]
-        self.controllers = [node for node in nodes if node["role"] == "controller"]
+def request_results(cluster: Cluster, rate: int, duration_ms: int) -> dict[str, Any]:
+    """Sends a prefix of one sequence of distinct requests, and returns the checked report."""
+    options = ["--workload", "distinct", "--seed", "1", "--devices", "30"]
+    return cluster.run_bench(*options, "--rate", str(rate), "--duration", f"{duration_ms}ms")
+
+
+def measure_execution_logs(cluster: Cluster) -> int:
+    return sum(path.stat().st_size for path in cluster.data_directory.glob("executions/*"))
+
+
+class MapWatcher:
+    def __init__(self, cluster: Cluster) -> None:
+        self.controllers = cluster.list_nodes("controller")
         self.leader = ""
-
-    def run_command(self, name: str, *options: str) -> bytes:
-        command = [self.binary, name, "--data-dir", self.directory, *options]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
-
-    def request_results(self, rate: int, duration_ms: int) -> dict[str, Any]:
-        """Sends a prefix of one sequence of distinct requests, and returns the checked report."""
-        options = ["--json", "--workload", "distinct", "--seed", "1", "--devices", "30"]
-        options += ["--rate", str(rate), "--duration", f"{duration_ms}ms"]
-        report: dict[str, Any] = json.loads(self.run_command("bench", *options))
-        return report
-
-    def measure_execution_logs(self) -> int:
-        return sum(path.stat().st_size for path in Path(self.directory, "executions").iterdir())
 
     def wait_for_map(self, condition: Callable[[ClusterMap], bool]) -> ClusterMap:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -105,28 +90,29 @@ def describe_exposure(cluster_map: ClusterMap) -> str:
 
 
 def measure_recovery(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    result_count = cluster.request_results(arguments.rate, arguments.duration * 1000)["results"]
+    result_count = request_results(cluster, arguments.rate, arguments.duration * 1000)["results"]
     time.sleep(3)  # Lets the third copies arrive.
-    initial_map = cluster.wait_for_map(lambda _: True)
+    watcher = MapWatcher(cluster)
+    initial_map = watcher.wait_for_map(lambda _: True)
     print(f"results={result_count}", describe_exposure(initial_map), end=" ", flush=True)
     members = initial_map["copysets"][0]["current"]["members"]
     lost_ids = [member["node"] for member in members[: 2 if arguments.double_loss else 1]]
     names = [initial_map["nodes"][node_id]["name"] for node_id in lost_ids]
     if arguments.double_loss:
-        names.append(cluster.leader)
-    log_bytes = cluster.measure_execution_logs()
+        names.append(watcher.leader)
+    log_bytes = measure_execution_logs(cluster)
 
     start = time.monotonic()
     for name in names:
         cluster.run_command("fault", "kill", name)
 
     def report_time(name: str, condition: Callable[[ClusterMap], bool]) -> None:
-        cluster.wait_for_map(condition)
+        watcher.wait_for_map(condition)
         print(f"{name}={time.monotonic() - start:.2f}", end=" ", flush=True)
 
     def check_saved_results() -> None:
-        report = cluster.request_results(arguments.rate, 50)
-        if report["results"] != report["requests"] or cluster.measure_execution_logs() != log_bytes:
+        report = request_results(cluster, arguments.rate, 50)
+        if report["results"] != report["requests"] or measure_execution_logs(cluster) != log_bytes:
             sys.exit(f"saved results failed or ran again: {report['failures_by_code']}")
 
     report_time("started_s", lambda current: any(each["next"] for each in current["copysets"]))
@@ -140,8 +126,12 @@ def measure_recovery(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with start_cluster(arguments) as directory:
-        measure_recovery(Cluster(arguments.binary, directory), arguments)
+    options = ["--edge-routers", "3", "--compute-nodes", arguments.compute_nodes, "--slots", "1024"]
+    options += ["--set", f"control.copyset_width={arguments.copyset_width}"]
+    options += ["--set", f'control.repair_delay="{REPAIR_DELAY_S}s"']
+    options += ["--set", "router.limits.content_store_bytes=0"]
+    with start_cluster(arguments.binary, *options, data_parent=arguments.data_parent) as cluster:
+        measure_recovery(cluster, arguments)
 
 
 if __name__ == "__main__":

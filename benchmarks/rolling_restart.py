@@ -6,16 +6,14 @@ import json
 import os
 import shlex
 import signal
-import subprocess
 import sys
-import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from port import start_cluster
+from cluster import Cluster, start_cluster
 
 ROLE_ORDER = ["controller", "compute", "zone-router", "edge"]
 
@@ -29,9 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     mode = parser.add_mutually_exclusive_group(required=True)
     mode.add_argument("--model-load", type=int, help="seconds that each worker takes to start")
     mode.add_argument("--stored-count", type=int, help="stand-in results to store beforehand")
-    arguments = parser.parse_args()
-    arguments.edge_routers = "6"
-    return arguments
+    return parser.parse_args()
 
 
 def declare_slow_function(binary: str, load_seconds: int) -> str:
@@ -40,45 +36,35 @@ def declare_slow_function(binary: str, load_seconds: int) -> str:
     return declaration.replace('["nearfield", "bench-worker"]', json.dumps(["sh", "-c", script]))
 
 
-class Cluster:
-    def __init__(self, binary: str, directory: str) -> None:
-        self.binary, self.directory = binary, directory
+def run_workload(cluster: Cluster, workload: str, rate: str, seconds: int) -> dict[str, Any]:
+    options = ["--workload", workload, "--rate", rate, "--duration", f"{seconds}s"]
+    return cluster.run_bench(*options, "--devices", "30", "--longest-plan", "0s")
 
-    def run_command(self, *arguments: str) -> bytes:
-        command = [self.binary, *arguments, "--data-dir", self.directory]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
 
-    def run_bench(self, workload: str, rate: str, seconds: int) -> dict[str, Any]:
-        options = ["--workload", workload, "--rate", rate, "--duration", f"{seconds}s"]
-        options += ["--devices", "30", "--longest-plan", "0s", "--json"]
-        report: dict[str, Any] = json.loads(self.run_command("bench", *options))
-        return report
-
-    def restart_node(self, node: dict[str, Any]) -> float:
-        """Returns the seconds from SIGTERM until the cluster is ready and fully replicated."""
-        start = time.monotonic()
-        os.kill(node["pid"], signal.SIGTERM)
-        while Path(f"/proc/{node['pid']}").exists():
-            time.sleep(0.01)
-        self.run_command("fault", "restart", node["name"])
-        self.run_command("status", "--wait", "30m")
-        return time.monotonic() - start
+def restart_node(cluster: Cluster, node: dict[str, Any]) -> float:
+    """Returns the seconds from SIGTERM until the cluster is ready and fully replicated."""
+    start = time.monotonic()
+    os.kill(node["pid"], signal.SIGTERM)
+    while Path(f"/proc/{node['pid']}").exists():
+        time.sleep(0.01)
+    cluster.run_command("fault", "restart", node["name"])
+    cluster.run_command("status", "--wait", "30m")
+    return time.monotonic() - start
 
 
 def measure_restarts(cluster: Cluster, workload: str, rate: str) -> None:
     is_finished = threading.Event()
 
     def send_load() -> list[dict[str, Any]]:
-        return [cluster.run_bench(workload, rate, 30) for _ in iter(is_finished.is_set, True)]
+        return [run_workload(cluster, workload, rate, 30) for _ in iter(is_finished.is_set, True)]
 
     cluster.run_command("status", "--wait", "30m")
-    nodes = json.loads(Path(cluster.directory, "cluster.json").read_text())["nodes"]
     with ThreadPoolExecutor() as pool:
         load = pool.submit(send_load)
         time.sleep(2)
         try:
             for role in ROLE_ORDER:
-                seconds = [cluster.restart_node(node) for node in nodes if node["role"] == role]
+                seconds = [restart_node(cluster, node) for node in cluster.list_nodes(role)]
                 print(f"{role}_s={min(seconds):.1f}..{max(seconds):.1f}", end=" ", flush=True)
         finally:
             is_finished.set()
@@ -93,19 +79,20 @@ def measure_restarts(cluster: Cluster, workload: str, rate: str) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory() as functions_directory:
-        arguments.up = "--slots 1024"
-        if arguments.model_load is not None:
-            path = Path(functions_directory, "functions.toml")
-            path.write_text(declare_slow_function(arguments.binary, arguments.model_load))
-            arguments.up = f"--functions {shlex.quote(str(path))}"
-        with start_cluster(arguments) as directory:
-            cluster = Cluster(arguments.binary, directory)
-            if arguments.stored_count:
-                report = cluster.run_bench("distinct", "10000", arguments.stored_count // 10_000)
-                print(f"stored={report['results']}", end=" ", flush=True)
-            workload = "distinct" if arguments.model_load is None else "port-images"
-            measure_restarts(cluster, workload, arguments.rate)
+    options = ["--edge-routers", "6", "--compute-nodes", arguments.compute_nodes]
+    if arguments.model_load is None:
+        options += ["--slots", "1024"]
+        workload, functions = "distinct", ""
+    else:
+        workload = "port-images"
+        functions = declare_slow_function(arguments.binary, arguments.model_load)
+    with start_cluster(
+        arguments.binary, *options, functions=functions, data_parent=arguments.data_parent
+    ) as cluster:
+        if arguments.stored_count:
+            report = run_workload(cluster, "distinct", "10000", arguments.stored_count // 10_000)
+            print(f"stored={report['results']}", end=" ", flush=True)
+        measure_restarts(cluster, workload, arguments.rate)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Every way to call Nearfield behind one signature, for the tests and the timing script."""
+"""Every way to call Nearfield behind one signature."""
 
 import asyncio
 import contextlib

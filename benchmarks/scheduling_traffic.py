@@ -6,14 +6,14 @@ import contextlib
 import json
 import math
 import random
-import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
+
+from cluster import format_function, start_cluster
 
 DIRECTORY = Path(__file__).resolve().parent
 # One Python process sends this many requests a second without falling behind.
@@ -50,34 +50,18 @@ class Reply:
 
 def declare_function(name: str, mode: str = "sleep", **keys: object) -> str:
     """Returns an entry of a functions file."""
-    command = [sys.executable, str(DIRECTORY / "functions.py"), mode]
+    command = [sys.executable, str(DIRECTORY / "scheduling_functions.py"), mode]
     keys = {"name": name, "version": "1", "kind": "worker", "command": command} | keys
-    lines = [f"{key} = {json.dumps(value)}" for key, value in keys.items()]
-    python_path = json.dumps(str(DIRECTORY.parents[1] / "python"))
-    return "\n".join(["[[function]]", *lines, f"environment.PYTHONPATH = {python_path}", ""])
+    return format_function(keys | {"environment.PYTHONPATH": str(DIRECTORY.parent / "python")})
 
 
 @contextlib.contextmanager
-def start_cluster(binary: str, functions: str, *arguments: str) -> Iterator[list[str]]:
+def serve_functions(binary: str, functions: str, *arguments: str) -> Iterator[list[str]]:
     """Runs `nearfield up`, and yields the HTTP addresses of its edge routers."""
-    with tempfile.TemporaryDirectory(prefix="nearfield-scheduling-") as directory:
-        functions_path = Path(directory, "functions.toml")
-        functions_path.write_text(functions)
-        inventory = Path(directory, "data", "cluster.json")
-        command = [binary, "up", "--data-dir", str(inventory.parent), *arguments]
-        command += ["--functions", str(functions_path)]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            try:
-                while not inventory.exists():
-                    if process.poll() is not None:
-                        raise RuntimeError(f"`nearfield up` exited with {process.returncode}")
-                    time.sleep(0.05)
-                # A node is ready with its first worker. The others start meanwhile.
-                time.sleep(3)
-                nodes = json.loads(inventory.read_text())["nodes"]
-                yield [node["http_address"] for node in nodes if node["role"] == "edge"]
-            finally:
-                process.terminate()
+    with start_cluster(binary, *arguments, functions=functions) as cluster:
+        # A node is ready with its first worker. The others start meanwhile.
+        time.sleep(3)
+        yield [node["http_address"] for node in cluster.list_nodes("edge")]
 
 
 class Connections:

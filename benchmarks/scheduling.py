@@ -15,7 +15,14 @@ import statistics
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from traffic import Connections, Flow, Reply, declare_function, run_flows, start_cluster
+from scheduling_traffic import (
+    Connections,
+    Flow,
+    Reply,
+    declare_function,
+    run_flows,
+    serve_functions,
+)
 
 NODE_COUNT = 6
 Figures = dict[str, object]
@@ -60,7 +67,7 @@ def measure_overload(arguments: argparse.Namespace) -> Iterator[Figures]:
         functions = declare_function("/work", concurrency=concurrency)
         slot_count = NODE_COUNT * concurrency
         capacity = slot_count * 1000 / sleep_ms
-        with start_cluster(arguments.binary, functions) as edges:
+        with serve_functions(arguments.binary, functions) as edges:
             for load in [1.1, 3, 10]:
                 flow = Flow("/work", sleep_ms, deadline_ms, load * capacity, duration_s=16)
                 (replies,) = run_flows(edges, flow)
@@ -70,7 +77,7 @@ def measure_overload(arguments: argparse.Namespace) -> Iterator[Figures]:
 
 def measure_utilization(arguments: argparse.Namespace) -> Iterator[Figures]:
     """Saturates 48 workers of 20 ms."""
-    with start_cluster(arguments.binary, declare_function("/work", concurrency=8)) as edges:
+    with serve_functions(arguments.binary, declare_function("/work", concurrency=8)) as edges:
         (replies,) = run_flows(edges, Flow("/work", 20, 2000, rate=2640, duration_s=12))
         yield measure_throughput(replies, 4, 12, 48)
 
@@ -78,7 +85,7 @@ def measure_utilization(arguments: argparse.Namespace) -> Iterator[Figures]:
 def measure_plans(arguments: argparse.Namespace) -> Iterator[Figures]:
     """Sends 60 plans of 90 s with 120 s deadlines to 24 slots, after one plan has run."""
     functions = declare_function("/plan", concurrency=4, **{"class": "long"})
-    with start_cluster(arguments.binary, functions) as edges:
+    with serve_functions(arguments.binary, functions) as edges:
         plan = Flow("/plan", 90_000, 120_000, burst_count=1)
         run_flows(edges, plan)
         (replies,) = run_flows(edges, replace(plan, burst_count=60))
@@ -101,7 +108,7 @@ def compare_with_idle(edges: list[str], protected: Flow, rival: Flow) -> Figures
 def measure_flood(arguments: argparse.Namespace) -> Iterator[Figures]:
     """One device offers three times the capacity, through one edge router and through three."""
     protected = Flow("/work", 50, 2000, rate=60, devices=[2])
-    with start_cluster(arguments.binary, declare_function("/work", concurrency=8)) as edges:
+    with serve_functions(arguments.binary, declare_function("/work", concurrency=8)) as edges:
         for flood_edges in [[0], [0, 1, 2]]:
             flood = replace(protected, rate=2880, devices=[3], edges=flood_edges)
             yield {"edge_count": len(flood_edges)} | compare_with_idle(edges, protected, flood)
@@ -110,7 +117,7 @@ def measure_flood(arguments: argparse.Namespace) -> Iterator[Figures]:
 def measure_slow_function(arguments: argparse.Namespace) -> Iterator[Figures]:
     """A function of 2 s in the same class is offered three times the capacity."""
     functions = "".join(declare_function(name, concurrency=8) for name in ["/work", "/audit"])
-    with start_cluster(arguments.binary, functions) as edges:
+    with serve_functions(arguments.binary, functions) as edges:
         audit = Flow("/audit", 2000, 10_000, rate=72)
         yield compare_with_idle(edges, Flow("/work", 20, 2000, rate=60), audit)
 
@@ -118,13 +125,13 @@ def measure_slow_function(arguments: argparse.Namespace) -> Iterator[Figures]:
 def measure_priority(arguments: argparse.Namespace) -> Iterator[Figures]:
     """The same devices offer three times the capacity at low priority."""
     high = Flow("/work", 100, 2000, rate=60, query="&priority=high")
-    with start_cluster(arguments.binary, declare_function("/work", concurrency=8)) as edges:
+    with serve_functions(arguments.binary, declare_function("/work", concurrency=8)) as edges:
         yield compare_with_idle(edges, high, replace(high, rate=1440, query="&priority=low"))
 
 
 def measure_slow_run(arguments: argparse.Namespace) -> Iterator[Figures]:
     """One of three workers runs for 8 s, while the others can finish a burst in 0.3 s."""
-    cluster = start_cluster(arguments.binary, declare_function("/work"), "--compute-nodes", "3")
+    cluster = serve_functions(arguments.binary, declare_function("/work"), "--compute-nodes", "3")
     with cluster as edges:
         slow = Flow("/work", 8000, 20_000, burst_count=1, edges=[0])
         burst = Flow("/work", 50, 2000, burst_count=12, delay_s=0.5, edges=[0])
@@ -148,7 +155,9 @@ def measure_abandonment(arguments: argparse.Namespace) -> Iterator[Figures]:
         return {"query": query} | dict(collections.Counter(codes))
 
     for query in ["detach=false", "detach=true"]:
-        cluster = start_cluster(arguments.binary, declare_function("/work"), "--compute-nodes", "3")
+        cluster = serve_functions(
+            arguments.binary, declare_function("/work"), "--compute-nodes", "3"
+        )
         with cluster as edges:
             run_flows(edges, Flow("/work", 3000, 200, burst_count=3))
             yield asyncio.run(count_states(edges[0], query))
@@ -158,7 +167,7 @@ def measure_nesting(arguments: argparse.Namespace) -> Iterator[Figures]:
     """Parents, which could take every slot, each call a child of 20 ms."""
     functions = declare_function("/parent", "parent", concurrency=8, calls=["/child"])
     functions += declare_function("/child", concurrency=8)
-    with start_cluster(arguments.binary, functions) as edges:
+    with serve_functions(arguments.binary, functions) as edges:
         (replies,) = run_flows(edges, Flow("/parent", 20, 10_000, burst_count=100))
         yield {"load": "burst"} | summarize_replies(replies)
         (replies,) = run_flows(edges, Flow("/parent", 20, 2000, rate=1500, duration_s=8))
@@ -175,7 +184,7 @@ def measure_batching(arguments: argparse.Namespace) -> Iterator[Figures]:
     ]
     for batch_size, loads in series:
         functions = declare_function("/work", mode, max_batch_size=batch_size)
-        with start_cluster(arguments.binary, functions, "--compute-nodes", "3") as edges:
+        with serve_functions(arguments.binary, functions, "--compute-nodes", "3") as edges:
             for load in loads:
                 flow = Flow("/work", 0, 2000, rate=load * unbatched_rate, duration_s=10)
                 figures = measure_throughput(run_flows(edges, flow)[0], 2, 10, 3)
