@@ -140,7 +140,12 @@ def open_python_ndn(edge: str) -> Iterator[Interface]:
         params = request.params_file.read_bytes()
         start = time.perf_counter()
         _, content, context = await app.express(
-            request.function, pass_all, params, DigestSha256Signer(), lifetime=60_000
+            request.function,
+            pass_all,
+            params,
+            DigestSha256Signer(),
+            lifetime=60_000,
+            must_be_fresh=True,
         )
         is_result = context["meta_info"].content_type != ContentType.NACK
         return parse_reply(bytes(content).decode(), is_result, time.perf_counter() - start)

@@ -17,6 +17,7 @@ const DEADLINE_MS = 60_000;
 export async function callOverNdn(name, params) {
   const interest = new Interest(
     name,
+    Interest.MustBeFresh,
     Interest.Lifetime(DEADLINE_MS),
     new TextEncoder().encode(params),
   );

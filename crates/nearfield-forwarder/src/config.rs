@@ -71,6 +71,13 @@ pub struct Limits {
     pub content_store_bytes: usize,
     /// Bytes of recent blobs on an edge router. One blob may take a quarter of them.
     pub blob_store_bytes: usize,
+    /// Bytes of one reply to a stock NDN client. A larger result becomes `too-large`.
+    ///
+    /// Set it to 8800 behind a stock forwarder, which closes its face on a larger packet. It is off
+    /// because a directly connected client, whose Interests look the same, takes any size. See
+    /// `journal/conformance.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_stock_packet_bytes: Option<usize>,
 }
 
 impl Default for Limits {
@@ -84,6 +91,7 @@ impl Default for Limits {
             max_transfer_bytes: 256 << 20,
             content_store_bytes: 16 << 20,
             blob_store_bytes: 64 << 20,
+            max_stock_packet_bytes: None,
         }
     }
 }

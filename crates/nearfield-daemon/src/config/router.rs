@@ -72,6 +72,11 @@ impl RouterSettings {
                 limits.content_store_bytes,
                 0..=1 << 36,
             ),
+            (
+                "max_stock_packet_bytes",
+                limits.max_stock_packet_bytes.unwrap_or(1 << 30),
+                1280..=1 << 30,
+            ),
         ] {
             require(
                 range.contains(&value),

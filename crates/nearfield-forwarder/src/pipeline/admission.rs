@@ -14,7 +14,6 @@ use nearfield_wire::{
 use super::Forwarder;
 use super::authorization::apply_options;
 use super::lookup::Arrival;
-use super::refusal::send_refusal;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
@@ -61,7 +60,7 @@ impl<O: Observer> Forwarder<O> {
                 interest.options.traceparent,
                 refusal,
             );
-            send_refusal(face, interest.token, interest.name, &failure, out);
+            self.send_refusal(face, interest.token, interest.name, &failure, out);
         }
     }
 

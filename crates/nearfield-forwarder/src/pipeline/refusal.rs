@@ -33,7 +33,7 @@ impl<O: Observer> Forwarder<O> {
                     format!("malformed packet: {error}"),
                 ),
             );
-            send_refusal(face, token, name, &failure, out);
+            self.send_refusal(face, token, name, &failure, out);
         }
     }
 
@@ -52,6 +52,25 @@ impl<O: Observer> Forwarder<O> {
             .record_refusal(now, face, function, target, traceparent, &failure);
         failure
     }
+
+    pub(super) fn send_refusal(
+        &self,
+        face: &Face,
+        token: &[u8],
+        name: &[u8],
+        failure: &Failure,
+        out: &mut impl Outbox,
+    ) {
+        let nack = Nack {
+            token,
+            load: None,
+            name,
+            body: &self.replier.encode_limited_failure(name, failure),
+        };
+        out.send(face.id.expect("frames arrive on connections"), |buffer| {
+            nack.encode(buffer, Signature::DigestSha256)
+        });
+    }
 }
 
 pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
@@ -62,22 +81,4 @@ pub(super) fn refuse_unknown_function(function: &[u8]) -> Refusal {
 pub(super) fn refuse_without_routes() -> Refusal {
     let message = "the edge router has no route to any compute node";
     (ErrorCode::Unavailable, message.into())
-}
-
-pub(super) fn send_refusal(
-    face: &Face,
-    token: &[u8],
-    name: &[u8],
-    failure: &Failure,
-    out: &mut impl Outbox,
-) {
-    let nack = Nack {
-        token,
-        load: None,
-        name,
-        body: &failure.to_json(),
-    };
-    out.send(face.id.expect("frames arrive on connections"), |buffer| {
-        nack.encode(buffer, Signature::DigestSha256)
-    });
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod paced;
+mod packet_limit;
 mod packets;
 
 use std::collections::VecDeque;
@@ -59,6 +60,7 @@ pub struct Replier<O> {
     pub backlog: ReplyBacklog,
     paced: PacedReplies,
     node_name: String,
+    max_stock_packet_bytes: usize,
     name_buffer: Vec<u8>,
     /// The last failure with its JSON body. Equal failures come in bursts.
     last_failure: Option<(Failure, Vec<u8>)>,
@@ -74,6 +76,7 @@ impl<O: Observer> Replier<O> {
             paced: PacedReplies::new(config.limits.max_transfer_bytes),
             backlog: ReplyBacklog::new(config.limits.max_transfer_bytes),
             node_name: config.name.clone(),
+            max_stock_packet_bytes: config.limits.max_stock_packet_bytes.unwrap_or(usize::MAX),
             name_buffer: Vec::new(),
             last_failure: None,
         }
@@ -97,6 +100,13 @@ impl<O: Observer> Replier<O> {
         reply: Reply<'_>,
         out: &mut impl Outbox,
     ) {
+        if waiter.is_stock_client()
+            && waiter.face.id.is_some()
+            && let Reply::Result(content, _) = reply
+            && let Err(failure) = self.check_packet_size(request.get_identity(), content)
+        {
+            return self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
+        }
         if let Reply::Result(ResultContent::Large(sha256, content), _) = reply
             && waiter.face.is_open.get()
             && !waiter.omits_content()

@@ -52,10 +52,13 @@ impl<O: Observer> Replier<O> {
         };
         let content = match reply {
             Err(failure) => {
-                self.last_failure.take_if(|(last, _)| last != failure);
-                let (_, body) = self
-                    .last_failure
-                    .get_or_insert_with(|| (failure.clone(), failure.to_json()));
+                let body = if waiter.is_stock_client() {
+                    &self.encode_limited_failure(name, failure)
+                } else {
+                    self.last_failure.take_if(|(last, _)| last != failure);
+                    let encode_failure = || (failure.clone(), failure.to_json());
+                    &self.last_failure.get_or_insert_with(encode_failure).1
+                };
                 let nack = Nack {
                     token,
                     load,

@@ -16,7 +16,7 @@ fn send_reference(network: &mut Network, job: &Job, content: &[u8]) {
 }
 
 /// Returns how many bytes the routers pulled.
-fn send_large_result(network: &mut Network, job: &Job, content: &[u8]) -> usize {
+pub fn send_large_result(network: &mut Network, job: &Job, content: &[u8]) -> usize {
     send_reference(network, job, content);
     std::iter::repeat_with(|| network.serve_content(job.node, Some(content)))
         .take_while(|&count| count > 0)

@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use nearfield_forwarder::PreparedFrame;
 use nearfield_wire::tlv::{self, types};
-use nearfield_wire::{BlobReference, Envelope, ErrorCode, FunctionName, Packet, compute_sha256};
+use nearfield_wire::{
+    BlobReference, Content, Envelope, ErrorCode, Failure, FunctionName, Nack, Packet, Signature,
+    compute_sha256,
+};
 
+use crate::large_results::send_large_result;
+use crate::network::Network;
 use crate::peers::*;
 
 fn encode_element(tlv_type: u64, value: &[u8]) -> Vec<u8> {
@@ -182,4 +187,51 @@ fn prepared_frames_behave_like_others_and_keep_their_deadline() {
         network.advance_ms(1000);
         network.assert_failure(zone.devices[0], code);
     }
+}
+
+#[test]
+fn packet_limit_bounds_every_reply_to_a_stock_client() {
+    let (mut network, zone) = create_configured_zone(1, 1, |config| {
+        config.limits.max_stock_packet_bytes = Some(8800)
+    });
+    let create_call = |id| Call {
+        token: vec![1; 32],
+        ..Call::new_stock(encode_params(id))
+    };
+    let take_error_code = |network: &mut Network| {
+        expect_one(network.take_frames(zone.devices[0], |_, frame| {
+            assert!(frame.len() <= 8800, "a frame has {} bytes", frame.len());
+            match Packet::parse(frame).unwrap() {
+                Packet::Nack(nack) => Some(Some(nack.parse_failure().code)),
+                _ => Some(None),
+            }
+        }))
+    };
+
+    let mut codes = Vec::from_iter((8500..8800).map(|size| {
+        let job = network.start_job(&zone, &create_call(size));
+        network.send_call(zone.devices[1], &Call::new(size));
+        network.send_content(&job, Content::Inline(&vec![0; size]));
+        assert!(network.take_replies(zone.devices[1]) == [Ok(vec![0; size])]);
+        take_error_code(&mut network)
+    }));
+    codes.dedup();
+    assert_eq!(codes, [None, Some(ErrorCode::TooLarge)]);
+
+    let job = network.start_job(&zone, &create_call(1));
+    send_large_result(&mut network, &job, &[0; 100_000]);
+    assert_eq!(take_error_code(&mut network), Some(ErrorCode::TooLarge));
+
+    let job = network.start_job(&zone, &create_call(2));
+    let nack = Nack {
+        token: &job.token.to_be_bytes(),
+        load: None,
+        name: &job.name,
+        body: &Failure::new(ErrorCode::FunctionError, "å\u{1}".repeat(1200)).to_json(),
+    };
+    network.send_frame(job.face, |buffer| nack.encode(buffer, Signature::Null));
+    assert_eq!(
+        take_error_code(&mut network),
+        Some(ErrorCode::FunctionError)
+    );
 }

@@ -4,8 +4,10 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, stream};
+use hyper::header::CONTENT_DISPOSITION;
 use hyper::{HeaderMap, header};
-use multer::Multipart;
+use memchr::memmem;
+use multer::{Field, Multipart};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
@@ -35,10 +37,43 @@ pub fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
 
 /// Returns the encoded parameters, and the blobs with their digests.
 pub fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), Failure> {
+    let body = terminate_part_headers(body, &boundary);
     let multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
     read_parts(multipart)
         .now_or_never()
         .expect("the whole body is in memory")
+}
+
+/// Inserts the blank line that RFC 2046 lets a part without content omit. Without it, multer takes
+/// the next part for that content.
+fn terminate_part_headers(body: Bytes, boundary: &str) -> Bytes {
+    let (mut segments, mut segment_start, mut part_start) = (Vec::new(), 0, 0);
+    for part_end in memmem::find_iter(&body, &format!("\r\n--{boundary}")).take(MAX_BLOB_PARTS + 2)
+    {
+        let part = &body[part_start..part_end];
+        if part.ends_with(b"\r\n") && memmem::find(part, b"\r\n\r\n").is_none() {
+            segments.push(&body[segment_start..part_end]);
+            segment_start = part_end;
+        }
+        part_start = part_end;
+    }
+    if segments.is_empty() {
+        return body;
+    }
+    segments.push(&body[segment_start..]);
+    segments.join(&b"\r\n"[..]).into()
+}
+
+fn is_params_part(part: &Field<'_>) -> bool {
+    if let Some(name) = part.name() {
+        return name == PARAMS_PART_NAME;
+    }
+    // multer finds `name` only in lower case. A disposition's parameters are those of a media type.
+    (part.headers().get(CONTENT_DISPOSITION))
+        .and_then(|value| format!("multipart/{}", value.to_str().ok()?).parse().ok())
+        .is_some_and(|value: mime::Mime| {
+            value.get_param("name").map(|name| name.as_str()) == Some(PARAMS_PART_NAME)
+        })
 }
 
 async fn read_parts(mut multipart: Multipart<'_>) -> Result<(Bytes, Blobs), Failure> {
@@ -52,7 +87,7 @@ async fn read_parts(mut multipart: Multipart<'_>) -> Result<(Bytes, Blobs), Fail
         if part.headers().is_empty() {
             return Err(convert_error(multer::Error::IncompleteHeaders));
         }
-        let is_params = part.name() == Some(PARAMS_PART_NAME);
+        let is_params = is_params_part(&part);
         let content = part.bytes().await.map_err(convert_error)?;
         if is_params {
             params.push(content);
@@ -93,6 +128,18 @@ mod tests {
         assert_eq!(
             parse_multipart(body.into(), "edge".into()),
             Ok(("{}".into(), blobs.into()))
+        );
+    }
+
+    #[test]
+    fn part_without_content_and_upper_case_parameter_are_accepted() {
+        let body = "--edge\r\nContent-Type: image/png\r\n\r\n--edge\r\n\
+            Content-Disposition: form-data; NAME=\"params\"\r\n\r\n{}\r\n\r\n--edge\r\n\
+            Content-Disposition: form-data; NAME=\"PARAMS\"\r\n\r\n--edge--";
+        let blobs = vec![(compute_sha256(b""), Bytes::new()); 2];
+        assert_eq!(
+            parse_multipart(body.into(), "edge".into()),
+            Ok(("{}\r\n".into(), blobs))
         );
     }
 
