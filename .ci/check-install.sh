@@ -51,7 +51,7 @@ install_from_git() {
     git -C source add --all
     git -C source -c user.name=CI -c user.email=ci@localhost commit --quiet --message "Copy HEAD"
     local url=file://$output_directory/source
-    install_products from-git "git+$url#subdirectory=python" --locked --git "$url" nearfield
+    install_products from-git "git+$url#subdirectory=python" --locked --git "$url"
 }
 
 test_installation() (

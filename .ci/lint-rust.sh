@@ -5,7 +5,7 @@ set -euo pipefail
 export CARGO_TARGET_DIR=$PWD/target/lint CARGO_INCREMENTAL=0
 cargo clippy --quiet --workspace --all-targets --locked -- -D warnings
 cargo clippy --quiet --workspace --features nearfield-python/extension-module -- -D warnings
-for manifest in fuzz/Cargo.toml benchmarks/images/Cargo.toml; do
+for manifest in .fuzz/Cargo.toml benchmarks/images/Cargo.toml; do
     cargo fmt --manifest-path "$manifest" --check
-    cargo clippy --quiet --manifest-path "$manifest" -- -D warnings
+    cargo clippy --quiet --all-targets --manifest-path "$manifest" -- -D warnings
 done
