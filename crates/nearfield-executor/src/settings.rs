@@ -30,9 +30,6 @@ pub struct ComputeSettings {
     /// Whether functions are kept from the credentials and the stores, and their daemons from
     /// outliving a killed node.
     pub sandbox: bool,
-    /// Ignored, since every grant is synced before the run. Cluster files of release 0.3.0 may set it.
-    #[serde(skip_serializing)]
-    pub sync_grants_first: bool,
     /// How long a short function's claim and store wait for two replicas before they ask the third.
     /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
     #[serde(with = "humantime_serde")]
@@ -51,7 +48,6 @@ impl Default for ComputeSettings {
             result_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
             sandbox: true,
-            sync_grants_first: true,
             hedge_delay: Duration::from_millis(4),
         }
     }
