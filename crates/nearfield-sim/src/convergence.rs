@@ -81,6 +81,7 @@ impl Simulation {
 
     /// Requests every identity once more, and checks the tables and the whole history.
     pub fn verify_final_state(&mut self) {
+        self.replace_lost_references();
         self.faults.exit_count_at_recovery = Some(self.recorder.history.exits.len());
         self.clear_deleted_results();
         for subject_index in 0..self.workload.subjects.len() {

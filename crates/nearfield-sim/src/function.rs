@@ -149,6 +149,20 @@ pub fn build_image_request(serial_number: usize, runtime: Duration) -> Request {
     .expect("the request is valid")
 }
 
+/// Builds a request of 20 ms that names the blobs `digests`, and supplies none of them.
+pub fn build_stage_request(
+    function: u16,
+    serial_number: usize,
+    digests: Vec<String>,
+    result_bytes: usize,
+) -> Request {
+    let mut params = build_params(serial_number, Duration::from_millis(20), "result");
+    params["image"] = digests.into();
+    params["result_bytes"] = result_bytes.into();
+    Request::new(FUNCTION_NAMES[usize::from(function)], params.to_string())
+        .expect("the request is valid")
+}
+
 /// Sometimes returns one of a few blobs, so that different identities share transfers.
 fn draw_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
     rng.random_ratio(1, 8).then(|| {

@@ -28,6 +28,7 @@ mod mutation;
 mod network;
 mod outcomes;
 mod overload;
+mod pipelines;
 mod planned;
 mod promises;
 mod recorder;

@@ -56,7 +56,7 @@ enum Command {
         #[command(flatten)]
         options: LoadOptions,
     },
-    /// Count the round trips and messages of an image request and of a stored result
+    /// Count the round trips and messages of an image request, a stored result and a reference
     Path {
         /// Print every event
         #[arg(long)]
@@ -112,6 +112,8 @@ fn main() -> ExitCode {
             let report = measure_request_paths(trace);
             print_path_costs("image request", report.image_requests);
             print_path_costs("stored result", report.stored_results);
+            print_path_costs("reference on a holder", report.local_references);
+            print_path_costs("reference on another node", report.remote_references);
             true
         }
         Command::Balance(load) => {

@@ -166,6 +166,10 @@ impl Simulation {
         }
 
         self.workload.unfinished_count -= 1;
+        self.extend_pipeline(call, &reply);
+        if let Some(cost) = &mut self.recorder.path_cost {
+            cost.result = reply.clone().ok();
+        }
         let transient_failure = reply.err().filter(|failure| {
             !matches!(
                 failure.code,

@@ -69,6 +69,8 @@ pub enum Suite {
     Uploads,
     /// Random loss and delay of single replica messages, with faults aimed at protocol steps
     Interleavings,
+    /// Random faults, while devices pass results to further requests as references
+    Pipelines,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
     /// More load than the workers can run, checked for goodput and fairness
@@ -100,6 +102,10 @@ pub fn run_mutated_seed(
         Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
         Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
+        Suite::Pipelines => Scenario {
+            has_pipelines: true,
+            ..Scenario::generate_random(&mut rng)
+        },
     };
     scenario.drops_replies = mutation == Some(Mutation::DropReplies);
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
@@ -113,6 +119,7 @@ pub fn run_mutated_seed(
         }
         Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
+        Suite::Pipelines => simulation.run_scenario(),
     };
     let failure = with_removed_rule(mutation, || catch_unwind(AssertUnwindSafe(run_suite)))
         .err()

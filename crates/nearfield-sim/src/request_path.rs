@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_client::CallResult;
 use nearfield_replication::classify_message;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Packet, Role};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::function::{SHORT_FUNCTION_INDEX, build_image_request};
+use crate::function::{SHORT_FUNCTION_INDEX, build_image_request, build_stage_request};
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
 use crate::workload::Call;
@@ -30,6 +31,7 @@ pub struct PathCost {
     pub round_trip_count: u32,
     /// The frames that the request has caused, by kind.
     pub message_counts: BTreeMap<String, u32>,
+    pub(crate) result: Option<CallResult>,
 }
 
 impl PathCost {
@@ -64,6 +66,10 @@ pub struct PathReport {
     pub image_requests: Vec<PathCost>,
     /// The same requests later, from another zone, where no router has their results.
     pub stored_results: Vec<PathCost>,
+    /// Requests that reference a result of 400 kB, on an executor that is one of its replicas.
+    pub local_references: Vec<PathCost>,
+    /// The same on any other executor.
+    pub remote_references: Vec<PathCost>,
 }
 
 /// Measures single requests on three zones of three compute nodes, with default settings.
@@ -99,22 +105,57 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
         Vec::from_iter((0..SAMPLE_COUNT).map(|index| simulation.measure_call(index, device_index)))
     };
     let (image_requests, stored_results) = (measure_calls(0), measure_calls(1));
+    let (mut local_references, mut remote_references) = (Vec::new(), Vec::new());
+    for _ in 0..SAMPLE_COUNT {
+        match simulation.measure_reference() {
+            (cost, true) => local_references.push(cost),
+            (cost, false) => remote_references.push(cost),
+        }
+    }
     simulation.check_promises();
     PathReport {
         image_requests,
         stored_results,
+        local_references,
+        remote_references,
     }
 }
 
 impl Simulation {
+    /// Also returns whether the executor holds the referenced result.
+    fn measure_reference(&mut self) -> (PathCost, bool) {
+        let index = self.workload.subjects.len();
+        let source = build_stage_request(SHORT_FUNCTION_INDEX, index, Vec::new(), 400_000);
+        self.add_subject(source.clone(), SHORT_FUNCTION_INDEX);
+        let result = self.measure_call(index, 1).result;
+        let reference = result.expect("the call has a result").to_reference(&source);
+        let holders = self.list_replicas(reference.compute_key().get_shard());
+        let request = build_stage_request(
+            SHORT_FUNCTION_INDEX,
+            index + 1,
+            vec![reference.to_hex_digest()],
+            64,
+        );
+        self.add_subject(
+            request
+                .with_reference(reference)
+                .expect("the result is small"),
+            SHORT_FUNCTION_INDEX,
+        );
+        let cost = self.measure_call(index + 1, 1);
+        let key = self.workload.subjects[index + 1].key;
+        let has_run = |host| self.recorder.executors.contains(&(key, host));
+        (cost, holders.into_iter().any(has_run))
+    }
+
     fn measure_call(&mut self, subject_index: usize, device_index: usize) -> PathCost {
-        let is_new = subject_index == self.workload.subjects.len();
-        if is_new {
+        if subject_index == self.workload.subjects.len() {
             self.add_subject(
                 build_image_request(subject_index, RUNTIME),
                 SHORT_FUNCTION_INDEX,
             );
         }
+        let is_new = !self.workload.subjects[subject_index].is_saved;
         let call = Call {
             device: Some(self.list_hosts(Role::Device).start + device_index),
             deadline: Duration::from_secs(2),

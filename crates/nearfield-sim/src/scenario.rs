@@ -57,6 +57,8 @@ pub struct Scenario {
     pub has_batches: bool,
     /// Each process waits for the disk the first time that it reads a key.
     pub has_cold_reads: bool,
+    /// Devices pass results to further requests as references.
+    pub has_pipelines: bool,
     /// A run that delivers more than this has a livelock.
     pub max_traffic_bytes: u64,
     /// The probability that a call is a lookup or a cancellation.
@@ -98,6 +100,7 @@ impl Scenario {
             has_batches: false,
             has_direct_links: true,
             has_cold_reads: false,
+            has_pipelines: false,
             max_traffic_bytes: u64::MAX,
             query_probability: 0.0,
             interleavings: None,

@@ -12,6 +12,7 @@ use crate::deletions::DeletionRequest;
 use crate::executions::Attempts;
 use crate::function::{FUNCTION_VERSION, draw_request};
 use crate::host::{HostId, Input};
+use crate::pipelines::Stage;
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
 use crate::trace::trace;
@@ -62,6 +63,7 @@ pub struct Workload {
     pub calls: Vec<Call>,
     /// Calls that are scheduled or await their reply.
     pub unfinished_count: usize,
+    pub stages: Vec<Stage>,
 }
 
 impl Call {

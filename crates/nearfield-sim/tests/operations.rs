@@ -29,6 +29,14 @@ fn joins_removals_and_rolling_restarts_fail_no_call_and_rerun_nothing() {
 }
 
 #[test]
+fn references_supply_the_right_bytes_through_faults() {
+    let coverage = run_seeds(Suite::Pipelines, 100);
+    for name in ["result", "unreadable"] {
+        assert!(coverage.get_count("reference", name) > 0, "{coverage}");
+    }
+}
+
+#[test]
 fn no_call_gets_the_previous_version_after_an_activation() {
     let coverage = run_seeds(Suite::Versions, 60);
     for name in ["checked result", "on every router", "with a silent router"] {

@@ -21,3 +21,14 @@ fn an_image_request_takes_four_round_trips_and_a_stored_result_two() {
         );
     }
 }
+
+#[test]
+fn a_reference_adds_one_round_trip_and_none_on_a_holder() {
+    let report = measure_request_paths(false);
+    for (costs, round_trip_count) in [(report.local_references, 4), (report.remote_references, 5)] {
+        assert!(!costs.is_empty());
+        for cost in costs {
+            assert_eq!(cost.round_trip_count, round_trip_count, "{cost:?}");
+        }
+    }
+}
