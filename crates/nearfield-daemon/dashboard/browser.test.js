@@ -132,6 +132,7 @@ test("shows the rate, the merged share and the latency that bench measures", asy
   const bench = runCommand("bench", ...benchArguments);
   await sleep(8000);
   const row = page.locator("#versions tr", { hasText: "/port/ocr-container-id" });
+  await row.getByText(/^~?[\d,]+ \([\d.]+ k?B\)$/).waitFor();
   const [, , rate = "", merged] = await row.locator("td").allTextContents();
   /** @type {Overview} */
   const overview = await (await page.request.get(`${getNodeUrl("controller-0")}/v1/overview`)).json();
