@@ -1,0 +1,152 @@
+#!/usr/bin/env python3
+"""Times reads, restarts, repair and compaction on a running local cluster with filled stores."""
+
+import argparse
+import json
+import math
+import os
+import signal
+import statistics
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+FUNCTION = "/port/ocr-container-id"
+NODE = "compute-0"
+WINDOW_S = 5
+EVICTION_INTERVAL_S = 0.25
+
+Report = dict[str, Any]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("steps", nargs="+", choices=["read", *OPERATIONS])
+    parser.add_argument("--binary", default="target/release/nearfield")
+    parser.add_argument("--data-dir", type=Path, default=Path("nearfield-data"))
+    parser.add_argument("--rate", default="600", help="new results per second")
+    parser.add_argument("--stored-seed", default="1", help="a seed that has filled the stores")
+    parser.add_argument("--cold", action="store_true", help="keep the value files out of memory")
+    return parser.parse_args()
+
+
+class Cluster:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.binary: str = arguments.binary
+        self.directory: Path = arguments.data_dir
+        self.rate: str = arguments.rate
+
+    def run_command(self, *arguments: str) -> bytes:
+        command = [self.binary, *arguments, "--data-dir", str(self.directory)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+
+    def run_load(self, *options: str) -> Report:
+        options += ("--workload", "distinct", "--devices", "60", "--rate", self.rate, "--json")
+        # With `--config`, `bench` does not read the execution logs, which are as large as a store.
+        command = [self.binary, "bench", "--config", str(self.directory / "cluster.toml")]
+        command += [f"--duration={WINDOW_S}s", *options]
+        report: Report = json.loads(subprocess.check_output(command))
+        return report
+
+    def get_supervisor_pid(self) -> int:
+        nodes = json.loads((self.directory / "cluster.json").read_bytes())["nodes"]
+        return next(int(node["pid"]) for node in nodes if node["name"] == NODE)
+
+    def measure_store_bytes(self) -> int:
+        command = ["du", "-sB1", str(self.directory / "nodes" / NODE / "store")]
+        # `du` fails if a compaction deletes a file meanwhile, but still prints the total.
+        return int(subprocess.run(command, check=False, capture_output=True).stdout.split()[0])
+
+    def describe_node(self) -> str:
+        supervisor = self.get_supervisor_pid()
+        tasks = Path(f"/proc/{supervisor}/task").iterdir()
+        pid = "".join((task / "children").read_text() for task in tasks).split()[0]
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+        memory = {line.split()[0]: line.split()[1] for line in lines if line.startswith("Vm")}
+        return (
+            f"store_mb={self.measure_store_bytes() // 10**6}"
+            f" resident_mib={int(memory['VmRSS:']) >> 10} peak_mib={int(memory['VmHWM:']) >> 10}"
+            f" descriptors={len(list(Path(f'/proc/{pid}/fd').iterdir()))}"
+        )
+
+    def evict_value_files(self) -> None:
+        """Imitates a store that is much larger than the host's memory. It never returns."""
+        while True:
+            for path in self.directory.glob("nodes/*/store/tree/blobs/*"):
+                with suppress(FileNotFoundError), path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            time.sleep(EVICTION_INTERVAL_S)
+
+
+def restart_node(cluster: Cluster) -> None:
+    pid = cluster.get_supervisor_pid()
+    os.kill(pid, signal.SIGTERM)
+    while Path(f"/proc/{pid}").exists():
+        time.sleep(0.01)
+    cluster.run_command("fault", "restart", NODE)
+    cluster.run_command("status", "--wait", "30m")
+
+
+def repair_node(cluster: Cluster) -> None:
+    cluster.run_command("fault", "restart-empty", NODE)
+    cluster.run_command("status", "--wait", "24h")
+
+
+def delete_oldest_results(cluster: Cluster) -> None:
+    """Deletes the results older than the file `first-tenth`, and waits for 5% of the space."""
+    target_bytes = 0.95 * cluster.measure_store_bytes()
+    age_s = int(time.time() - (cluster.directory / "first-tenth").stat().st_mtime)
+    cluster.run_command("delete", FUNCTION, "--older-than", f"{age_s}s", "--yes")
+    while cluster.measure_store_bytes() > target_bytes:
+        time.sleep(1)
+
+
+OPERATIONS = {"restart": restart_node, "repair": repair_node, "delete": delete_oldest_results}
+
+
+def summarize_reports(reports: list[Report]) -> str:
+    latencies = [report["latency_ms"][FUNCTION] for report in reports]
+    p50s, p99s = ([latency[key] or math.inf for latency in latencies] for key in ("p50", "p99"))
+    return (
+        f"p50={statistics.median(p50s):.2f} median_p99={statistics.median(p99s):.2f}"
+        f" worst_p99={max(p99s):.2f} requests={sum(report['requests'] for report in reports)}"
+        f" failed={sum(report['requests'] - report['results'] for report in reports)}"
+    )
+
+
+def measure_under_load(cluster: Cluster, operation: Callable[[Cluster], None]) -> None:
+    def time_operation() -> float:
+        time.sleep(1)
+        start = time.monotonic()
+        operation(cluster)
+        return time.monotonic() - start
+
+    print("  before:", summarize_reports([cluster.run_load() for _ in range(2)]), flush=True)
+    with ThreadPoolExecutor() as pool:
+        duration = pool.submit(time_operation)
+        reports = [cluster.run_load() for _ in iter(duration.done, True)]
+    print(f"  during {duration.result():.1f} s:", summarize_reports(reports), flush=True)
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    cluster = Cluster(arguments)
+    cluster.run_command("status", "--wait", "30m")
+    if arguments.cold:
+        threading.Thread(target=cluster.evict_value_files, daemon=True).start()
+    for step in arguments.steps:
+        print(step, flush=True)
+        if step == "read":
+            print(" ", summarize_reports([cluster.run_load("--seed", arguments.stored_seed)]))
+        else:
+            measure_under_load(cluster, OPERATIONS[step])
+        print(" ", cluster.describe_node(), flush=True)
+
+
+if __name__ == "__main__":
+    main()
