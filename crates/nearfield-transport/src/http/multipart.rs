@@ -48,8 +48,16 @@ pub fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), 
 /// the next part for that content.
 fn terminate_part_headers(body: Bytes, boundary: &str) -> Bytes {
     let (mut segments, mut segment_start, mut part_start) = (Vec::new(), 0, 0);
-    for part_end in memmem::find_iter(&body, &format!("\r\n--{boundary}")).take(MAX_BLOB_PARTS + 2)
-    {
+    let delimiter = format!("\r\n--{boundary}");
+    let part_ends = memmem::find_iter(&body, &delimiter).filter(|offset| {
+        let suffix = body[offset + delimiter.len()..].iter();
+        let mut suffix = suffix.skip_while(|byte| b" \t".contains(byte));
+        matches!(
+            (suffix.next(), suffix.next()),
+            (Some(b'-'), Some(b'-')) | (Some(b'\r'), Some(b'\n'))
+        )
+    });
+    for part_end in part_ends.take(MAX_BLOB_PARTS + 2) {
         let part = &body[part_start..part_end];
         if part.ends_with(b"\r\n") && memmem::find(part, b"\r\n\r\n").is_none() {
             segments.push(&body[segment_start..part_end]);
