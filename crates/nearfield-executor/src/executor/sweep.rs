@@ -172,7 +172,10 @@ impl<S: Storage> Executor<S> {
         let stride = keys.len().div_ceil(MAX_LOOKUPS_PER_SWEEP).max(1);
         let sweep_index = (u128::from(now.as_millis()) / PROGRESS_INTERVAL.as_millis()) as usize;
         for key in keys.into_iter().skip(sweep_index % stride).step_by(stride) {
-            self.start_lookup(now, key);
+            // A replica learns of later claims without asking. If it lags, the job's claim finds them.
+            if !self.engine.is_probably_new(key) {
+                self.start_lookup(now, key);
+            }
         }
     }
 }
