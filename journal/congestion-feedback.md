@@ -45,7 +45,16 @@ The experiment skipped the lookup altogether. A lagging replica could then refus
 and not when the deadline or a progress report is near. The price of the probe back-off is that a link that has just been congested is
 probed up to 1 s later.
 
-p99 is still 200 to 400 ms for up to 3 s after the heal, against 55 ms when steady, since the trigger remains.
+The final version has less margin than the experiment:
+
+| Version | Without a result after the heal |
+|---|---|
+| Lookups deferred by up to 250 ms. It reported progress before the lookup had ended, so it was rejected. | 0, 0, 0, 0 |
+| By up to 200 ms, on a busier host | 0, 5%, 8%, 11%, 0, 5% |
+| And a replica that has seen no claim repeats no lookup (final), at a load average of 47 to 77 | 0, 7%, 6%, 0.6% |
+| The same, one run at a time | 0.00%, 10.99%, 6.74% |
+
+Even without a failure, p99 is 200 to 400 ms for up to 3 s after the heal, against 55 ms when steady, since the trigger remains.
 
 ## Out of CPU time
 
@@ -58,8 +67,8 @@ Eight edge routers and three compute nodes with TLS shared two cores, and 600 de
 | `busy` | 0 | 0.9% | 24% | 52% |
 
 Results exceed the highest rate because repeats are cheap. At 15,000 the generator fell 1.5 s behind and sent only 12,700 a second, so its
-results are overstated; the executions are the servers' own count. The simulator, with four times the devices, went from 91% to 92% of
-its highest rate at 1.5 times, and from 35% to 55% at three times, in seconds 6 to 16.
+results are overstated; the executions are the servers' own count. The simulator, with four times the devices, went from 2,224 to 2,340 results a second at 1.5 times, both 91% of
+the highest rate, and from 35% to 39% at three times, in seconds 6 to 16.
 
 ## What each mechanism gains
 
