@@ -24,3 +24,8 @@ the sweep from the compactions and their time budget.
 The goal is a p99 within 20% of steady. It rose by 51% and 53%, and by 46% with the small store's value files evicted (84 s). We expected
 the disk to be the cause, but the two sources' event loops were 89% and 100% busy. A source lists 512 outcomes with one range read, and
 then reads each again to send it. Every completed read wakes the event loop, which examines the whole parked message again.
+
+We tried answering those lookups from the cached range, and comparing a listing with one range read. In alternating debug builds on a
+crowded host, 1.2 million results took 77 and 65 s with that change and 95 s without. The p99 during the repair was 91 and 77 ms with
+it and 76 ms without, so it was not kept. Presumably a cheaper batch only makes the next one start sooner. A pause in proportion to each batch's
+duration has not been tried, and would lengthen the repair.
