@@ -99,7 +99,11 @@ def start_nearfield(
     nodes = json.loads((data_directory / "cluster.json").read_text())["nodes"]
     address_key = "http_address" if uses_http else "ndn_address"
     edges = ",".join(node[address_key] for node in nodes if node["role"] == "edge")
-    load_command = [os.path.join(binary_directory, "http-load" if uses_http else "image-load"), "--edges", edges]
+    load_command = [
+        os.path.join(binary_directory, "http-load" if uses_http else "image-load"),
+        "--edges",
+        edges,
+    ]
     if is_secure:
         load_command += ["--ca-file", f"{data_directory}/credentials/authority.pem"]
         load_command += ["--token-file", f"{data_directory}/credentials/admin.token"]

@@ -43,9 +43,9 @@ pub fn select_next_hop(
     if refusal_count >= MAX_REFUSALS || (refusal_count > 0 && entry.scope == Scope::Crossed) {
         return None;
     }
-    // Without the version lease, an edge router and its compute nodes may all have missed an
+    // After `VERSION_TTL`, an edge router and its compute nodes may all have missed an
     // activation.
-    let may_use_nodes = role != Role::Edge || fib.has_version_lease(now);
+    let may_use_nodes = role != Role::Edge || fib.has_fresh_versions(now);
     // The cause of a refusal often affects the whole zone. A zone router merges the transfers and
     // the progress of long functions.
     let prefers_router =

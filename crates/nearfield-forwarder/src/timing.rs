@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
-use nearfield_wire::link::VERSION_LEASE;
+use nearfield_wire::link::VERSION_TTL;
 
 /// A next hop with entries pending is probed after this long without a reply, and is suspected after
 /// at least as long again.
@@ -12,8 +12,8 @@ pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(80);
 /// A zone router describes its zone at most this often.
 pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
-/// An edge router that bypasses its zone routers probes them this often, to keep its version lease.
-pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// An edge router that bypasses its zone routers probes them this often, to keep its versions fresh.
+pub const VERSION_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A timer this late means that the router itself was not running.
 pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
@@ -39,8 +39,8 @@ pub const RETRY_AFTER_MS: u32 = 100;
 const _: () = assert!(2 * MIN_SILENCE_TIMEOUT.as_millis() <= 210);
 // A request that has waited for a route still has time for its first progress report.
 const _: () = assert!(2 * ROUTE_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis());
-// One lost probe does not end the version lease.
-const _: () = assert!(2 * LEASE_RENEWAL_INTERVAL.as_millis() < VERSION_LEASE.as_millis());
+// One lost probe does not let the versions expire.
+const _: () = assert!(2 * VERSION_REFRESH_INTERVAL.as_millis() < VERSION_TTL.as_millis());
 // A failure notice is at most 200 ms late.
 const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_millis() < 200);
 

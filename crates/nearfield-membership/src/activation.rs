@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use nearfield_wire::link::VERSION_LEASE;
+use nearfield_wire::link::VERSION_TTL;
 use nearfield_wire::{Role, Time};
 
-/// The version leases of a silent edge router and of its zone router run out in turn.
-const SILENT_ROUTER_DELAY: Duration = VERSION_LEASE.saturating_mul(2);
+/// The version TTLs of a silent edge router and of its zone router run out in turn.
+const SILENT_ROUTER_DELAY: Duration = VERSION_TTL.saturating_mul(2);
 
 /// A router's or compute node's answer to one poll.
 #[derive(Clone, Debug)]
@@ -23,8 +23,8 @@ pub enum ActivationStatus<'a> {
     Complete,
     /// The named node has another version. A restarting router could adopt it.
     StaleNode(&'a str),
-    AwaitingLeases,
-    /// Behind a partition, the zone router could be renewing the edge router's version lease.
+    AwaitingVersionTtl,
+    /// Behind a partition, the zone router could be refreshing the edge router's versions.
     Unprovable {
         edge: &'a str,
         zone_router: &'a str,
@@ -80,7 +80,7 @@ impl ActivationTracker {
         {
             ActivationStatus::Complete
         } else {
-            ActivationStatus::AwaitingLeases
+            ActivationStatus::AwaitingVersionTtl
         }
     }
 }
@@ -128,7 +128,7 @@ mod tests {
     fn a_silent_edge_loses_its_lease_only_if_its_zone_routers_confirm() {
         assert_eq!(
             get_status([None, Some("2"), Some("2")], 9),
-            ActivationStatus::AwaitingLeases
+            ActivationStatus::AwaitingVersionTtl
         );
         assert_eq!(
             get_status([None, Some("2"), Some("2")], 10),

@@ -14,7 +14,7 @@ use crate::{
 
 /// A router trusts the active versions that it knows for this long after a round trip to a next
 /// hop.
-pub const VERSION_LEASE: Duration = Duration::from_secs(5);
+pub const VERSION_TTL: Duration = Duration::from_secs(5);
 
 /// Results above this size travel as a [`Content::Reference`](crate::Content::Reference) and are
 /// pulled in segments.

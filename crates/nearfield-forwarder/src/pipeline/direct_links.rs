@@ -65,6 +65,6 @@ impl<O: Observer> Forwarder<O> {
         self.direct_links = (addresses.into_iter())
             .map(|(name, address)| (name.into(), address.into()))
             .collect();
-        self.renew_version_lease(now, out);
+        self.refresh_versions(now, out);
     }
 }

@@ -142,7 +142,7 @@ impl<O: Observer> Forwarder<O> {
             lifetime_ms: Some(demand.get_lifetime_ms(now)),
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
-        self.renew_version_lease(now, out);
+        self.refresh_versions(now, out);
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
     }

@@ -7,7 +7,7 @@ use super::Forwarder;
 use crate::Observer;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
 use crate::table::window::TARGET_DELAY;
-use crate::timing::{LEASE_RENEWAL_INTERVAL, MIN_SILENCE_TIMEOUT};
+use crate::timing::{MIN_SILENCE_TIMEOUT, VERSION_REFRESH_INTERVAL};
 
 impl<O: Observer> Forwarder<O> {
     /// Records that `hop` has answered an Interest sent at or after `sent_at`.
@@ -41,11 +41,11 @@ impl<O: Observer> Forwarder<O> {
     }
 
     /// Probes a zone router of an edge router whose requests bypass them. An idle edge router lets
-    /// the lease end, and its next request renews it by passing through a zone router.
+    /// its versions expire, and its next request refreshes them by passing through a zone router.
     #[inline]
-    pub(super) fn renew_version_lease(&mut self, now: Time, out: &mut impl Outbox) {
-        if now >= self.next_lease_renewal && !self.direct_links.is_empty() {
-            self.next_lease_renewal = now + LEASE_RENEWAL_INTERVAL;
+    pub(super) fn refresh_versions(&mut self, now: Time, out: &mut impl Outbox) {
+        if now >= self.next_version_refresh && !self.direct_links.is_empty() {
+            self.next_version_refresh = now + VERSION_REFRESH_INTERVAL;
             let parent = self.select_reporting_parent().map(|hop| hop.face);
             self.probe_hops(now, |hop| Some(hop.face) == parent, out);
         }

@@ -129,7 +129,7 @@ impl<O: Observer> Forwarder<O> {
         self.fib.get_zone_load().can_serve
             && self.fib.iter_hops().any(|(_, hop)| {
                 hop.get_health() == Health::Healthy
-                    && (hop.locality == Locality::Parent || self.fib.has_version_lease(now))
+                    && (hop.locality == Locality::Parent || self.fib.has_fresh_versions(now))
                     && (hop.announcement.functions.iter()).any(|route| route.cost.is_some())
             })
     }

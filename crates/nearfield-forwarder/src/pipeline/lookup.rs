@@ -73,7 +73,7 @@ impl<O: Observer> Forwarder<O> {
         // Zone routers that answered each other from their content stores could refill one that a
         // deletion has just cleared.
         if scope != Scope::Crossed
-            && self.fib.has_version_lease(now)
+            && self.fib.has_fresh_versions(now)
             && waiter.method != Method::Cancel
             && waiter.requester != Requester::DeviceInSearch
             && let Some((content, node, expiry)) =

@@ -91,7 +91,7 @@ pub struct Forwarder<O = ()> {
     next_liveness_check: Time,
     /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
-    next_lease_renewal: Time,
+    next_version_refresh: Time,
     drain_started_at: Option<Time>,
 }
 
@@ -144,7 +144,7 @@ impl<O: Observer> Forwarder<O> {
             waiter_count: 0,
             next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
-            next_lease_renewal: Time::ZERO,
+            next_version_refresh: Time::ZERO,
             drain_started_at: None,
             config,
         }

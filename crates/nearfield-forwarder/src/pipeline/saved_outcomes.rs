@@ -29,7 +29,7 @@ impl<O: Observer> Forwarder<O> {
     }
 
     /// Whether a refusal from `hop` answers [`Self::request_saved_outcome`]. It does not count as
-    /// an attempt, because the same node may start a worker next.
+    /// an out-record, because the same node may start a worker next.
     pub(super) fn is_storage_refusal(&self, id: EntryId, hop: HopIndex) -> bool {
         let entry = self.pit.get(id);
         let route = self.fib.get_route(&entry.target);

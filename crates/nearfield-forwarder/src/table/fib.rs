@@ -5,7 +5,7 @@ use std::rc::Rc;
 use hashbrown::HashMap;
 use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
-use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_LEASE, ZoneLoad};
+use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
 use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
@@ -253,8 +253,8 @@ impl Fib {
 
     /// Whether the active versions are recent enough to answer from the content store.
     #[inline]
-    pub fn has_version_lease(&self, now: Time) -> bool {
-        now < self.confirmed_at + VERSION_LEASE
+    pub fn has_fresh_versions(&self, now: Time) -> bool {
+        now < self.confirmed_at + VERSION_TTL
     }
 
     /// Replaces the shards of the hop's current announcement by `shards`.
@@ -315,7 +315,7 @@ impl Fib {
         let entry = &mut self.functions[index];
         entry.is_listed = true;
         entry.is_listed_directly |= locality == Locality::Direct;
-        let superseded_at = self.confirmed_at + VERSION_LEASE;
+        let superseded_at = self.confirmed_at + VERSION_TTL;
         if description.epoch >= entry.description.epoch
             && entry.set_description(description, &mut self.routes, superseded_at)
         {

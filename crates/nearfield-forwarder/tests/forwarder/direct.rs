@@ -116,7 +116,7 @@ fn request_leaves_a_silent_zone_within_250_ms() {
 }
 
 #[test]
-fn requests_are_served_without_a_zone_router_until_the_version_lease_ends() {
+fn requests_are_served_without_a_zone_router_until_the_version_ttl_ends() {
     let (mut network, zone) = create_direct_zone(2, |_| {});
     network.disconnect_node(zone.routers[0]);
     assert!(

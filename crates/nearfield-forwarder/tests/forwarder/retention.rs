@@ -17,7 +17,7 @@ fn announce_retention(network: &mut Network, zone: &Zone, epoch: u64, seconds: u
 /// Sends request 1 from `device`, and returns whether a router had its result. Otherwise a compute
 /// node answers with a result of `age_seconds`.
 fn is_cached(network: &mut Network, zone: &Zone, device: NodeId, age_seconds: Option<u32>) -> bool {
-    // Another request renews the version leases.
+    // Another request refreshes the versions.
     network.send_call(device, &Call::new(device + network.now.as_nanos() as usize));
     let job = expect_one(network.take_jobs(&zone.computes));
     network.send_result(&job);

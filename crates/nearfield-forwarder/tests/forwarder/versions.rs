@@ -1,8 +1,7 @@
 //! Announcements and version switches.
 
 use nearfield_wire::link::{
-    Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_LEASE,
-    VersionRoute,
+    Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_TTL, VersionRoute,
 };
 use nearfield_wire::{ErrorCode, Method, compute_sha256};
 
@@ -63,7 +62,7 @@ fn edge_that_missed_the_switch_never_returns_the_old_version() {
     run_uncached_request(&mut network, &zone);
     network.remove_forwarder(zone.routers[0]);
     zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
     let old_job = network.start_job(&zone, &Call::new(1));
     network.send_announcement(zone.routers[0], create_announcement("2", 2));
     network.send_result(&old_job);
@@ -88,7 +87,7 @@ fn edge_that_missed_a_callees_switch_never_returns_the_old_binding() {
     assert_eq!(run_uncached_request(&mut network, &zone), b"1,/port/plan@1");
     network.remove_forwarder(zone.routers[0]);
     zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
     let old_job = network.start_job(&zone, &Call::new(1));
     network.send_announcement(zone.routers[0], create_bound_announcement("2", 3));
     network.send_result(&old_job);
@@ -197,7 +196,7 @@ fn a_named_version_survives_a_switch_that_the_edge_missed() {
     let (mut network, mut zone) = create_zone(1, 1);
     network.remove_forwarder(zone.routers[0]);
     zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_LEASE.as_millis() as u64 + 1);
+    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
     let mut call = Call::new(1);
     call.options.version = b"1";
     let job = network.start_job(&zone, &call);

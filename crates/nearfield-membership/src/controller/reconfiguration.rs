@@ -15,8 +15,8 @@ use crate::map::*;
 use crate::placement::compute_copyset_count;
 use crate::rules::Rule;
 
-/// How long a working configuration may stay sealed before the attempt is abandoned, so that a
-/// silent receiver does not keep it sealed until its eviction. It doubles with each attempt.
+/// How long a working configuration may stay sealed before the change is abandoned, so that a
+/// silent receiver does not keep it sealed until its eviction. It doubles with each retry.
 const INITIAL_SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEAL_TIMEOUT_DOUBLINGS: u32 = 8;
 

@@ -7,7 +7,7 @@ use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
 use crate::message::Message;
-use crate::operation::{Goal, Operation};
+use crate::operation::{Operation, OperationKind};
 use crate::{Notice, Outcome, OutcomeKind, Storage};
 
 impl<S: Storage> Engine<S> {
@@ -15,7 +15,7 @@ impl<S: Storage> Engine<S> {
     ///
     /// Like every `start_` method, it does nothing and returns false if `key` has an operation.
     pub fn start_lookup(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        self.start_operation(now, key, identity, Goal::Lookup)
+        self.start_operation(now, key, identity, OperationKind::Lookup)
     }
 
     /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
@@ -24,7 +24,7 @@ impl<S: Storage> Engine<S> {
             now,
             key,
             identity,
-            Goal::Claim {
+            OperationKind::Claim {
                 attempt: 1,
                 is_long,
             },
@@ -33,7 +33,7 @@ impl<S: Storage> Engine<S> {
 
     /// Clears a saved error or exhausted attempts.
     pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        self.start_operation(now, key, identity, Goal::RESET)
+        self.start_operation(now, key, identity, OperationKind::RESET)
     }
 
     /// Saves the outcome of the execution that [`Granted`](crate::Event::Granted) allowed, retrying until it is
@@ -104,14 +104,20 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    fn start_operation(&mut self, now: Time, key: Key, identity: Identity, goal: Goal) -> bool {
+    fn start_operation(
+        &mut self,
+        now: Time,
+        key: Key,
+        identity: Identity,
+        kind: OperationKind,
+    ) -> bool {
         // A failed engine ignores every input, cancellations included, so no key counts as busy.
         let is_busy =
             self.coordinator.get_operation(key).is_some() || self.parking.has_operation(key);
         if self.storage_error.is_none() && is_busy {
             return false;
         }
-        self.process_input(now, |engine| engine.start_or_park(key, identity, goal));
+        self.process_input(now, |engine| engine.start_or_park(key, identity, kind));
         true
     }
 

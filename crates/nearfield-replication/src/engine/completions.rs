@@ -7,16 +7,20 @@ use super::Engine;
 use super::downloads::{Consumer, Download, DownloadId};
 use crate::database::StorageResult;
 use crate::message::Request;
-use crate::operation::{Conclusion, Goal, LocatedOutcome, Operation};
+use crate::operation::{LocatedOutcome, Operation, OperationKind, OperationResult};
 use crate::outcome::{Body, OutcomeHeader};
 use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
 
 impl<S: Storage> Engine<S> {
-    pub(super) fn handle_conclusion(&mut self, key: Key, conclusion: Conclusion) -> StorageResult {
+    pub(super) fn handle_operation_result(
+        &mut self,
+        key: Key,
+        operation_result: OperationResult,
+    ) -> StorageResult {
         let replica = &mut self.acceptor.replica;
-        let event = match conclusion {
-            Conclusion::NotFound => Event::NotFound { key },
-            Conclusion::Failed(reason) => {
+        let event = match operation_result {
+            OperationResult::NotFound => Event::NotFound { key },
+            OperationResult::Failed(reason) => {
                 if reason == FailureReason::Exhausted
                     && let Some(operation) = self.coordinator.get_operation(key)
                 {
@@ -30,17 +34,17 @@ impl<S: Storage> Engine<S> {
                         return self.start_or_park(
                             key,
                             identity,
-                            Goal::RecordExhaustion(Box::new(stamp)),
+                            OperationKind::RecordExhaustion(Box::new(stamp)),
                         );
                     }
                 }
                 Event::Failed { key, reason }
             }
-            Conclusion::ExhaustionRecorded => Event::Failed {
+            OperationResult::ExhaustionRecorded => Event::Failed {
                 key,
                 reason: FailureReason::Exhausted,
             },
-            Conclusion::Reset(result) => {
+            OperationResult::Reset(result) => {
                 if !replica
                     .database
                     .read_outcome_header(key)?
@@ -51,10 +55,12 @@ impl<S: Storage> Engine<S> {
                 Event::Reset { key, result }
             }
             // Requests may have joined the operation after the deletion was confirmed.
-            Conclusion::Saved { outcome, .. } if replica.lifetimes.is_deleted(&outcome.record) => {
+            OperationResult::Saved { outcome, .. }
+                if replica.lifetimes.is_deleted(&outcome.record) =>
+            {
                 Event::NotFound { key }
             }
-            Conclusion::Saved { outcome, is_own } => {
+            OperationResult::Saved { outcome, is_own } => {
                 let content = match &outcome.record.body {
                     Body::Inline(content) => Some(content),
                     Body::Segmented(_) => self.coordinator.get_content(key).filter(|_| is_own),

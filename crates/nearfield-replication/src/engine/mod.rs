@@ -246,8 +246,8 @@ impl<S: Storage> Engine<S> {
 
     fn drain_local_work(&mut self) -> StorageResult {
         loop {
-            if let Some((key, conclusion)) = self.coordinator.conclusions.pop_front() {
-                self.handle_conclusion(key, conclusion)?;
+            if let Some((key, operation_result)) = self.coordinator.operation_results.pop_front() {
+                self.handle_operation_result(key, operation_result)?;
             } else if let Some((id, download)) = self.downloads.finished.pop() {
                 self.handle_finished_download(id, download)?;
             } else if let Some(message) = self.shared.links.pop_loopback() {

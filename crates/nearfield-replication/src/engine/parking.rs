@@ -19,7 +19,7 @@ use crate::limits::{
 use crate::message::{
     CatchUpMessage, ClaimMessage, ListRequest, Message, ReadMessage, SegmentMessage,
 };
-use crate::operation::Goal;
+use crate::operation::OperationKind;
 use crate::{KeyMap, Storage};
 
 struct ParkedMessage {
@@ -30,7 +30,7 @@ struct ParkedMessage {
 
 struct ParkedOperation {
     identity: Identity,
-    goal: Goal,
+    kind: OperationKind,
     deadline: Time,
 }
 
@@ -86,14 +86,14 @@ impl<S: Storage> Engine<S> {
         &mut self,
         key: Key,
         identity: Identity,
-        goal: Goal,
+        kind: OperationKind,
     ) -> StorageResult {
         let deadline = self.shared.now + PROBE_TIMEOUT;
         self.offer_operation(
             key,
             ParkedOperation {
                 identity,
-                goal,
+                kind,
                 deadline,
             },
         )
@@ -161,7 +161,7 @@ impl<S: Storage> Engine<S> {
             &mut self.shared,
             key,
             parked.identity,
-            parked.goal,
+            parked.kind,
             local_answer,
         );
         Ok(())

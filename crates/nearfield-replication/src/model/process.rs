@@ -11,7 +11,7 @@ use super::maps::{IDENTITY, KEY, get_incarnation};
 use crate::ballot::BallotClock;
 use crate::database::Database;
 use crate::message::{ClaimMessage, HolderStatus};
-use crate::operation::{Action, Conclusion, Context, Goal, Operation, Timer};
+use crate::operation::{Action, Context, Operation, OperationKind, OperationResult, Timer};
 use crate::outcome::{Body, OutcomeRecord, Stamp};
 use crate::replica::{ClaimRecord, Replica};
 use crate::topology::Topology;
@@ -106,8 +106,8 @@ impl Process {
         )
     }
 
-    pub fn start_operation(&mut self, goal: Goal) -> Vec<Envelope> {
-        self.operation = Some(Operation::new(KEY, IDENTITY.clone(), goal));
+    pub fn start_operation(&mut self, kind: OperationKind) -> Vec<Envelope> {
+        self.operation = Some(Operation::new(KEY, IDENTITY.clone(), kind));
         self.drive_operation(Operation::start_round)
     }
 
@@ -300,13 +300,13 @@ impl Process {
                 Action::SetTimer(Timer::Backoff { .. }) => self.status = Status::BackingOff,
                 Action::SetTimer(_) => self.status = Status::Waiting,
                 Action::Run { .. } => (self.status, self.has_run) = (Status::Running, true),
-                Action::Conclude(conclusion) => {
+                Action::Conclude(operation_result) => {
                     self.forget_operation();
-                    self.status = match conclusion {
-                        Conclusion::Saved { outcome, .. } => {
+                    self.status = match operation_result {
+                        OperationResult::Saved { outcome, .. } => {
                             Status::Reported(get_executor(&outcome.record).unwrap())
                         }
-                        Conclusion::Failed(FailureReason::Exhausted) => Status::Exhausted,
+                        OperationResult::Failed(FailureReason::Exhausted) => Status::Exhausted,
                         _ => Status::Idle,
                     };
                 }

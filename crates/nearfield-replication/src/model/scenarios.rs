@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::maps::{Decision, FIRST_COORDINATOR};
 use super::search::explore_scenario;
 use super::system::{Budget, Step};
-use crate::operation::Goal;
+use crate::operation::OperationKind;
 use crate::rule::{REMOVED_RULE, Rule};
 
 #[derive(Clone, Copy)]
@@ -21,8 +21,8 @@ pub enum Prefix {
 
 #[derive(Clone)]
 pub struct Scenario {
-    /// The goal of each coordinator, and how many lookups, claims and prepares it may start.
-    pub goals: Vec<(Goal, u8)>,
+    /// The kind of each coordinator, and how many lookups, claims and prepares it may start.
+    pub goals: Vec<(OperationKind, u8)>,
     pub prefix: Vec<Prefix>,
     pub decisions: Vec<Decision>,
     pub budget: Budget,
@@ -37,7 +37,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(goals: &[(Goal, u8)]) -> Self {
+    pub fn new(goals: &[(OperationKind, u8)]) -> Self {
         Self {
             goals: goals.into(),
             prefix: Vec::new(),

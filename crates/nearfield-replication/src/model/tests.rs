@@ -5,24 +5,24 @@ use nearfield_membership::Recovery;
 use super::maps::{Decision, FIRST_COORDINATOR};
 use super::scenarios::{Prefix, Scenario};
 use super::system::{Budget, Step};
-use crate::operation::Goal;
+use crate::operation::OperationKind;
 use crate::rule::Rule;
 
 const FIRST: usize = FIRST_COORDINATOR;
 const SECOND: usize = FIRST + 1;
-const CLAIM: Goal = Goal::Claim {
+const CLAIM: OperationKind = OperationKind::Claim {
     attempt: 1,
     is_long: false,
 };
-const SECOND_CLAIM: Goal = Goal::Claim {
+const SECOND_CLAIM: OperationKind = OperationKind::Claim {
     attempt: 2,
     is_long: false,
 };
-const SECOND_LONG_CLAIM: Goal = Goal::Claim {
+const SECOND_LONG_CLAIM: OperationKind = OperationKind::Claim {
     attempt: 2,
     is_long: true,
 };
-const RESET: Goal = Goal::RESET;
+const RESET: OperationKind = OperationKind::RESET;
 const REPLACE_REPLICA: [Decision; 2] =
     [Decision::Seal(Recovery::Quorum, [0, 3, 2]), Decision::Open];
 
@@ -33,7 +33,7 @@ const LOSE_TWO_REPLICAS: [Decision; 3] = [
 ];
 
 /// The first coordinator has run and crashed, and only replica 0 has its outcome.
-fn start_with_unsaved_outcome(second: (Goal, u8), third: (Goal, u8)) -> Scenario {
+fn start_with_unsaved_outcome(second: (OperationKind, u8), third: (OperationKind, u8)) -> Scenario {
     Scenario::new(&[(CLAIM, 1), second, third])
         .start_round(FIRST, &[0, 1])
         .crash_during_store(FIRST, &[0])
@@ -119,7 +119,7 @@ fn third_attempt_after_worker_crashes() {
 }
 
 /// The first coordinator's tombstone has reached one replica, which has let the second one run.
-fn start_with_unsaved_tombstone(third: (Goal, u8)) -> Scenario {
+fn start_with_unsaved_tombstone(third: (OperationKind, u8)) -> Scenario {
     let mut scenario = Scenario::new(&[(CLAIM, 2), (SECOND_LONG_CLAIM, 2), third])
         .start_round(FIRST, &[1, 2])
         .take_steps(&[Step::CrashWorker(FIRST)]);
@@ -138,7 +138,7 @@ fn second_attempt_that_overtakes_a_tombstone_and_crashes() {
 
 #[test]
 fn second_attempt_that_overtakes_a_tombstone_before_the_loss_of_two_replicas() {
-    start_with_unsaved_tombstone((Goal::Lookup, 0))
+    start_with_unsaved_tombstone((OperationKind::Lookup, 0))
         .complete_decisions(&LOSE_TWO_REPLICAS)
         .check(&[Rule::HolderPassesLowerGrants]);
 }
@@ -159,7 +159,7 @@ fn loss_of_both_copies_of_a_result_that_has_overtaken_a_tombstone() {
 
 #[test]
 fn second_attempt_and_reader() {
-    let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (Goal::Lookup, 2));
+    let mut scenario = start_with_unsaved_outcome((SECOND_CLAIM, 2), (OperationKind::Lookup, 2));
     scenario.budget.timeouts = 1;
     scenario.delivers_commits = true;
     scenario.check(&[
@@ -202,7 +202,7 @@ fn contender_during_replacement() {
 
 #[test]
 fn unfinished_reset_during_replacement() {
-    let mut scenario = start_with_unsaved_outcome((RESET, 1), (Goal::Lookup, 2))
+    let mut scenario = start_with_unsaved_outcome((RESET, 1), (OperationKind::Lookup, 2))
         .start_round(SECOND, &[1, 2])
         .take_steps(&[Step::Timeout(SECOND)])
         .crash_during_store(SECOND, &[2]);
@@ -220,7 +220,7 @@ fn loss_of_both_grantors() {
 
 #[test]
 fn reader_before_the_loss_of_both_copies() {
-    let mut scenario = Scenario::new(&[(CLAIM, 1), (Goal::Lookup, 1), (CLAIM, 1)])
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (OperationKind::Lookup, 1), (CLAIM, 1)])
         .start_round(FIRST, &[1, 2])
         .crash_during_store(FIRST, &[1, 2]);
     scenario.decisions = LOSE_TWO_REPLICAS.into();
@@ -230,10 +230,14 @@ fn reader_before_the_loss_of_both_copies() {
 
 #[test]
 fn reader_and_live_executor_before_the_loss_of_both_copies() {
-    let mut scenario = Scenario::new(&[(CLAIM, 2), (Goal::Lookup, 1), (SECOND_LONG_CLAIM, 1)])
-        .start_round(FIRST, &[0, 1, 2])
-        .store_without_acknowledgements(FIRST, &[1, 2])
-        .start_round(SECOND, &[0, 1, 2]);
+    let mut scenario = Scenario::new(&[
+        (CLAIM, 2),
+        (OperationKind::Lookup, 1),
+        (SECOND_LONG_CLAIM, 1),
+    ])
+    .start_round(FIRST, &[0, 1, 2])
+    .store_without_acknowledgements(FIRST, &[1, 2])
+    .start_round(SECOND, &[0, 1, 2]);
     scenario.decisions = LOSE_TWO_REPLICAS.into();
     scenario.budget.crashes = 1;
     scenario.finishes_executions = false;

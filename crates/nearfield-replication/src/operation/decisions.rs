@@ -6,7 +6,9 @@ use bytes::Bytes;
 
 use super::interface::ResetStore;
 use super::round::{Decision, Round};
-use super::{Action, Conclusion, Context, Goal, LocatedOutcome, Operation, Phase, Timer};
+use super::{
+    Action, Context, LocatedOutcome, Operation, OperationKind, OperationResult, Phase, Timer,
+};
 use crate::message::{ClaimMessage, HeldClaim, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
@@ -44,10 +46,10 @@ impl Operation {
         // A replica that refuses a prepare or a store names dead attempts even if it has an outcome.
         let is_claim = matches!(round.request, Request::Claim { .. })
             || !Rule::OnlyClaimsCountAttempts.is_enforced();
-        match (decision, &mut self.goal) {
+        match (decision, &mut self.kind) {
             // An executor keeps its outcome until it can be saved.
-            (None, _) | (Some(Decision::Failed(_)), Goal::Save(_)) => return false,
-            (Some(Decision::Granted), &mut Goal::Claim { attempt, is_long }) => {
+            (None, _) | (Some(Decision::Failed(_)), OperationKind::Save(_)) => return false,
+            (Some(Decision::Granted), &mut OperationKind::Claim { attempt, is_long }) => {
                 self.may_follow_unknown_attempt &= !is_long;
                 let grantors = round
                     .iter_members()
@@ -60,17 +62,20 @@ impl Operation {
                     .actions
                     .extend([Action::SetTimer(Timer::Never), Action::Run { attempt }]);
             }
-            (Some(Decision::Granted), _) => unreachable!("only a claim goal sends claims"),
+            (Some(Decision::Granted), _) => unreachable!("only a claim operation sends claims"),
             (
                 Some(Decision::Refused {
                     dead_attempt: MAX_ATTEMPTS..,
                 }),
-                Goal::Claim { .. },
+                OperationKind::Claim { .. },
             ) if is_claim => {
-                self.emit_conclusion(context, Conclusion::Failed(FailureReason::Exhausted));
+                self.emit_operation_result(
+                    context,
+                    OperationResult::Failed(FailureReason::Exhausted),
+                );
             }
-            (Some(Decision::Refused { dead_attempt }), goal) => {
-                if let Goal::Claim { attempt, .. } = goal
+            (Some(Decision::Refused { dead_attempt }), kind) => {
+                if let OperationKind::Claim { attempt, .. } = kind
                     && is_claim
                 {
                     *attempt = (*attempt).max(dead_attempt + 1);
@@ -112,9 +117,11 @@ impl Operation {
                 self.handle_saved_outcome(context, outcome)
             }
             (Some(Decision::Held(holders)), _) => self.query_holders(context, holders),
-            (Some(Decision::NotFound), _) => self.emit_conclusion(context, Conclusion::NotFound),
+            (Some(Decision::NotFound), _) => {
+                self.emit_operation_result(context, OperationResult::NotFound)
+            }
             (Some(Decision::Failed(reason)), _) => {
-                self.emit_conclusion(context, Conclusion::Failed(reason))
+                self.emit_operation_result(context, OperationResult::Failed(reason))
             }
         }
         true
@@ -172,15 +179,15 @@ impl Operation {
         let local = context.topology.local.node;
         let highest_header = highest.as_ref().map(|outcome| outcome.record.header);
         let mut keeps_attempts = Rule::TombstoneKeepsAttempts.is_enforced();
-        let proposal = match &mut self.goal {
-            Goal::Reset {
+        let proposal = match &mut self.kind {
+            OperationKind::Reset {
                 store: Some(store), ..
             } if highest_header.is_some_and(|header| store.precedes(header))
                 && Rule::ResetClearsOnce.is_enforced() =>
             {
                 highest
             }
-            Goal::Save(own)
+            OperationKind::Save(own)
                 if highest_header.is_none_or(|header| header.ballot <= own.header.ballot) =>
             {
                 Some(LocatedOutcome {
@@ -188,7 +195,7 @@ impl Operation {
                     source: local,
                 })
             }
-            Goal::Reset { has_cleared, store }
+            OperationKind::Reset { has_cleared, store }
                 if highest_header.is_none_or(|header| header.kind != OutcomeKind::Result) =>
             {
                 *has_cleared |=
@@ -213,7 +220,7 @@ impl Operation {
                     source: local,
                 })
             }
-            Goal::RecordExhaustion(stamp) if highest.is_none() => {
+            OperationKind::RecordExhaustion(stamp) if highest.is_none() => {
                 // No deletion that precedes the refusal may clear it.
                 let map_version = stamp.map_version.max(self.latest_deletion_number);
                 let stamp = Stamp {
@@ -271,27 +278,29 @@ impl Operation {
     }
 
     pub fn handle_saved_outcome(&mut self, context: &mut Context, outcome: LocatedOutcome) {
-        let conclusion = match (&self.goal, outcome.record.is_tombstone()) {
+        let operation_result = match (&self.kind, outcome.record.is_tombstone()) {
             _ if outcome.record.identity != self.identity => {
-                Conclusion::Failed(FailureReason::IdentityMismatch)
+                OperationResult::Failed(FailureReason::IdentityMismatch)
             }
-            (Goal::Reset { has_cleared, .. }, _) => {
-                Conclusion::Reset(match outcome.record.header.kind {
+            (OperationKind::Reset { has_cleared, .. }, _) => {
+                OperationResult::Reset(match outcome.record.header.kind {
                     OutcomeKind::Result => ResetResult::HasResult,
                     _ if *has_cleared => ResetResult::Cleared,
                     _ => ResetResult::NothingToClear,
                 })
             }
-            (Goal::Claim { .. }, true) => return self.start_round(context),
-            (Goal::RecordExhaustion(_), true) if outcome.record.header.attempt >= MAX_ATTEMPTS => {
-                Conclusion::ExhaustionRecorded
+            (OperationKind::Claim { .. }, true) => return self.start_round(context),
+            (OperationKind::RecordExhaustion(_), true)
+                if outcome.record.header.attempt >= MAX_ATTEMPTS =>
+            {
+                OperationResult::ExhaustionRecorded
             }
-            (_, true) => Conclusion::NotFound,
-            (goal, false) => Conclusion::Saved {
-                is_own: matches!(goal, Goal::Save(own) if own.body == outcome.record.body),
+            (_, true) => OperationResult::NotFound,
+            (kind, false) => OperationResult::Saved {
+                is_own: matches!(kind, OperationKind::Save(own) if own.body == outcome.record.body),
                 outcome,
             },
         };
-        self.emit_conclusion(context, conclusion);
+        self.emit_operation_result(context, operation_result);
     }
 }

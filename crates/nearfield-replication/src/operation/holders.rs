@@ -5,7 +5,7 @@
 use nearfield_membership::NodeId;
 
 use super::round::Holders;
-use super::{Action, Conclusion, Context, Goal, Operation, Phase, Timer};
+use super::{Action, Context, Operation, OperationKind, OperationResult, Phase, Timer};
 use crate::message::{ClaimMessage, HolderStatus, Request};
 use crate::rule::Rule;
 use crate::{Ballot, ResetResult};
@@ -109,12 +109,13 @@ impl Operation {
     }
 
     pub(super) fn attach_to_holder(&mut self, context: &mut Context, holder: Ballot) {
-        if matches!(self.goal, Goal::Reset { .. }) {
-            return self.emit_conclusion(context, Conclusion::Reset(ResetResult::Running));
+        if matches!(self.kind, OperationKind::Reset { .. }) {
+            return self
+                .emit_operation_result(context, OperationResult::Reset(ResetResult::Running));
         }
-        if matches!(self.goal, Goal::RecordExhaustion(_)) {
+        if matches!(self.kind, OperationKind::RecordExhaustion(_)) {
             // A reset has allowed that run.
-            self.goal = Goal::Lookup;
+            self.kind = OperationKind::Lookup;
         }
         self.downgrade_to_lookup(context);
         self.phase = Phase::Attached {

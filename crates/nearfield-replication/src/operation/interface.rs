@@ -12,7 +12,7 @@ use crate::topology::Topology;
 use crate::{Ballot, FailureReason, ResetResult};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Goal {
+pub(crate) enum OperationKind {
     Lookup,
     Claim {
         attempt: u8,
@@ -32,7 +32,7 @@ pub(crate) enum Goal {
     RecordExhaustion(Box<Stamp>),
 }
 
-impl Goal {
+impl OperationKind {
     pub const RESET: Self = Self::Reset {
         has_cleared: false,
         store: None,
@@ -67,7 +67,7 @@ pub(crate) enum Timer {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Conclusion {
+pub(crate) enum OperationResult {
     /// Two replicas have synced a tombstone that leaves no attempt.
     ExhaustionRecorded,
     /// `is_own` tells whether this operation's execution produced the content.
@@ -93,7 +93,7 @@ pub(crate) enum Action {
         attempt: u8,
     },
     ReportAttached,
-    Conclude(Conclusion),
+    Conclude(OperationResult),
 }
 
 /// The state that the operations of one node share.

@@ -12,7 +12,7 @@ mod round;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use interface::{Action, Conclusion, Context, Goal, Timer};
+pub(crate) use interface::{Action, Context, OperationKind, OperationResult, Timer};
 use nearfield_membership::{Incarnation, Members, NodeId};
 use nearfield_wire::{Identity, Key};
 pub(crate) use round::LocatedOutcome;
@@ -44,7 +44,7 @@ enum Phase {
 pub(crate) struct Operation {
     key: Key,
     identity: Identity,
-    goal: Goal,
+    kind: OperationKind,
     phase: Phase,
     held_claim: Option<HeldClaim>,
     /// The replicas that are known to have recorded `held_claim`.
@@ -63,11 +63,11 @@ pub(crate) struct Operation {
 
 impl Operation {
     /// Creates an operation that does nothing until [`start_round`](Self::start_round).
-    pub fn new(key: Key, identity: Identity, goal: Goal) -> Self {
+    pub fn new(key: Key, identity: Identity, kind: OperationKind) -> Self {
         Self {
             key,
             identity,
-            goal,
+            kind,
             phase: Phase::Waiting,
             held_claim: None,
             grantors: Members::new(),
@@ -91,7 +91,7 @@ impl Operation {
     pub fn create_reassertion(&self) -> Option<Reassertion> {
         Some(Reassertion {
             claim: self.held_claim?,
-            has_sent_store: matches!(self.goal, Goal::Save(_)),
+            has_sent_store: matches!(self.kind, OperationKind::Save(_)),
         })
     }
 
@@ -107,12 +107,15 @@ impl Operation {
     }
 
     pub fn is_claiming(&self) -> bool {
-        matches!(self.goal, Goal::Claim { .. } | Goal::Save(_))
+        matches!(
+            self.kind,
+            OperationKind::Claim { .. } | OperationKind::Save(_)
+        )
     }
 
     /// Returns whether the operation wants an outcome that another node would produce.
     pub fn awaits_other_node(&self) -> bool {
-        self.held_claim.is_none() && !matches!(self.goal, Goal::Reset { .. })
+        self.held_claim.is_none() && !matches!(self.kind, OperationKind::Reset { .. })
     }
 
     /// Returns whether the operation waits for a quorum, and has no execution to lose by failing.
@@ -120,19 +123,21 @@ impl Operation {
         self.held_claim.is_none() && matches!(self.phase, Phase::Waiting | Phase::Voting(_))
     }
 
-    /// Abandons the current round, and sends the first request for the goal under a new ballot.
+    /// Abandons the current round, and sends the first request for the kind under a new ballot.
     pub fn start_round(&mut self, context: &mut Context) {
         self.leave_round(context);
         let shard = self.key.get_shard();
         let voters = context.topology.get_voters(shard);
 
-        if matches!(self.goal, Goal::Claim { .. }) {
+        if matches!(self.kind, OperationKind::Claim { .. }) {
             let members = &context.topology.get_configuration(shard).members;
             let responsive =
                 VoterSet::select(members, |member| !(context.is_suspected)(member.node));
             if !context.may_claim {
-                return self
-                    .emit_conclusion(context, Conclusion::Failed(FailureReason::ClaimsSuspended));
+                return self.emit_operation_result(
+                    context,
+                    OperationResult::Failed(FailureReason::ClaimsSuspended),
+                );
             } else if !voters.intersect(responsive).is_quorum() {
                 self.downgrade_to_lookup(context);
             }
@@ -141,30 +146,31 @@ impl Operation {
         let may_have_run = context.topology.may_have_unknown_attempts(shard);
         let may_be_exhausted = may_have_run
             && matches!(
-                self.goal,
-                Goal::Claim {
+                self.kind,
+                OperationKind::Claim {
                     attempt: MAX_ATTEMPTS..,
                     is_long: false
                 }
             )
             && Rule::DoubtShortReruns.is_enforced();
         if may_be_exhausted && context.topology.is_configuration_mapped(shard) {
-            return self.emit_conclusion(context, Conclusion::Failed(FailureReason::InDoubt));
+            return self
+                .emit_operation_result(context, OperationResult::Failed(FailureReason::InDoubt));
         } else if may_be_exhausted || !voters.is_quorum() {
             return context.actions.push(Action::SetTimer(Timer::Retransmit));
         }
         let ballot = self.create_ballot(context);
-        let request = match self.goal {
-            Goal::Lookup => Request::Lookup(ballot),
+        let request = match self.kind {
+            OperationKind::Lookup => Request::Lookup(ballot),
             // A second run may supersede a stored outcome, and no recovery may forget it.
-            Goal::Claim { attempt, is_long } => Request::Claim {
+            OperationKind::Claim { attempt, is_long } => Request::Claim {
                 ballot,
                 attempt,
                 is_tracked: is_long || attempt > 1 || may_have_run,
             },
-            Goal::Save(_) | Goal::Reset { .. } | Goal::RecordExhaustion(_) => {
-                self.create_prepare(ballot)
-            }
+            OperationKind::Save(_)
+            | OperationKind::Reset { .. }
+            | OperationKind::RecordExhaustion(_) => self.create_prepare(ballot),
         };
         self.broadcast_request(context, request);
     }
@@ -194,7 +200,7 @@ impl Operation {
         };
         let header = OutcomeHeader::new(ballot, kind, attempt, stamp);
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));
-        self.goal = Goal::Save(Arc::clone(&record));
+        self.kind = OperationKind::Save(Arc::clone(&record));
         if self.is_current(context, ballot) {
             let source = context.topology.local.node;
             self.broadcast_request(context, Request::Store { record, source });
@@ -205,7 +211,7 @@ impl Operation {
 
     /// Ends the operation without running, and returns true, unless it has an outcome to save.
     pub fn cancel(&mut self, context: &mut Context) -> bool {
-        if matches!(self.goal, Goal::Save(_)) {
+        if matches!(self.kind, OperationKind::Save(_)) {
             return false;
         }
         if let Some(claim) = self.held_claim {
@@ -278,15 +284,19 @@ impl Operation {
         }
     }
 
-    pub fn emit_conclusion(&mut self, context: &mut Context, conclusion: Conclusion) {
+    pub fn emit_operation_result(
+        &mut self,
+        context: &mut Context,
+        operation_result: OperationResult,
+    ) {
         self.end_operation(context);
-        context.actions.push(Action::Conclude(conclusion));
+        context.actions.push(Action::Conclude(operation_result));
     }
 
     fn end_operation(&mut self, context: &mut Context) {
         self.leave_round(context);
         self.detach_followers(context);
-        self.goal = Goal::Lookup;
+        self.kind = OperationKind::Lookup;
         self.phase = Phase::Concluded;
         self.held_claim = None;
         self.grantors.clear();
@@ -314,8 +324,11 @@ impl Operation {
 
     /// Turns a claim into a lookup, so that waiting for another node occupies no slot.
     fn downgrade_to_lookup(&mut self, context: &mut Context) {
-        if matches!(self.goal, Goal::Lookup | Goal::Claim { .. }) {
-            self.goal = Goal::Lookup;
+        if matches!(
+            self.kind,
+            OperationKind::Lookup | OperationKind::Claim { .. }
+        ) {
+            self.kind = OperationKind::Lookup;
             context.actions.push(Action::ReportAttached);
         }
     }
@@ -341,7 +354,7 @@ impl Operation {
         Request::Prepare {
             ballot,
             held_claim: self.held_claim.map(|claim| claim.ballot),
-            passes_doubt: matches!(&self.goal, Goal::Save(own) if !own.is_tombstone() || !Rule::TombstoneKeepsDoubt.is_enforced()),
+            passes_doubt: matches!(&self.kind, OperationKind::Save(own) if !own.is_tombstone() || !Rule::TombstoneKeepsDoubt.is_enforced()),
         }
     }
 

@@ -55,8 +55,8 @@ impl SourceTree {
         }
     }
 
-    /// Lists the nodes to ask for `chunk`, best first. Each later `attempt` starts with other members.
-    pub fn list_sources(&self, chunk: &Sha256Digest, attempt: usize) -> Vec<&str> {
+    /// Lists the nodes to ask for `chunk`, best first. Each later `round` starts with other members.
+    pub fn list_sources(&self, chunk: &Sha256Digest, round: usize) -> Vec<&str> {
         let member_count = self.members.len();
         let root_index = usize::from(u16::from_be_bytes([chunk[30], chunk[31]]));
         let get_member = |position: usize| &self.members[(root_index + position) % member_count];
@@ -67,8 +67,8 @@ impl SourceTree {
         let ancestors = ancestors.skip(1).take(MAX_ANCESTORS).map(get_member);
         // After a failure the package may be anywhere, such as on the keepers of an earlier map.
         let others = (0..member_count)
-            .filter(|_| attempt > 0)
-            .map(|offset| get_member(attempt + offset));
+            .filter(|_| round > 0)
+            .map(|offset| get_member(round + offset));
         (others.chain(ancestors).chain(&self.keepers))
             .filter(|name| **name != self.own_name)
             .map(String::as_str)

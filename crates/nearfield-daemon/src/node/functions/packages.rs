@@ -23,11 +23,11 @@ use super::{FunctionHost, run_blocking};
 
 /// The chunks in flight. Each waits for several levels of its tree, so a few would idle the link.
 const CONCURRENT_CHUNKS: usize = 16;
-const ATTEMPTS_PER_CHUNK: usize = 5;
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_ROUNDS_PER_CHUNK: usize = 5;
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// `None` until the first attempt has ended.
+/// `None` until the first download has ended.
 type Acquisition = Option<Result<Arc<Package>, String>>;
 
 struct HeldPackage {
@@ -91,7 +91,7 @@ impl FunctionHost {
         }
     }
 
-    /// Waits for a held package. It fails if the latest attempt to get the package has.
+    /// Waits for a held package. It fails if the latest download of the package has.
     pub(super) async fn acquire_package(
         &self,
         digest: Sha256Digest,
@@ -115,7 +115,7 @@ impl FunctionHost {
         sender: watch::Sender<Acquisition>,
     ) {
         loop {
-            let attempt = async {
+            let download = async {
                 self.reactor
                     .with(|driver, _, _| driver.packages.set_expected(&digest, true));
                 let package = self.fetch_package(digest).await;
@@ -126,7 +126,7 @@ impl FunctionHost {
                 // Workers need not wait for the disk, since a restart verifies the files.
                 anyhow::Ok(run_blocking(move || package.sync_files()).await?)
             };
-            let Err(error) = attempt.await else { break };
+            let Err(error) = download.await else { break };
             let message = format!("package {}: {error:#}", format_short_digest(&digest));
             tracing::warn!("cannot get {message}");
             sender.send_replace(Some(Err(message)));
@@ -177,9 +177,9 @@ impl FunctionHost {
         package: &Sha256Digest,
         chunk: Sha256Digest,
     ) -> anyhow::Result<Bytes> {
-        let mut attempt = 0;
+        let mut round = 0;
         loop {
-            let sources = tree.list_sources(&chunk, attempt);
+            let sources = tree.list_sources(&chunk, round);
             let sources =
                 Vec::from_iter(sources.into_iter().filter_map(|name| map.find_node(name)));
             let result = (self.reactor).with(|driver, now, links| {
@@ -187,18 +187,18 @@ impl FunctionHost {
                     .packages
                     .fetch_chunk(now, package, chunk, &sources, links)
             });
-            attempt += 1;
+            round += 1;
             match result
                 .await
                 .unwrap_or(Err(nearfield_wire::transfer::FetchError::Missing))
             {
                 Ok(content) => return Ok(content),
-                Err(error) if attempt == ATTEMPTS_PER_CHUNK => {
+                Err(error) if round == MAX_ROUNDS_PER_CHUNK => {
                     anyhow::bail!(
                         "{error}; if every copy is lost, run `nearfield function deploy` again"
                     )
                 }
-                Err(_) => sleep(ATTEMPT_INTERVAL).await,
+                Err(_) => sleep(ROUND_INTERVAL).await,
             }
         }
     }

@@ -147,10 +147,10 @@ fn hash_text(text: &str) -> [u8; 16] {
         .expect("a SHA-256 digest has 32 bytes")
 }
 
-fn retry_until_timeout<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+fn retry_until_timeout<T>(operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let deadline = Instant::now() + ACQUIRE_TIMEOUT;
     loop {
-        match attempt() {
+        match operation() {
             Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_INTERVAL),
             outcome => return outcome,
         }

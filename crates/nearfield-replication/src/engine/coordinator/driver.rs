@@ -15,7 +15,7 @@ use crate::limits::{
     RETRANSMIT_INTERVAL, TIMER_GRANULARITY,
 };
 use crate::message::{ClaimMessage, Message};
-use crate::operation::{Action, Conclusion, Context, Operation, Timer};
+use crate::operation::{Action, Context, Operation, OperationResult, Timer};
 use crate::topology::VoterSet;
 use crate::{Event, FailureReason};
 
@@ -48,8 +48,10 @@ impl Coordinator {
             let is_unavailable = has_timed_out || self.is_in_outage(shared, key.get_shard());
             self.drive_operation(shared, key, |operation, context| {
                 if is_unavailable && operation.may_time_out() {
-                    operation
-                        .emit_conclusion(context, Conclusion::Failed(FailureReason::Unavailable));
+                    operation.emit_operation_result(
+                        context,
+                        OperationResult::Failed(FailureReason::Unavailable),
+                    );
                 } else {
                     operation.handle_timeout(context);
                 }
@@ -161,7 +163,7 @@ impl Coordinator {
                         shared.events.push_back(Event::Attached { key });
                     }
                 }
-                Action::Conclude(value) => self.conclusions.push_back((key, value)),
+                Action::Conclude(value) => self.operation_results.push_back((key, value)),
             }
         }
         shared.wakeup.schedule(entry.deadline);

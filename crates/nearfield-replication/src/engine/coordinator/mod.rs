@@ -21,7 +21,7 @@ use super::shared::Shared;
 use crate::ballot::BallotClock;
 use crate::limits::{MAX_INLINE_BYTES, OUTAGE_PROBE_TIMEOUT};
 use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reassertion, Reply, Vote};
-use crate::operation::{Action, Conclusion, Goal, LocatedOutcome, Operation};
+use crate::operation::{Action, LocatedOutcome, Operation, OperationKind, OperationResult};
 use crate::outcome::{SegmentedBody, Stamp};
 use crate::{Ballot, Event, KeyMap, OutcomeKind, Settings};
 
@@ -56,7 +56,7 @@ pub(super) struct Coordinator {
     /// Reused by every operation, and empty between calls.
     actions: Vec<Action>,
     /// The operations that have ended. Each stays until [`remove_operation`](Self::remove_operation).
-    pub conclusions: VecDeque<(Key, Conclusion)>,
+    pub operation_results: VecDeque<(Key, OperationResult)>,
     /// Those of claims, then those of stores.
     hedges: [HedgeQueue; 2],
     latencies: Latencies,
@@ -75,7 +75,7 @@ impl Coordinator {
             operations: KeyMap::default(),
             claiming_count: 0,
             actions: Vec::new(),
-            conclusions: VecDeque::new(),
+            operation_results: VecDeque::new(),
             hedges: Default::default(),
             latencies: Latencies::default(),
             permits: Permits::default(),
@@ -122,14 +122,14 @@ impl Coordinator {
         shared: &mut Shared,
         key: Key,
         identity: Identity,
-        goal: Goal,
+        kind: OperationKind,
         local_answer: Option<LocalAnswer>,
     ) {
-        let is_long = match goal {
-            Goal::Claim { is_long, .. } => Some(is_long),
+        let is_long = match kind {
+            OperationKind::Claim { is_long, .. } => Some(is_long),
             _ => None,
         };
-        let operation = Operation::new(key, identity, goal);
+        let operation = Operation::new(key, identity, kind);
         self.claiming_count += usize::from(operation.is_claiming());
         let entry = Entry {
             operation,

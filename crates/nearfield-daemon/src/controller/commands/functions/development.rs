@@ -82,10 +82,10 @@ impl ControllerClient {
 
 async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
     deadline: Instant,
-    attempt: impl Fn() -> F,
+    operation: impl Fn() -> F,
 ) -> anyhow::Result<T> {
     loop {
-        match attempt().await {
+        match operation().await {
             Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
             result => return result,
         }

@@ -101,7 +101,7 @@ impl ControllerClient {
             let reports = self.poll_versions(function, expected.is_empty()).await;
             let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
                 ActivationStatus::Complete => return Ok(()),
-                ActivationStatus::AwaitingLeases => None,
+                ActivationStatus::AwaitingVersionTtl => None,
                 ActivationStatus::StaleNode(name) => Some(format!(
                     "{name} still has the previous versions; check its links"
                 )),
