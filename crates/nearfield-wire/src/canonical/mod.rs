@@ -12,7 +12,7 @@
 //! assert_eq!(params, canonicalize_json(br#"{"x":1,"width":20}"#)?);
 //! assert!(is_canonical(&params));
 //! assert_eq!(to_json(&params)?, r#"{"x":1,"width":20}"#);
-//! # Ok::<(), crate::canonical::Error>(())
+//! # Ok::<(), nearfield_wire::canonical::Error>(())
 //! ```
 
 mod cbor;

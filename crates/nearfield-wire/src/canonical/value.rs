@@ -8,14 +8,14 @@ use crate::canonical::{Error, validate_canonical};
 /// One value inside canonical parameters.
 ///
 /// ```
-/// # use crate::canonical::{Value, canonicalize_json};
+/// # use nearfield_wire::canonical::{Value, canonicalize_json};
 /// let params = canonicalize_json(br#"{"chunks": ["ab", "cd"], "crop": {"x": 7}}"#)?;
 /// let params = Value::parse(&params)?;
 /// let x = params.get("crop").and_then(|crop| crop.get("x")).and_then(Value::as_u64);
 /// assert_eq!(x, Some(7));
 /// let chunks = params.get("chunks").and_then(Value::as_array).unwrap();
 /// assert!(chunks.filter_map(Value::as_str).eq(["ab", "cd"]));
-/// # Ok::<(), crate::canonical::Error>(())
+/// # Ok::<(), nearfield_wire::canonical::Error>(())
 /// ```
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Value<'a> {
