@@ -42,8 +42,8 @@ Gap reports are a tenth of the packets during the cut, so I expected the fourth 
 one run passed without it, because slow disks or links would otherwise idle workers at any load (`nearfield-sim load slow-replicas`).
 
 The experiment skipped the lookup altogether. A lagging replica could then refuse a saved result, so the final version only defers it,
-and not when the deadline or a progress report is near. The price of the probe back-off is that a link that has just been congested is
-probed up to 1 s later.
+and not when the deadline or a progress report is near. The probe back-off was at first up to 1 s, which broke the 300 ms
+failover on a link that had just been congested. It is now at most 1.5 probe intervals. Unless stated, figures here are from before that cap.
 
 The final version has less margin than the experiment:
 
@@ -51,8 +51,9 @@ The final version has less margin than the experiment:
 |---|---|
 | Lookups deferred by up to 250 ms. It reported progress before the lookup had ended, so it was rejected. | 0, 0, 0, 0 |
 | By up to 200 ms, on a busier host | 0, 5%, 8%, 11%, 0, 5% |
-| And a replica that has seen no claim repeats no lookup (final), at a load average of 47 to 77 | 0, 7%, 6%, 0.6% |
+| And a replica that has seen no claim repeats no lookup, at a load average of 47 to 77 | 0, 7%, 6%, 0.6% |
 | The same, one run at a time | 0.00%, 10.99%, 6.74% |
+| With the cap on the back-off (final) | 12.10%, 8.77%, 0.00%, 16.77% |
 
 Even without a failure, p99 is 200 to 400 ms for up to 3 s after the heal, against 55 ms when steady, since the trigger remains.
 
@@ -68,7 +69,7 @@ Eight edge routers and three compute nodes with TLS shared two cores, and 600 de
 
 Results exceed the highest rate because repeats are cheap. At 15,000 the generator fell 1.5 s behind and sent only 12,700 a second, so its
 results are overstated; the executions are the servers' own count. The simulator, with four times the devices, went from 2,224 to 2,340 results a second at 1.5 times, both 91% of
-the highest rate, and from 35% to 39% at three times, in seconds 6 to 16.
+the highest rate, and from 35% to 39% at three times, in seconds 6 to 16. With the cap they are 92% and 37%.
 
 ## What each mechanism gains
 

@@ -120,9 +120,10 @@ impl SilenceDetector {
 
     /// Like [`record_reply`](Self::record_reply), for a probe.
     pub fn record_probe_reply(&mut self, now: Time, sent_at: Time) -> bool {
+        // A longer back-off would delay a failover by more than the guaranteed 300 ms.
+        let max_backoff = self.min_timeout * 3 / 2;
         let queueing_delay = (now - sent_at).saturating_sub(self.min_round_trip);
-        self.backoff_until =
-            now + (PROBE_BACKOFF_MULTIPLIER * queueing_delay).min(Self::MAX_TIMEOUT);
+        self.backoff_until = now + (PROBE_BACKOFF_MULTIPLIER * queueing_delay).min(max_backoff);
         // Later probes that waited in the same backlog must not shorten the timeout again.
         let sent_at = if self.probe.is_some() {
             sent_at
@@ -223,8 +224,8 @@ mod tests {
         for (sent_ms, round_trip_ms, expected_ms) in [
             (0, 40, 100),
             (1000, 45, 100),
-            (2000, 80, 400),
-            (3000, 900, 1000),
+            (2000, 53, 130),
+            (3000, 900, 150),
             (5000, 40, 100),
         ] {
             let now_ms = sent_ms + round_trip_ms;
