@@ -26,16 +26,19 @@ If the named jobs have moved by the second round, the cancellation starts again.
 
 A batch member's cancellation is refused. Succeeding at once would need the nodes that follow the run to tell earlier waiters from later ones.
 
-A delayed copy of a *call* can still restart cancelled work. That needs a record of the cancellation at the replicas, and was not built.
+A delayed copy of a *call* restarted cancelled work. Refusing calls for a while would fail real ones, so replicas remember the cancelled identity, and its next
+call costs one round trip in which the edge router confirms it. Another node learns of the cancellation from the answer to its registration.
+
+With two rounds, one node could end its queued job while another started the run, so that waiters got `cancelled` and the canceller `forbidden`. The second round now
+only suspends queued work, and a third ends it.
 
 On one host a lookup of an unknown request costs the compute nodes 0.6 to 1.1 ms with 6 nodes and 1.2 to 1.6 ms with 48, in three runs.
 Release 0.4.0 took 1.3 and 7.0 ms in one run.
 
 ## Other versions
 
-The edge router repeats a lookup or a cancellation that names no version under each other deployed version, one after another, and discards their outcomes.
-A PIT entry has no spare byte, so the position in that list is derived from the version just asked. A version that calls other functions is asked under its
-callees' present versions only.
+At first the edge router repeated the question under each other deployed version. That missed a parent after its callee's activation, and listing every binding
+multiplies the callees' version counts. All versions of one set of parameters have the same replicas, so those now search their own jobs, in the same round.
 
 ## Attempts
 

@@ -103,6 +103,21 @@ class AsyncClient(BaseClient):
         result = cast("Result", await _wait_for_reply(call, on_progress))
         return result if content else Reference(result.content.decode())
 
+    async def submit(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        blobs: Iterable[Input] = (),
+        priority: Priority = "normal",
+        version: str | None = None,
+        traceparent: str | None = None,
+    ) -> Result | Status:
+        """Like :meth:`Client.submit`."""
+        options = Options(deadline, version, traceparent, priority)
+        return await _wait_for_reply(self._start_call("submit", function, params, options, blobs))
+
     @overload
     async def lookup(
         self,

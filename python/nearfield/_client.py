@@ -185,6 +185,28 @@ class Client(BaseClient):
         result = cast("Result", _wait_for_reply(call, on_progress))
         return result if content else Reference(result.content.decode())
 
+    def submit(
+        self,
+        function: str,
+        params: Params,
+        *,
+        deadline: float = DEFAULT_DEADLINE,
+        blobs: Iterable[Input] = (),
+        priority: Priority = "normal",
+        version: str | None = None,
+        traceparent: str | None = None,
+    ) -> Result | Status:
+        """Start a job that survives a node's crash. :meth:`lookup` later returns its result.
+
+        Return its state and version once two replicas hold the request and its inputs, or else
+        its result. The arguments are those of :meth:`call`; ``deadline`` limits only the wait.
+
+        :raises BusyError: if the network has no capacity for the job.
+        :raises CallError: with the saved error, or if the job was not confirmed.
+        """
+        options = Options(deadline, version, traceparent, priority)
+        return _wait_for_reply(self._start_call("submit", function, params, options, blobs))
+
     @overload
     def lookup(
         self,

@@ -51,6 +51,7 @@ class Status:
 
     state: Literal["queued", "running", "cancelled"]
     fraction: float | None
+    version: str = field(default="", compare=False)
 
 
 class CallError(Exception):

@@ -189,3 +189,13 @@ def test_lookup_and_cancel_follow_a_detached_plan(cluster: LocalCluster) -> None
             client.cancel(STACK_PLAN, params)
         ocr_params = build_ocr_params()
         assert client.call(OCR, ocr_params) == client.lookup(OCR, ocr_params)
+
+
+def test_submitted_plan_names_its_version_and_finishes(cluster: LocalCluster) -> None:
+    params = build_plan_params(700)
+    with Client(cluster.list_edges()) as client:
+        assert client.submit(STACK_PLAN, params, priority="low").version == "1"
+        assert client.lookup(STACK_PLAN, params).version == "1"
+        wait_until(lambda: hasattr(client.lookup(STACK_PLAN, params), "content"))
+        repeated = asyncio.run(AsyncClient(cluster.list_edges()).submit(STACK_PLAN, params))
+        assert repeated == client.call(STACK_PLAN, params)

@@ -22,11 +22,13 @@ mod device;
 mod edge;
 mod request;
 
-pub use client::{Call, Client, ClientConfig, Query, Update};
+pub use client::{Call, Client, ClientConfig, Query, Update, VersionedQuery};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
 pub use nearfield_transport::DeviceCredentials;
 pub use nearfield_wire::{
     ErrorCode, Failure, Priority, Reference, Source, Stage, StageTimes, Traceparent,
 };
-pub use request::{Blob, CallResult, Progress, Request, RequestStatus, canonicalize_params};
+pub use request::{
+    Blob, CallResult, Progress, Request, RequestStatus, VersionedStatus, canonicalize_params,
+};

@@ -361,7 +361,7 @@ impl CallResult {
     }
 }
 
-/// What a lookup has found, or a cancellation has done.
+/// What a lookup has found, or a submission or a cancellation has done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum RequestStatus {
     Queued,
@@ -371,6 +371,23 @@ pub enum RequestStatus {
     },
     Finished(CallResult),
     Cancelled,
+}
+
+/// A [`RequestStatus`] with the version whose work it describes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VersionedStatus {
+    pub status: RequestStatus,
+    /// Empty for pending or cancelled work if the edge router is of release 0.4.0.
+    pub version: String,
+}
+
+impl From<CallResult> for VersionedStatus {
+    fn from(result: CallResult) -> Self {
+        Self {
+            version: result.version.clone(),
+            status: RequestStatus::Finished(result),
+        }
+    }
 }
 
 /// A sign that a request's execution is advancing.

@@ -9,7 +9,7 @@ use nearfield_membership::{
 };
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
-use nearfield_wire::{IdentityRef, Sha256Digest};
+use nearfield_wire::{IdentityRef, Sha256Digest, format_name};
 
 /// A version that the driver can run. Its index is never reused.
 struct Installed {
@@ -74,6 +74,13 @@ impl Catalog {
     /// Returns the index of the served function and version that `identity` names.
     pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
         self.find_served(identity.function, strip_binding(identity.version))
+    }
+
+    /// Returns whether the map lets some node run the version that `identity` names.
+    pub fn is_published(&self, identity: IdentityRef<'_>) -> bool {
+        let version = String::from_utf8_lossy(strip_binding(identity.version));
+        let function = self.functions.get(&format_name(identity.function));
+        function.is_some_and(|function| function.find_published(&version).is_some())
     }
 
     /// An index stays valid after its version is no longer offered.

@@ -75,6 +75,8 @@ pub(crate) enum Phase {
     /// Has left its queue and keeps its ticket: its callers have left and may retry, or it is
     /// detached and waits for a fault to pass.
     Parked(Box<Work>),
+    /// Has left its queue or its upload, keeps its ticket, and starts nothing.
+    Suspended(Suspension, Option<Box<Work>>),
     /// Has been forwarded to an idle node, as an Interest with `token`.
     HandedOff {
         work: Box<Work>,
@@ -105,6 +107,15 @@ pub(crate) enum Phase {
     },
     /// Clears a saved failure for an operator.
     Resetting,
+}
+
+/// What a suspended job waits for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Suspension {
+    /// The last round of a cancellation.
+    Cancellation,
+    /// An edge router's confirmation that a call is still pending.
+    Confirmation,
 }
 
 /// How far a job is from having the inputs that did not come with its Interest. A `failure` says
@@ -148,7 +159,10 @@ pub(crate) struct Running {
 impl Phase {
     pub fn into_work(self) -> Option<Box<Work>> {
         match self {
-            Self::LookingUp(work) | Self::Attached(work) | Self::Overflowing { work, .. } => work,
+            Self::LookingUp(work)
+            | Self::Attached(work)
+            | Self::Suspended(_, work)
+            | Self::Overflowing { work, .. } => work,
             Self::Queued(work)
             | Self::Parked(work)
             | Self::HandedOff { work, .. }
@@ -168,9 +182,10 @@ impl Phase {
 
     pub fn get_work(&self) -> Option<&Work> {
         match self {
-            Self::LookingUp(work) | Self::Attached(work) | Self::Overflowing { work, .. } => {
-                work.as_deref()
-            }
+            Self::LookingUp(work)
+            | Self::Attached(work)
+            | Self::Suspended(_, work)
+            | Self::Overflowing { work, .. } => work.as_deref(),
             Self::Queued(work)
             | Self::Parked(work)
             | Self::HandedOff { work, .. }
@@ -192,6 +207,18 @@ impl Phase {
         }
     }
 
+    /// Returns whether the job is on its way to a run on this node, and can be stopped at once.
+    pub fn is_waiting(&self) -> bool {
+        match self {
+            Self::Suspended(..) => false,
+            Self::Attached(_) => true,
+            _ => matches!(
+                self.get_stage(),
+                Some(Stage::Upload | Stage::Queue | Stage::Claim)
+            ),
+        }
+    }
+
     pub fn is_handed_to(&self, peer_face: FaceId) -> bool {
         matches!(self, Self::HandedOff { face, .. } if *face == peer_face)
     }
@@ -203,6 +230,7 @@ impl Phase {
             Self::Queued(_)
             | Self::Overflowing { .. }
             | Self::Parked(_)
+            | Self::Suspended(..)
             | Self::Granted { .. }
             | Self::Deferred(_) => Stage::Queue,
             Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
@@ -232,6 +260,8 @@ pub(crate) struct Job {
     pub is_looking_up: bool,
     /// The job has left its first lookup to a sweep, and that lookup has not ended.
     pub has_deferred_lookup: bool,
+    /// The job does not stem from a delayed copy of a call that was cancelled.
+    pub has_confirmed_caller: bool,
     /// Until when the job may be in overflow, once it has been.
     pub overflow_deadline: Option<Time>,
     /// When to tell the replicas of the job, unless this node is one.
@@ -258,6 +288,7 @@ impl Job {
             result_age_seconds: None,
             is_looking_up: false,
             has_deferred_lookup: false,
+            has_confirmed_caller: false,
             overflow_deadline: None,
             advanced_at: None,
             fraction: None,

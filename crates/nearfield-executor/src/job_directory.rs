@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::{FENCING_DELAY, NodeId};
-use nearfield_wire::{Key, Time};
+use nearfield_wire::{IdentityRef, Key, Time};
 use smallvec::SmallVec;
 
 use crate::HashMap;
@@ -13,6 +13,16 @@ pub(crate) const REGISTRATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A node that is cut off keeps its work until it is fenced, and its registrations last as long.
 const REGISTRATION_LIFETIME: Duration = FENCING_DELAY.saturating_add(REGISTRATION_INTERVAL);
+
+/// Returns the key under which the jobs of every version of `identity` register. They all have the
+/// same replicas.
+pub(crate) fn compute_directory_key(identity: IdentityRef<'_>) -> Key {
+    IdentityRef {
+        version: &[],
+        ..identity
+    }
+    .compute_key()
+}
 
 /// An entry outlives its job, which costs one question that is answered with `Absent`.
 #[derive(Debug, Default)]

@@ -67,9 +67,19 @@ impl JobTable {
     }
 
     pub fn insert_job(&mut self, now: Time, key: Key, identity: Identity) {
+        let id = self.allocate_id();
+        self.jobs.insert(key, Job::new(now, id, identity));
+    }
+
+    /// Returns a new identifier for a job or a submission.
+    pub fn allocate_id(&mut self) -> u64 {
         self.last_job_id = self.last_job_id.wrapping_add(1);
-        self.jobs
-            .insert(key, Job::new(now, self.last_job_id, identity));
+        self.last_job_id
+    }
+
+    /// Returns the key of the job that has the waiter with `face` and `token`.
+    pub fn find_key(&self, face: FaceId, token: u64) -> Option<Key> {
+        self.keys.get(&(face, token)).copied()
     }
 
     /// Returns the job, and separately all its waiters.
@@ -110,7 +120,7 @@ impl JobTable {
         face: FaceId,
         update: &InterestUpdate,
     ) -> Option<Key> {
-        let key = *self.keys.get(&(face, update.token))?;
+        let key = self.find_key(face, update.token)?;
         (self.get_job_mut(key).waiters).apply_update(now, face, update);
         Some(key)
     }

@@ -5,13 +5,15 @@
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
+use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
-use crate::queries::{Answer, JobQuery, Question};
+use crate::queries::{Answer, Findings, JobQuery, Question};
+use crate::submissions::SubmissionMessage;
 
 /// A function's version. Its index differs between nodes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VersionName<'a> {
     function: &'a [u8],
     version: &'a [u8],
@@ -22,6 +24,13 @@ impl<'a> VersionName<'a> {
         Self {
             function: config.name.as_bytes(),
             version: config.version.as_bytes(),
+        }
+    }
+
+    pub fn from_identity(identity: IdentityRef<'a>) -> Self {
+        Self {
+            function: identity.function,
+            version: strip_binding(identity.version),
         }
     }
 
@@ -70,11 +79,17 @@ pub(crate) enum PeerMessage<'a> {
     },
     JobAnswer {
         id: u64,
-        answer: Answer,
-        job_ids: Vec<u64>,
+        findings: Findings,
     },
     /// The sender is no replica of the identity, and has a job of it.
-    Registration(Key),
+    Registration {
+        key: Key,
+        directory_key: Key,
+    },
+    /// Answers the registration of an identity whose work has been cancelled before.
+    EarlierCancellation(Key),
+    /// Concerns the submission with this identifier.
+    Submission(u64, SubmissionMessage),
 }
 
 impl<'a> PeerMessage<'a> {

@@ -16,7 +16,7 @@ use crate::waiters::Waiter;
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The answer to a cancellation waits until the worker has been reaped.
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
@@ -29,15 +29,19 @@ pub(crate) enum Question {
     MayCancel {
         caller: u64,
     },
+    /// Stops a run, and suspends and names the work that has not started.
     Cancel {
         caller: u64,
         is_privileged: bool,
     },
+    /// Ends and names the suspended work, once no node has refused. Requires `REPLICA_QUERIES`.
+    EndSuspended,
 }
 
 /// One node's answer. The greatest of all nodes' answers is the reply.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) enum Answer {
+    #[default]
     Absent,
     /// Stands for the nodes that are unreachable, or have not answered in time.
     Silent,
@@ -66,15 +70,60 @@ impl Answer {
     }
 }
 
+/// The answers of one or more nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    pub answer: Answer,
+    /// The jobs and submissions that the answers have named.
+    pub job_ids: Vec<u64>,
+    /// Some answer was [`Answer::Silent`].
+    pub has_silent_node: bool,
+    pub has_submission: bool,
+    /// The state and the version of pending work that differs only in its version.
+    pub other_version: Option<(Answer, Vec<u8>)>,
+}
+
+impl Findings {
+    pub fn merge(&mut self, other: Self) {
+        self.job_ids.extend(other.job_ids);
+        self.has_silent_node |= other.has_silent_node;
+        self.has_submission |= other.has_submission;
+        if other.answer > self.answer {
+            self.answer = other.answer;
+        }
+        if other.other_version > self.other_version {
+            self.other_version = other.other_version;
+        }
+    }
+}
+
+impl From<Answer> for Findings {
+    fn from(answer: Answer) -> Self {
+        Self {
+            answer,
+            has_silent_node: answer == Answer::Silent,
+            ..Self::default()
+        }
+    }
+}
+
 /// A question about one identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobQuery {
     pub key: Key,
+    pub directory_key: Key,
     pub question: Question,
+    pub includes_other_versions: bool,
     /// The only jobs that a cancellation may end, or `None` for any.
     pub job_ids: Option<Vec<u64>>,
     /// The receiver also asks the nodes that have registered a job with it.
     pub includes_directory: bool,
+}
+
+impl JobQuery {
+    pub fn covers_id(&self, id: u64) -> bool {
+        self.job_ids.as_ref().is_none_or(|ids| ids.contains(&id))
+    }
 }
 
 /// A query, and the face of the node that has asked it, or `None` for this node.
@@ -89,20 +138,29 @@ pub(crate) struct Requester {
 pub(crate) enum Purpose {
     /// Passes it on to the node that asked.
     Relay(Requester),
-    /// Answers a lookup, or continues a cancellation.
-    Inquiry(Identity, Waiter),
-    /// Cancels the named jobs, once the waiter's router has confirmed that a device still waits.
-    Confirmation(Identity, Waiter),
-    /// Answers a cancellation.
-    Cancellation(Identity, Waiter),
+    /// Continues a router's lookup or cancellation.
+    Inquiry(Identity, Waiter, Round),
+}
+
+#[derive(Debug)]
+pub(crate) enum Round {
+    /// Finds the work.
+    Search,
+    /// Asks the waiter's router whether a device still waits for the cancellation.
+    Confirmation,
+    /// Stops or suspends `job_ids`.
+    Suspension { job_ids: Vec<u64> },
+    /// Ends `job_ids`. The cancellation has succeeded if all of `suspended_ids` have ended.
+    Completion {
+        job_ids: Vec<u64>,
+        suspended_ids: Vec<u64>,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) struct Query {
     pub purpose: Purpose,
-    pub answer: Answer,
-    /// The jobs that the answers have named.
-    pub job_ids: Vec<u64>,
+    pub findings: Findings,
     /// The nodes that have not answered, with `None` for this one.
     pending_faces: Vec<Option<FaceId>>,
     deadline: Time,
@@ -136,8 +194,7 @@ impl Queries {
         };
         let query = Query {
             purpose,
-            answer: Answer::Absent,
-            job_ids: Vec::new(),
+            findings: Findings::default(),
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + timeout,
         };
@@ -146,39 +203,38 @@ impl Queries {
         self.last_id
     }
 
-    pub fn record_answer(
-        &mut self,
-        id: u64,
-        face: Option<FaceId>,
-        answer: Answer,
-        job_ids: &[u64],
-    ) {
+    pub fn record_answer(&mut self, id: u64, face: Option<FaceId>, findings: Findings) {
         let Some(query) = self.pending.get_mut(&id) else {
             return;
         };
         query.pending_faces.retain(|pending| *pending != face);
-        query.job_ids.extend(job_ids);
-        if answer > query.answer {
-            query.answer = answer;
+        let is_decided = matches!(findings.answer, Answer::Running { fraction: Some(_) });
+        query.findings.merge(findings);
+        let has_ended_all = matches!(
+            &query.purpose,
+            Purpose::Inquiry(_, _, Round::Completion { suspended_ids, .. })
+                if suspended_ids.iter().all(|id| query.findings.job_ids.contains(id))
+        );
+        if has_ended_all {
+            query.findings.answer = Answer::Cancelled;
         }
-        let is_decided = matches!(answer, Answer::Running { fraction: Some(_) });
-        if is_decided || query.pending_faces.is_empty() {
+        if is_decided || has_ended_all || query.pending_faces.is_empty() {
             self.finished.extend(self.pending.remove(&id));
         }
     }
 
     /// Must precede every answer to the query `id`.
     pub fn record_unreachable_node(&mut self, id: u64) {
-        (self.pending.entry(id)).and_modify(|query| query.answer = Answer::Silent);
+        (self.pending.entry(id)).and_modify(|query| query.findings.merge(Answer::Silent.into()));
     }
 
     /// The router behind `face` has confirmed its cancellation with the PIT token `token`.
     pub fn record_confirmation(&mut self, face: FaceId, token: u64) {
         let confirmed = self.pending.iter().find(|(_, query)| {
-            matches!(&query.purpose, Purpose::Confirmation(_, waiter) if (waiter.face, waiter.token) == (face, token))
+            matches!(&query.purpose, Purpose::Inquiry(_, waiter, Round::Confirmation) if (waiter.face, waiter.token) == (face, token))
         });
         if let Some((id, _)) = confirmed {
-            self.record_answer(*id, Some(face), Answer::Queued, &[]);
+            self.record_answer(*id, Some(face), Answer::Queued.into());
         }
     }
 
@@ -187,7 +243,7 @@ impl Queries {
         let queries = self.pending.iter();
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));
         for id in Vec::from_iter(affected.map(|(id, _)| *id)) {
-            self.record_answer(id, Some(face), Answer::Silent, &[]);
+            self.record_answer(id, Some(face), Answer::Silent.into());
         }
     }
 
@@ -196,9 +252,7 @@ impl Queries {
             .pending
             .extract_if(.., |_, query| query.deadline <= now)
         {
-            if query.answer == Answer::Absent {
-                query.answer = Answer::Silent;
-            }
+            query.findings.merge(Answer::Silent.into());
             self.finished.push(query);
         }
     }

@@ -21,13 +21,25 @@ pub(crate) enum Reply {
     /// The same, for a result that routers pull in segments.
     LargeResult(BlobReference, Bytes),
     Failure(Failure),
-    /// Answers a lookup or a cancellation.
+    /// Answers a lookup, a cancellation or a submission.
     Status(RequestState, Option<f32>),
 }
 
 impl Reply {
     pub fn new_failure(code: ErrorCode, message: impl Into<String>) -> Self {
         Self::Failure(Failure::new(code, message))
+    }
+
+    /// Returns whether every later call gets the same reply, until an operator intervenes.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            Self::Failure(failure) => matches!(
+                failure.code,
+                ErrorCode::FunctionError | ErrorCode::AttemptsExhausted
+            ),
+            Self::Status(..) => false,
+            _ => true,
+        }
     }
 
     pub fn new_cancelled() -> Self {
@@ -66,6 +78,8 @@ pub(crate) enum Refusal {
     Shed,
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,
+    #[error("submitted jobs hold this device's share of compute.submission_memory_bytes")]
+    NoSubmissionMemory,
     #[error("other results hold all of compute.result_memory_bytes")]
     NoResultMemory,
     #[error("the compute node is draining")]
@@ -194,6 +208,7 @@ impl Replier {
                         token,
                         state,
                         fraction,
+                        version: str::from_utf8(identity.version).unwrap_or_default(),
                     };
                     LinkMessage::Status(status).send(face, out);
                     continue;

@@ -25,6 +25,8 @@ pub struct ComputeSettings {
     /// Memory for large results. It applies once to those being hashed and once to those that
     /// routers have not yet pulled.
     pub result_memory_bytes: u64,
+    /// Memory for the copies of submitted requests. Each takes its inputs and 64 KiB.
+    pub submission_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,
     /// Whether functions are kept from the credentials and the stores, and their daemons from
@@ -46,6 +48,7 @@ impl Default for ComputeSettings {
             max_pending_identities: 16_384,
             input_memory_bytes: 512 << 20,
             result_memory_bytes: 512 << 20,
+            submission_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
             sandbox: true,
             hedge_delay: Duration::from_millis(4),

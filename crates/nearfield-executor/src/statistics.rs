@@ -9,6 +9,8 @@ pub struct Statistics {
     pub long_slots: SlotUsage,
     /// Pending identities, in any phase.
     pub job_count: usize,
+    /// Submitted requests of which the node has a copy.
+    pub submission_count: usize,
     /// Bytes of inputs and results that pending work holds.
     pub transfer_bytes: u64,
     pub counters: Counters,

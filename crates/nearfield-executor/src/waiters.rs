@@ -10,6 +10,7 @@ use nearfield_wire::{
 use smallvec::SmallVec;
 
 use crate::scheduler::{DEFAULT_RANK, Flow, Rank, SchedulingOptions};
+use crate::submissions::Description;
 
 /// The flags that an [`InterestUpdate`] replaces.
 const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH
@@ -67,7 +68,11 @@ impl Waiter {
     }
 
     pub fn is_call(&self) -> bool {
-        self.method == Method::Call
+        self.method.may_start_work()
+    }
+
+    pub fn is_submitter(&self) -> bool {
+        self.method == Method::Submit
     }
 
     pub fn omits_content(&self) -> bool {
@@ -100,6 +105,8 @@ pub(crate) struct Waiters {
     entries: SmallVec<[Waiter; 1]>,
     /// The flow of a call that asked for `detach`. It outlives that call's face.
     detached_flow: Option<Flow>,
+    /// The depth of that call.
+    detached_depth: u8,
 }
 
 impl Waiters {
@@ -134,6 +141,10 @@ impl Waiters {
     pub fn find_references(&self) -> Option<&[Reference]> {
         let mut lists = self.iter_calls().map(|waiter| &*waiter.references);
         lists.find(|references| !references.is_empty())
+    }
+
+    pub fn has_submitter(&self) -> bool {
+        self.entries.iter().any(Waiter::is_submitter)
     }
 
     pub fn has_handoff(&self) -> bool {
@@ -179,8 +190,9 @@ impl Waiters {
         self.detached_flow.is_some() || self.iter_calls().next().is_some()
     }
 
-    pub fn are_all_calls_shed(&self) -> bool {
-        self.iter_calls().next().is_some() && self.iter_calls().all(Waiter::is_shed)
+    /// Returns false if there is no call.
+    pub fn are_all_calls(&self, predicate: fn(&Waiter) -> bool) -> bool {
+        self.iter_calls().next().is_some() && self.iter_calls().all(predicate)
     }
 
     pub fn is_detached(&self) -> bool {
@@ -222,7 +234,7 @@ impl Waiters {
         Lineage {
             priority: rank.priority,
             caller,
-            depth: depths.min().unwrap_or(0),
+            depth: depths.min().unwrap_or(self.detached_depth),
             traceparent: self
                 .iter_calls()
                 .find_map(|call| call.traceparent.as_deref().copied()),
@@ -237,8 +249,31 @@ impl Waiters {
             })
     }
 
+    /// Detaches a job that has no waiter, on behalf of the device that submitted it.
+    pub fn add_submission(&mut self, description: &Description) {
+        let rank = Rank {
+            priority: description.priority,
+            is_child: false,
+        };
+        self.detached_flow = Some(Flow {
+            rank,
+            caller: description.caller,
+        });
+        self.detached_depth = description.depth;
+    }
+
+    /// Forgets the detached calls that are no longer waiters.
+    pub fn reset_detached_flow(&mut self) {
+        self.detached_flow = None;
+        self.record_detached_flow();
+    }
+
     fn record_detached_flow(&mut self) {
-        let detached = (self.iter_calls()).find(|call| call.flags.contains(InterestFlags::DETACH));
-        self.detached_flow = self.detached_flow.or(detached.map(Waiter::get_flow));
+        let is_detached =
+            |call: &&Waiter| call.is_submitter() || call.flags.contains(InterestFlags::DETACH);
+        let detached = self.iter_calls().find(is_detached);
+        if let Some(call) = detached.filter(|_| self.detached_flow.is_none()) {
+            (self.detached_flow, self.detached_depth) = (Some(call.get_flow()), call.depth);
+        }
     }
 }

@@ -117,7 +117,7 @@ pub enum LocalEvent {
         token: u64,
         reply: LocalReply,
     },
-    /// The reply to a lookup of pending work, or to a cancellation that has succeeded.
+    /// The reply to a lookup of pending work, or to a cancellation or submission that has succeeded.
     Status {
         token: u64,
         state: RequestState,

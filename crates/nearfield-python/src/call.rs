@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use nearfield_client::{Query, RequestStatus, Stage, Update};
+use nearfield_client::{RequestStatus, Stage, Update, VersionedQuery, VersionedStatus};
 use nearfield_wire::Sha256Digest;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pyo3::exceptions::PyRuntimeError;
@@ -22,7 +22,7 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Pending {
     Call(nearfield_client::Call),
-    Query(Query),
+    Query(VersionedQuery),
 }
 
 /// A pending call.
@@ -58,9 +58,7 @@ impl Call {
             Pending::Query(query) => Pin::new(query).poll(context),
             Pending::Call(call) => match call.poll_update(context) {
                 Poll::Pending => Poll::Pending,
-                Poll::Ready(Update::Reply(reply)) => {
-                    Poll::Ready(reply.map(RequestStatus::Finished))
-                }
+                Poll::Ready(Update::Reply(reply)) => Poll::Ready(reply.map(VersionedStatus::from)),
                 Poll::Ready(Update::Progress(progress)) => {
                     let class = PROGRESS.import(python, "nearfield._replies", "Progress")?;
                     return class.call1((progress.fraction,)).map(Some);
@@ -71,7 +69,8 @@ impl Call {
             return Ok(None);
         };
         self.pending = None;
-        let fields = match reply.map_err(convert_failure)? {
+        let VersionedStatus { status, version } = reply.map_err(convert_failure)?;
+        let (state, fraction) = match status {
             RequestStatus::Queued => ("queued", None),
             RequestStatus::Running { fraction } => ("running", fraction),
             RequestStatus::Cancelled => ("cancelled", None),
@@ -97,7 +96,7 @@ impl Call {
         };
         STATUS
             .import(python, "nearfield._replies", "Status")?
-            .call1(fields)
+            .call1((state, fraction, version))
             .map(Some)
     }
 }

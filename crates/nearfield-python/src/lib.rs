@@ -85,7 +85,7 @@ impl Client {
             })
     }
 
-    /// `method` is `call`, `lookup` or `cancel`.
+    /// `method` is `call`, `submit`, `lookup` or `cancel`.
     fn start_call(
         &self,
         method: &str,
@@ -132,8 +132,9 @@ impl Client {
         Ok(Call::new(
             request.get_parameters_digest(),
             match method {
-                "lookup" => Pending::Query(self.0.lookup(request)),
-                "cancel" => Pending::Query(self.0.cancel(request)),
+                "lookup" => Pending::Query(self.0.lookup(request).include_version()),
+                "cancel" => Pending::Query(self.0.cancel(request).include_version()),
+                "submit" => Pending::Query(self.0.submit(request)),
                 _ => Pending::Call(self.0.start_call(request)),
             },
         ))

@@ -38,6 +38,7 @@ pub mod request_path;
 pub mod scale;
 mod scenario;
 mod simulation;
+mod submissions;
 mod timeline;
 mod trace;
 mod uploads;

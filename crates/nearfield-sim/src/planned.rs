@@ -127,7 +127,7 @@ impl Simulation {
     }
 
     /// Returns what the node's readiness endpoint answers.
-    fn is_ready(&self, id: HostId) -> bool {
+    pub fn is_ready(&self, id: HostId) -> bool {
         let host = &self.hosts[id];
         let now = host.clock.to_local_time(self.timeline.now);
         match &host.process {

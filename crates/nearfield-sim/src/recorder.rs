@@ -114,7 +114,7 @@ impl Simulation {
         }
     }
 
-    /// Records the answer to a lookup of pending work, or to a cancellation, as `not-found`.
+    /// Records the answer to a lookup of pending work, a cancellation or a submission as `not-found`.
     fn handle_status(&mut self, id: usize, status: &RequestStatus) {
         let call = self.workload.calls[id];
         trace!(self, "call {id} ends: {status:?}");
@@ -127,6 +127,11 @@ impl Simulation {
         self.recorder
             .coverage
             .increment("status", if is_cancelled { "cancelled" } else { "pending" });
+        let subject = &mut self.workload.subjects[call.subject_index];
+        subject.is_accepted |= call.method == Method::Submit;
+        if is_cancelled {
+            subject.cancelled_us = Some(self.timeline.get_microseconds());
+        }
         let outcome = Outcome::Failure(ErrorCode::NotFound);
         self.recorder.history.requests[id].record_reply(self.timeline.get_microseconds(), outcome);
         self.workload.unfinished_count -= 1;
@@ -170,6 +175,8 @@ impl Simulation {
         if let Some(cost) = &mut self.recorder.path_cost {
             cost.result = reply.clone().ok();
         }
+        self.workload.subjects[call.subject_index].may_be_cancelled |=
+            call.method == Method::Cancel && reply.as_ref().is_err_and(|failure| failure.retryable);
         let transient_failure = reply.err().filter(|failure| {
             !matches!(
                 failure.code,

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use crate::mutation::{Mutation, with_removed_rule};
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
-use crate::{overload, planned};
+use crate::{overload, planned, submissions};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -71,6 +71,10 @@ pub enum Suite {
     Interleavings,
     /// Random faults, while devices pass results to further requests as references
     Pipelines,
+    /// Submitted jobs, which must finish through one fault or a rolling restart unless cancelled
+    Jobs,
+    /// Overlapping random faults, with `submit` in place of each detached call
+    JobFaults,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
     /// More load than the workers can run, checked for goodput and fairness
@@ -100,6 +104,11 @@ pub fn run_mutated_seed(
         Suite::Attempts => Scenario::generate_with_grantor_losses(&mut rng),
         Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
         Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
+        Suite::Jobs => submissions::generate_scenario(&mut rng),
+        Suite::JobFaults => Scenario {
+            submits_detached_calls: true,
+            ..Scenario::generate_random(&mut rng)
+        },
         Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
         Suite::Pipelines => Scenario {
@@ -110,13 +119,16 @@ pub fn run_mutated_seed(
     scenario.drops_replies = mutation == Some(Mutation::DropReplies);
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
     let run_suite = || match suite {
-        Suite::Faults | Suite::Attempts | Suite::Uploads | Suite::Interleavings => {
-            simulation.run_scenario()
-        }
+        Suite::Faults
+        | Suite::JobFaults
+        | Suite::Attempts
+        | Suite::Uploads
+        | Suite::Interleavings => simulation.run_scenario(),
         Suite::Versions => {
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();
         }
+        Suite::Jobs => simulation.run_submitted_jobs(),
         Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
         Suite::Pipelines => simulation.run_scenario(),

@@ -63,6 +63,8 @@ pub struct Scenario {
     pub max_traffic_bytes: u64,
     /// The probability that a call is a lookup or a cancellation.
     pub query_probability: f64,
+    /// Devices send `submit` in place of each detached call.
+    pub submits_detached_calls: bool,
     pub interleavings: Option<Interleavings>,
     /// Edge routers lose some of their replies, which the run must detect.
     pub drops_replies: bool,
@@ -103,6 +105,7 @@ impl Scenario {
             has_pipelines: false,
             max_traffic_bytes: u64::MAX,
             query_probability: 0.0,
+            submits_detached_calls: false,
             interleavings: None,
             drops_replies: false,
             allows_failures: true,

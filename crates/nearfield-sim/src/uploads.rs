@@ -94,6 +94,8 @@ impl Simulation {
             let was_interrupted = calls.any(|call| {
                 let attempts = &self.workload.subjects[call.subject_index].attempts;
                 call.deadline < LONG_DEADLINE
+// Its node needs the inputs even if another runs the work.
+|| call.method == nearfield_wire::Method::Submit
                     || attempts.has_cancellation
                     || attempts.was_refused
                     || attempts.worker_crash_count > 0

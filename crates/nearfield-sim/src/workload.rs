@@ -27,6 +27,12 @@ pub struct Subject {
     pub key: Key,
     /// A device has received a saved outcome, and no operator has deleted it.
     pub is_saved: bool,
+    /// A `submit` has been answered with the state of the job.
+    pub is_accepted: bool,
+    /// When a cancellation last succeeded.
+    pub cancelled_us: Option<u64>,
+    /// A cancellation has had a retryable failure, which does not exclude its effect.
+    pub may_be_cancelled: bool,
     /// The distinct executions whose outcomes devices have received.
     pub delivered_execution_ids: Vec<u64>,
     pub deletions: Vec<DeletionRequest>,
@@ -146,6 +152,9 @@ impl Simulation {
             wire_identity,
             key,
             is_saved: false,
+            is_accepted: false,
+            cancelled_us: None,
+            may_be_cancelled: false,
             delivered_execution_ids: Vec::new(),
             deletions: Vec::new(),
             attempts: Attempts::default(),
@@ -184,10 +193,16 @@ impl Simulation {
             true => choose_value(rng, &[Method::Lookup, Method::Cancel]),
             false => Method::Call,
         };
+        let (priority, is_detached) = (choose_value(rng, &Priority::ALL), rng.random_ratio(1, 4));
         Call {
-            method,
-            priority: choose_value(rng, &Priority::ALL),
-            is_detached: rng.random_ratio(1, 4),
+            method: match method {
+                Method::Call if is_detached && self.scenario.submits_detached_calls => {
+                    Method::Submit
+                }
+                method => method,
+            },
+            priority,
+            is_detached,
             ..Call::new(subject_index)
         }
     }

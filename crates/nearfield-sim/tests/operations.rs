@@ -57,3 +57,22 @@ fn overload_keeps_goodput_and_fairness() {
         assert_eq!(coverage.get_count("overload", name), 2, "{coverage}");
     }
 }
+
+#[test]
+fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled() {
+    let coverage = run_seeds(Suite::Jobs, 40);
+    for (category, name) in [
+        ("submitted job", "finished"),
+        ("submitted job", "cancelled"),
+        ("operator", "rolling restart"),
+        ("execution", "rerun"),
+    ] {
+        assert!(coverage.get_count(category, name) >= 10, "{coverage}");
+    }
+}
+
+#[test]
+fn submissions_keep_the_promises_under_overlapping_faults() {
+    let coverage = run_seeds(Suite::JobFaults, 60);
+    assert!(coverage.get_count("status", "pending") >= 60, "{coverage}");
+}

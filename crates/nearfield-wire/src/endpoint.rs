@@ -54,7 +54,7 @@ impl Capabilities {
     pub const LOAD_REPORTS: Self = Self(1);
 
     /// Lookups and cancellations that ask an identity's replicas, and
-    /// [`LinkMessage::CheckCancellation`](crate::link::LinkMessage::CheckCancellation).
+    /// [`LinkMessage::CheckWaiter`](crate::link::LinkMessage::CheckWaiter).
     pub const REPLICA_QUERIES: Self = Self(1 << 7);
 
     /// The function key `calls`, and [bound versions](crate::binding). No version has the key until
@@ -65,9 +65,17 @@ impl Capabilities {
     /// [`InterestFlags::NO_CONTENT`](crate::InterestFlags::NO_CONTENT).
     pub const REFERENCES: Self = Self(1 << 9);
 
+    /// [`Method::Submit`](crate::Method::Submit), and the copies of submitted requests.
+    pub const SUBMISSIONS: Self = Self(1 << 8);
+
     /// Every addition that this release has.
-    pub const SUPPORTED: Self =
-        Self(Self::CALLS.0 | Self::REFERENCES.0 | Self::LOAD_REPORTS.0 | Self::REPLICA_QUERIES.0);
+    pub const SUPPORTED: Self = Self(
+        Self::CALLS.0
+            | Self::REFERENCES.0
+            | Self::LOAD_REPORTS.0
+            | Self::REPLICA_QUERIES.0
+            | Self::SUBMISSIONS.0,
+    );
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

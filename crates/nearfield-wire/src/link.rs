@@ -42,8 +42,8 @@ pub enum LinkMessage<'a> {
     Transfer(#[serde(borrow)] TransferMessage<'a>),
     /// Sent upstream when the waiters of a pending Interest change.
     Update(InterestUpdate),
-    /// Answers a lookup of pending work, or a cancellation that has succeeded.
-    Status(StatusReply),
+    /// Answers a lookup of pending work, or a cancellation or submission that has succeeded.
+    Status(#[serde(borrow)] StatusReply<'a>),
     /// Precedes an edge router's [`LinkMessage::ProbeReply`] to a device while the router cannot
     /// serve requests. The device then prefers another edge router.
     NotReady,
@@ -54,11 +54,11 @@ pub enum LinkMessage<'a> {
     /// From a zone router to the other routers, when a face opens and after a change. It replaces the
     /// sender's previous one. Requires the same capability.
     ZoneLoad(ZoneLoad),
-    /// Asks downstream whether a device still waits for the cancellation with this PIT token. Requires
+    /// Asks downstream whether the edge router still has the Interest with this PIT token. Requires
     /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES).
-    CheckCancellation(u64),
+    CheckWaiter(u64),
     /// Answers that it does. Otherwise there is no answer.
-    ConfirmCancellation(u64),
+    ConfirmWaiter(u64),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -74,6 +74,11 @@ impl<'a> LinkMessage<'a> {
                 route.calls = calls;
             }
         }
+        if let Self::Status(status) = &mut message
+            && !trailer.is_empty()
+        {
+            status.version = crate::decode_message(trailer)?;
+        }
         Ok(message)
     }
 
@@ -84,6 +89,9 @@ impl<'a> LinkMessage<'a> {
         {
             let calls = Vec::from_iter(functions.iter().map(|route| &route.calls));
             return crate::encode_message(buffer, Channel::Link, &(self, calls));
+        }
+        if let Self::Status(status) = self {
+            return crate::encode_message(buffer, Channel::Link, &(self, status.version));
         }
         if !self.is_bulk() {
             return crate::encode_message(buffer, Channel::Link, self);
@@ -292,15 +300,19 @@ pub struct InterestUpdate {
     pub flags: InterestFlags,
 }
 
-/// The one reply to a lookup or a cancellation that has neither an outcome nor a failure.
+/// The one reply to a lookup, a cancellation or a submission that has neither an outcome nor a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StatusReply {
+pub struct StatusReply<'a> {
     /// The PIT token of the receiver's Interest.
     pub token: u64,
     /// The state of the work.
     pub state: RequestState,
     /// The completed fraction, from 0 to 1, if the function reports one.
     pub fraction: Option<f32>,
+    /// The version of the work, or empty from release 0.4.0. It follows the message's other fields,
+    /// where that release ignores it.
+    #[serde(skip)]
+    pub version: &'a str,
 }
 
 /// The state of work that has no outcome.

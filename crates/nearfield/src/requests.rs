@@ -1,4 +1,4 @@
-//! The `call`, `lookup` and `cancel` commands.
+//! The `call`, `submit`, `lookup` and `cancel` commands.
 
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use nearfield_client::{
     Blob, Client, ClientConfig, DeviceCredentials, Priority, Progress, Request, RequestStatus,
-    Traceparent,
+    Traceparent, VersionedStatus,
 };
 use nearfield_daemon::config::ClusterArguments;
 use nearfield_daemon::request_arguments::{RequestArguments, read_input};
@@ -29,6 +29,11 @@ pub enum Command {
         after_help = "Exit status: 0 for a result, 75 for a failure that a retry may clear, 1 otherwise."
     )]
     Call(CallArguments),
+    /// Start a job that survives a node's crash, and print its state and version
+    #[command(
+        after_help = "Exit status: 0 for an accepted job or a result, 75 for a failure that a retry may clear, 1 otherwise."
+    )]
+    Submit(WorkArguments),
     /// Print a request's saved result, or the state of its work, without starting it
     #[command(
         after_help = "Exit status: 0 for a result, 75 for pending work or a failure that a retry may clear, 1 otherwise."
@@ -39,7 +44,7 @@ pub enum Command {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct CallArguments {
+pub struct WorkArguments {
     #[command(flatten)]
     query: QueryArguments,
     /// Attach a file that the parameters name by its SHA-256 (repeatable)
@@ -51,6 +56,12 @@ pub struct CallArguments {
     /// Order of service under contention; high needs a token that allows it
     #[arg(long, value_name = "high|normal|low", default_value = "normal")]
     priority: Priority,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CallArguments {
+    #[command(flatten)]
+    work: WorkArguments,
     /// Keep the queued work if this command exits or reaches its deadline
     #[arg(long)]
     detach: bool,
@@ -89,39 +100,62 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().build()?;
         let prints_reference = match &self {
-            Self::Call(CallArguments { query, .. }) | Self::Lookup(query) => query.no_content,
+            Self::Call(CallArguments { work, .. }) | Self::Submit(work) => work.query.no_content,
+            Self::Lookup(query) => query.no_content,
             _ => false,
+        };
+        let pending_exit_code = match self {
+            Self::Submit(_) => ExitCode::SUCCESS,
+            _ => RETRYABLE_EXIT_CODE.into(),
         };
         let reply = match self {
             Self::Call(arguments) => {
-                let request = arguments.build_request()?;
-                let client = arguments.query.connect()?;
+                let request = arguments
+                    .work
+                    .build_request()?
+                    .with_detach(arguments.detach);
+                let client = arguments.work.query.connect()?;
                 let mut display = ProgressDisplay::new();
                 let reply = runtime.block_on(
                     client.call_with_progress(request, |progress| display.show_progress(progress)),
                 );
                 display.bar.finish_and_clear();
-                reply.map(RequestStatus::Finished)
+                reply.map(VersionedStatus::from)
             }
-            Self::Lookup(query) => {
-                runtime.block_on(query.connect()?.lookup(query.build_request()?))
+            Self::Submit(work) => {
+                runtime.block_on(work.query.connect()?.submit(work.build_request()?))
             }
-            Self::Cancel(query) => {
-                runtime.block_on(query.connect()?.cancel(query.build_request()?))
-            }
+            Self::Lookup(query) => runtime.block_on(
+                query
+                    .connect()?
+                    .lookup(query.build_request()?)
+                    .include_version(),
+            ),
+            Self::Cancel(query) => runtime.block_on(
+                query
+                    .connect()?
+                    .cancel(query.build_request()?)
+                    .include_version(),
+            ),
         };
-        match reply {
+        let suffix = match &reply {
+            Ok(VersionedStatus { version, .. }) if !version.is_empty() => {
+                format!(" (version {})", version.escape_debug())
+            }
+            _ => String::new(),
+        };
+        match reply.map(|reply| reply.status) {
             Ok(RequestStatus::Queued) => {
-                eprintln!("queued");
-                Ok(RETRYABLE_EXIT_CODE.into())
+                eprintln!("queued{suffix}");
+                Ok(pending_exit_code)
             }
             Ok(RequestStatus::Running { fraction }) => {
                 let percentage = fraction.map(|done| format!(": {:.0}%", done * 100.0));
-                eprintln!("running{}", percentage.unwrap_or_default());
-                Ok(RETRYABLE_EXIT_CODE.into())
+                eprintln!("running{}{suffix}", percentage.unwrap_or_default());
+                Ok(pending_exit_code)
             }
             Ok(RequestStatus::Cancelled) => {
-                eprintln!("cancelled");
+                eprintln!("cancelled{suffix}");
                 Ok(ExitCode::SUCCESS)
             }
             Ok(RequestStatus::Finished(result)) if prints_reference => {
@@ -157,13 +191,9 @@ impl Command {
     }
 }
 
-impl CallArguments {
+impl WorkArguments {
     fn build_request(&self) -> Result<Request> {
-        let mut request = self
-            .query
-            .build_request()?
-            .with_priority(self.priority)
-            .with_detach(self.detach);
+        let mut request = self.query.build_request()?.with_priority(self.priority);
         for reference in &self.input {
             request = request.with_reference(reference.clone())?;
         }

@@ -11,13 +11,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::threads::BackgroundThread;
-use crate::{ClientConfig, Device, DeviceConfig, Event, Progress, Request, RequestStatus};
+use crate::{ClientConfig, Device, DeviceConfig, Event, Progress, Request, VersionedStatus};
 
 /// How long a call waits for a connection before the driver asks the edge routers for the cause.
 const DIAGNOSIS_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Waiter {
-    pub reply: oneshot::Sender<Result<RequestStatus, Failure>>,
+    pub reply: oneshot::Sender<Result<VersionedStatus, Failure>>,
     pub progress: mpsc::Sender<Progress>,
 }
 
@@ -176,7 +176,7 @@ impl Endpoint for Driver {
 
     // A send fails only if the caller has dropped its `Call` or is not reading progress.
     fn handle_batch_end(&mut self, _now: Time, _out: &mut impl Outbox) {
-        while let Some((id, status)) = self.device.poll_status() {
+        while let Some((id, status)) = self.device.poll_versioned_status() {
             if let Some(waiter) = self.waiters.remove(&id) {
                 let _ = waiter.reply.send(Ok(status));
             }
@@ -190,7 +190,7 @@ impl Endpoint for Driver {
                 }
                 Event::Reply { id, reply, .. } => {
                     if let Some(waiter) = self.waiters.remove(&id) {
-                        let _ = waiter.reply.send(reply.map(RequestStatus::Finished));
+                        let _ = waiter.reply.send(reply.map(VersionedStatus::from));
                     }
                 }
                 _ => {}

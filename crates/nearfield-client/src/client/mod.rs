@@ -24,7 +24,7 @@ use self::driver::{DriverHandle, Waiter};
 use self::threads::BackgroundThread;
 use crate::{
     CallResult, DeviceConfig, DeviceCredentials, Edge, EdgeLocation, MAX_EDGE_COUNT, Progress,
-    Request, RequestStatus, select_spread_edges,
+    Request, RequestStatus, VersionedStatus, select_spread_edges,
 };
 
 /// A caller that falls this many progress reports behind loses the later ones.
@@ -174,25 +174,32 @@ impl Client {
         }
     }
 
+    /// Starts the work of `request`, and resolves to [`RequestStatus::Queued`] or
+    /// [`RequestStatus::Running`] once two replicas hold the request and its inputs, or else to its
+    /// outcome. The work then survives a node's crash, and [`lookup`](Self::lookup) returns its result.
+    pub fn submit(&self, request: Request) -> VersionedQuery {
+        VersionedQuery(self.send_request(request.with_method(Method::Submit)))
+    }
+
     /// Asks for the outcome of `request` or the state of its work, and never starts it. Fails with
     /// the saved error, or with `not-found`.
     pub fn lookup(&self, request: Request) -> Query {
-        Query(self.submit(request.with_method(Method::Lookup)))
+        Query(self.send_request(request.with_method(Method::Lookup)))
     }
 
     /// Cancels the work of `request`, and resolves to [`RequestStatus::Cancelled`]. Fails with
     /// `not-found` if none is pending, and with `forbidden` if the work is running or has another
     /// caller, unless the token has that right.
     pub fn cancel(&self, request: Request) -> Query {
-        Query(self.submit(request.with_method(Method::Cancel)))
+        Query(self.send_request(request.with_method(Method::Cancel)))
     }
 
     /// Sends `request` now and returns a handle to poll.
     pub fn start_call(&self, request: Request) -> Call {
-        self.submit(request.with_method(Method::Call))
+        self.send_request(request.with_method(Method::Call))
     }
 
-    fn submit(&self, mut request: Request) -> Call {
+    fn send_request(&self, mut request: Request) -> Call {
         request.is_child = self.is_in_function;
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
@@ -217,7 +224,7 @@ impl Client {
 #[derive(Debug)]
 pub struct Call {
     id: u64,
-    reply: oneshot::Receiver<Result<RequestStatus, Failure>>,
+    reply: oneshot::Receiver<Result<VersionedStatus, Failure>>,
     progress: mpsc::Receiver<Progress>,
     client: Client,
 }
@@ -236,14 +243,14 @@ impl Call {
             return Poll::Ready(Update::Progress(progress));
         }
         self.poll_reply(context).map(|reply| {
-            Update::Reply(reply.map(|status| match status {
+            Update::Reply(reply.map(|reply| match reply.status {
                 RequestStatus::Finished(result) => result,
                 _ => unreachable!("the device accepts a status only for a query"),
             }))
         })
     }
 
-    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<RequestStatus, Failure>> {
+    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<VersionedStatus, Failure>> {
         Pin::new(&mut self.reply).poll(context).map(|reply| {
             reply.unwrap_or_else(|_| {
                 Err(Failure::new(
@@ -260,8 +267,28 @@ impl Call {
 #[must_use = "dropping a query discards its reply"]
 pub struct Query(Call);
 
+impl Query {
+    /// Also returns the version of the work, which may be another than the active one.
+    pub fn include_version(self) -> VersionedQuery {
+        VersionedQuery(self.0)
+    }
+}
+
 impl Future for Query {
     type Output = Result<RequestStatus, Failure>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.0.poll_reply(context).map_ok(|reply| reply.status)
+    }
+}
+
+/// A pending submission, or a [`Query`] whose reply names the version.
+#[derive(Debug)]
+#[must_use = "dropping a query discards its reply"]
+pub struct VersionedQuery(Call);
+
+impl Future for VersionedQuery {
+    type Output = Result<VersionedStatus, Failure>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.poll_reply(context)

@@ -25,7 +25,7 @@ use self::links::Links;
 use self::pool::Routes;
 use self::replies::Source;
 use self::uploads::{Uploads, is_backlogged};
-use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus};
+use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus, VersionedStatus};
 
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
@@ -113,7 +113,7 @@ pub struct Device {
     uploads: Uploads,
     events: VecDeque<Event>,
     /// The replies to lookups and cancellations that are neither a result nor a failure.
-    statuses: VecDeque<(u64, RequestStatus)>,
+    statuses: VecDeque<(u64, VersionedStatus)>,
 }
 
 impl Device {
@@ -200,6 +200,12 @@ impl Device {
 
     /// Returns the next reply to a lookup or a cancellation that is neither a result nor a failure.
     pub fn poll_status(&mut self) -> Option<(u64, RequestStatus)> {
+        self.poll_versioned_status()
+            .map(|(id, reply)| (id, reply.status))
+    }
+
+    /// Like [`poll_status`](Self::poll_status), with the version of the work.
+    pub fn poll_versioned_status(&mut self) -> Option<(u64, VersionedStatus)> {
         self.statuses.pop_front()
     }
 

@@ -16,7 +16,7 @@ use nearfield_wire::{
 use super::call::{Call, Download, NOTICE_MARGIN};
 use super::connection::Connection;
 use super::{Device, Event, ReplyOrigin};
-use crate::{CallResult, Progress, RequestStatus};
+use crate::{CallResult, Progress, RequestStatus, VersionedStatus};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
 const REPORT_JITTER: Duration = Duration::from_millis(20);
@@ -256,7 +256,9 @@ impl Device {
                         RequestState::Cancelled => RequestStatus::Cancelled,
                     };
                     self.remove_call(id, out);
-                    self.statuses.push_back((id, status));
+                    let version = reply.version.into();
+                    self.statuses
+                        .push_back((id, VersionedStatus { status, version }));
                 }
             }
             LinkMessage::Transfer(TransferMessage::Request(range)) => {

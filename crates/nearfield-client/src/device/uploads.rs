@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_wire::limits::{MAX_ATTACHED_BYTES, PROGRESS_TIMEOUT};
-use nearfield_wire::{Attachments, FaceId, Failure, Method, Outbox, Sha256Digest, Time};
+use nearfield_wire::{Attachments, FaceId, Failure, Outbox, Sha256Digest, Time};
 
 use super::{Device, ReplyOrigin};
 use crate::Request;
@@ -42,7 +42,7 @@ impl Uploads {
     ) -> Vec<(Sha256Digest, Bytes)> {
         let mut inputs = request.list_inputs();
         if inputs.is_empty()
-            || request.method != Method::Call
+            || !request.method.may_start_work()
             || now < self.pull_until
             || Attachments::new(&inputs).is_none()
         {

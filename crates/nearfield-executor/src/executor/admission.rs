@@ -59,8 +59,21 @@ impl<S: Storage> Executor<S> {
         };
         self.replier.counters.requests += 1;
         match waiter.method {
-            Method::Call => {
-                self.add_waiter(now, identity, waiter, interest.options.attachments, out)
+            Method::Call | Method::Submit => {
+                let key = identity.compute_key();
+                if waiter.is_submitter() {
+                    self.unanswered_submit_keys.insert(key);
+                }
+                self.add_waiter(
+                    now,
+                    (key, identity),
+                    waiter,
+                    interest.options.attachments,
+                    out,
+                );
+                if self.cancelled_keys.contains(key) {
+                    self.check_callers(now, key, out);
+                }
             }
             Method::Lookup => self.handle_lookup(now, identity, waiter, out),
             Method::Cancel => self.start_inquiry(now, identity.to_identity(), waiter, out),
@@ -71,12 +84,11 @@ impl<S: Storage> Executor<S> {
     pub(super) fn add_waiter(
         &mut self,
         now: Time,
-        identity: IdentityRef<'_>,
+        (key, identity): (Key, IdentityRef<'_>),
         waiter: Waiter,
         attachments: Attachments<'_>,
         out: &mut impl Outbox,
     ) {
-        let key = identity.compute_key();
         let reply = match self.jobs.find_job(key) {
             Some(job) if job.identity.as_ref() != identity => {
                 self.replier.counters.identity_mismatches += 1;
@@ -108,11 +120,19 @@ impl<S: Storage> Executor<S> {
             }
             None => {
                 let is_call = waiter.is_call() && !waiter.is_shed();
+                let is_submitter = waiter.is_submitter();
                 (self.jobs).insert_job(now, key, identity.to_identity());
                 self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
                 if is_call {
                     self.register_job(now, key, out);
+                }
+                // A submission has been admitted before, and has its inputs.
+                if is_call
+                    && is_submitter
+                    && let Some(work) = self.restore_work(key)
+                {
+                    return self.admit_job(now, key, Some(work), Preparation::Uploaded, out);
                 }
                 let work = is_call.then(|| self.assemble_work(key, attachments));
                 return self.admit_job(now, key, work.flatten(), Preparation::None, out);
@@ -169,7 +189,7 @@ impl<S: Storage> Executor<S> {
             let needs_lookup = needs_lookup && !job.waiters.is_empty();
             return self.refuse_job(now, key, None, create_timeout_reply(), needs_lookup, out);
         }
-        if !was_admitted && job.waiters.are_all_calls_shed() {
+        if !was_admitted && job.waiters.are_all_calls(Waiter::is_shed) {
             return self.refuse_job(now, key, work, Refusal::Shed.into(), needs_lookup, out);
         }
         let index = match self.find_runnable_function(now, job.identity.as_ref()) {
@@ -208,7 +228,16 @@ impl<S: Storage> Executor<S> {
             (self.scheduler).decide_admission(now, index, config, &options, remote_count);
         // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
         let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
+        let lacks_submission_memory = !was_admitted
+            && preparation != Preparation::Uploaded
+            && self
+                .jobs
+                .get_job(key)
+                .waiters
+                .are_all_calls(Waiter::is_submitter)
+            && !self.submissions.has_capacity(options.flow.caller, 0);
         let refusal = match admission {
+            _ if lacks_submission_memory => Some(Refusal::NoSubmissionMemory),
             Admission::Immediate => None,
             Admission::Imminent | Admission::Queued => {
                 (is_table_full && !preparation.has_fetched_inputs()).then_some(Refusal::TooManyJobs)
@@ -282,7 +311,7 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    fn describe_obstacle(&self, identity: IdentityRef<'_>, obstacle: Obstacle) -> Reply {
+    pub(super) fn describe_obstacle(&self, identity: IdentityRef<'_>, obstacle: Obstacle) -> Reply {
         match obstacle {
             Obstacle::NotInstalled => {
                 let message = format!(

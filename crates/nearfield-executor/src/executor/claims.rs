@@ -109,6 +109,11 @@ impl<S: Storage> Executor<S> {
     }
 
     fn attach_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let job = self.jobs.get_job(key);
+        if matches!(job.phase, Phase::Uploading { .. }) && job.waiters.has_submitter() {
+            self.engine.cancel_operation(now, key);
+            return self.acquire_inputs(now, key, out);
+        }
         self.engine.leave_upload_election(key, false);
         let work = self.leave_phase(now, key, out).into_work();
         self.set_phase(key, Phase::Attached(work));

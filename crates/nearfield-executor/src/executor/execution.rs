@@ -74,7 +74,7 @@ impl<S: Storage> Executor<S> {
             } else {
                 Answer::Finished
             };
-            self.send_answer(canceller, answer, Vec::new(), out);
+            self.send_answer(canceller, answer.into(), out);
         }
         match result {
             _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),

@@ -19,6 +19,7 @@ use crate::job::Phase;
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::JobQuery;
 use crate::reply::Reply;
+use crate::submissions::FIRST_COPY_TRANSFER_ID;
 use crate::work_stealer::Offer;
 
 impl<S: Storage> Executor<S> {
@@ -54,6 +55,11 @@ impl<S: Storage> Executor<S> {
                         }
                     }
                 }
+                Ok(LinkMessage::Transfer(message))
+                    if message.get_transfer() >= FIRST_COPY_TRANSFER_ID =>
+                {
+                    self.submissions.handle_transfer(now, face, &message, out);
+                }
                 Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
                     let content = self.find_handoff_input(face, &request);
                     serve_range(face, &request, content, &mut send_to(out));
@@ -82,6 +88,7 @@ impl<S: Storage> Executor<S> {
                 }
             }
             PeerMessage::Offer { name, job_count } => {
+                self.add_offering_holder(now, face, name, out);
                 if let Some(index) = self.register_version(name) {
                     self.work_stealer.get_donor(index).record_offer(Offer {
                         face,
@@ -100,6 +107,8 @@ impl<S: Storage> Executor<S> {
                 let query = JobQuery {
                     key,
                     question,
+                    directory_key: key,
+                    includes_other_versions: false,
                     job_ids: None,
                     includes_directory: false,
                 };
@@ -107,17 +116,22 @@ impl<S: Storage> Executor<S> {
             }
             PeerMessage::JobQuery { id, query } => self.relay_query(now, face, id, query, out),
             PeerMessage::Answer { id, answer } => {
-                self.queries.record_answer(id, Some(face), answer, &[])
+                self.queries.record_answer(id, Some(face), answer.into())
             }
-            PeerMessage::JobAnswer {
-                id,
-                answer,
-                job_ids,
-            } => self.queries.record_answer(id, Some(face), answer, &job_ids),
-            PeerMessage::Registration(key) => {
+            PeerMessage::JobAnswer { id, findings } => {
+                self.queries.record_answer(id, Some(face), findings)
+            }
+            PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {
-                    self.directory.register_job(now, key, node);
+                    self.directory.register_job(now, directory_key, node);
                 }
+                if self.cancelled_keys.contains(key) {
+                    PeerMessage::EarlierCancellation(key).send(face, out);
+                }
+            }
+            PeerMessage::EarlierCancellation(key) => self.check_callers(now, key, out),
+            PeerMessage::Submission(id, message) => {
+                self.handle_submission_message(now, face, id, message, out)
             }
         }
     }
@@ -141,7 +155,7 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job_mut(key);
         job.record_advance(now, None);
         let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
-        let mut inputs = work.inputs.blobs.clone();
+        let mut inputs = work.inputs.list_contents(identity);
         let mut references = Vec::new();
         if let Some(results) = &job.referenced
             && self.engine.supports_references(face)
@@ -149,8 +163,6 @@ impl<S: Storage> Executor<S> {
             inputs.retain(|(digest, _)| !job.is_referenced(digest));
             references = Reference::encode_list(&results.references);
         }
-        let reference = identity.get_params_reference();
-        inputs.extend(reference.map(|reference| (reference.sha256, work.inputs.params.clone())));
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags.set(InterestFlags::DETACH, job.waiters.is_detached());
         flags.set(InterestFlags::CHILD, options.flow.rank.is_child);

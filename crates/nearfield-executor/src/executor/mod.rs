@@ -3,7 +3,9 @@
 //! Its parts own their state and know nothing of each other. The methods here move each job from
 //! one [`Phase`] to the next, and are the only code that connects the parts.
 
+mod acceptance;
 mod admission;
+mod cancellation;
 mod claims;
 mod execution;
 mod handoff;
@@ -15,10 +17,11 @@ mod queueing;
 mod references;
 mod routers;
 mod stealing;
+mod submitted_jobs;
 mod sweep;
 mod uploads;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
@@ -34,9 +37,11 @@ use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
 use crate::queries::Queries;
+use crate::recent_set::RecentSet;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
+use crate::submissions::SubmissionTable;
 use crate::work_stealer::WorkStealer;
 use crate::{Action, ComputeConfig, HashMap, RunningExecution, Statistics};
 
@@ -55,6 +60,15 @@ pub struct Executor<S> {
     work_stealer: WorkStealer,
     queries: Queries,
     directory: JobDirectory,
+    /// A call of one of these needs its edge router's confirmation.
+    cancelled_keys: RecentSet<Key>,
+    submissions: SubmissionTable,
+    /// The jobs that may have a waiter with `Method::Submit`.
+    unanswered_submit_keys: BTreeSet<Key>,
+    /// The faces of the compute nodes that have `SUBMISSIONS`.
+    holder_faces: Vec<FaceId>,
+    /// `Time::ZERO` until the node drains.
+    copy_handover_deadline: Time,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     /// The job of each running execution.
@@ -94,6 +108,14 @@ impl<S: Storage> Executor<S> {
             reads: SharedReads::default(),
             queries: Queries::default(),
             directory: JobDirectory::default(),
+            cancelled_keys: RecentSet::default(),
+            submissions: SubmissionTable::new(
+                settings.submission_memory_bytes,
+                config.work_spawner.clone(),
+            ),
+            unanswered_submit_keys: BTreeSet::new(),
+            holder_faces: Vec::new(),
+            copy_handover_deadline: Time::ZERO,
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             executions: HashMap::default(),
@@ -160,6 +182,7 @@ impl<S: Storage> Executor<S> {
             short_slots: self.scheduler.get_usage(FunctionClass::Short),
             long_slots: self.scheduler.get_usage(FunctionClass::Long),
             job_count: self.jobs.count_jobs(),
+            submission_count: self.submissions.count_submissions(),
             transfer_bytes: self.inputs.get_used_bytes() + self.replier.get_held_bytes(),
             counters: self.replier.counters,
             executions: executions.collect(),
@@ -175,14 +198,17 @@ impl<S: Storage> Executor<S> {
             .count()
     }
 
-    /// Returns whether an exit now would lose neither an execution nor a result in transfer.
+    /// Returns whether an exit now would lose no execution, result in transfer or submission.
     pub(crate) fn may_exit(&self) -> bool {
-        !self.engine.holds_claims() && self.replier.get_held_bytes() == 0
+        !self.engine.holds_claims()
+            && self.replier.get_held_bytes() == 0
+            && !self.is_handing_over_copies()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
         self.engine.handle_timeout(now);
         self.inputs.fetcher.handle_timeout(now, &mut send_to(out));
+        (self.submissions.fetcher).handle_timeout(now, &mut send_to(out));
         self.replier.offers.handle_timeout(now);
         self.queries.handle_timeout(now);
         if self.next_sweep.is_some_and(|time| time <= now) {
@@ -198,6 +224,7 @@ impl<S: Storage> Executor<S> {
             self.queries.poll_timeout(),
             self.rerun_gate.poll_timeout(),
             self.inputs.fetcher.poll_timeout(),
+            self.submissions.fetcher.poll_timeout(),
             self.replier.offers.poll_timeout(),
         ]
         .into_iter()
@@ -212,6 +239,8 @@ impl<S: Storage> Executor<S> {
                 self.handle_engine_event(now, event, out);
             } else if let Some(event) = self.inputs.fetcher.poll_event() {
                 self.handle_fetch_event(now, event, out);
+            } else if let Some(event) = self.submissions.fetcher.poll_event() {
+                self.submissions.handle_fetch_event(now, event, out);
             } else if let Some(query) = self.queries.poll_finished_query() {
                 self.finish_query(now, query, out);
             } else if let Some(key) = self.rerun_gate.pop_due_rerun(now) {
@@ -240,6 +269,7 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.balance_load(now, out);
+        self.answer_submitters(now, out);
         self.process_events(now, out);
         self.report_load(now, out);
         self.engine.handle_batch_end(now, out);

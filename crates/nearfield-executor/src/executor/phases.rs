@@ -104,6 +104,9 @@ impl<S: Storage> Executor<S> {
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);
         self.rerun_gate.handle_job_finished(key);
+        if self.jobs.get_job(key).waiters.has_call() {
+            self.settle_submissions(now, key, &reply, out);
+        }
         let (job, waiters) = self.jobs.remove_job(key);
         let identity = job.identity.as_ref();
         let index = self.catalog.find_installed(identity);

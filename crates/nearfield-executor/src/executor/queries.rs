@@ -2,11 +2,13 @@
 
 use nearfield_replication::Storage;
 use nearfield_wire::link::{LinkMessage, RequestState};
-use nearfield_wire::{Attachments, ErrorCode, Identity, IdentityRef, Key, Method, Outbox, Time};
+use nearfield_wire::{
+    Attachments, ErrorCode, Identity, IdentityRef, InterestFlags, Key, Method, Outbox, Time,
+};
 
 use super::Executor;
 use crate::job::Phase;
-use crate::queries::{Answer, Purpose, Query, Question};
+use crate::queries::{Answer, Findings, Purpose, Query, Question, Round};
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiter;
 
@@ -20,11 +22,12 @@ impl<S: Storage> Executor<S> {
         waiter: Waiter,
         out: &mut impl Outbox,
     ) {
-        let job = self.jobs.find_job(identity.compute_key());
+        let key = identity.compute_key();
+        let job = self.jobs.find_job(key);
         let job = job.filter(|job| job.identity.as_ref() == identity);
         match job.and_then(|job| Some(Reply::Status(job.get_request_state()?, job.fraction))) {
             Some(reply) => self.answer_waiter(now, identity, waiter, &reply, out),
-            None => self.add_waiter(now, identity, waiter, Attachments::default(), out),
+            None => self.add_waiter(now, (key, identity), waiter, Attachments::default(), out),
         }
     }
 
@@ -65,21 +68,7 @@ impl<S: Storage> Executor<S> {
             let reply = Refusal::TooManyQueries.into();
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
-        let question = match waiter.method {
-            Method::Cancel => Question::MayCancel {
-                caller: waiter.caller,
-            },
-            _ => Question::Lookup,
-        };
-        let key = identity.compute_key();
-        self.ask_replicas(
-            now,
-            Purpose::Inquiry(identity, waiter),
-            key,
-            question,
-            None,
-            out,
-        );
+        self.ask_replicas(now, identity, waiter, Round::Search, out);
     }
 
     /// A cancellation that was delayed until after its reply would end the work of a later call. So
@@ -89,60 +78,86 @@ impl<S: Storage> Executor<S> {
         now: Time,
         identity: Identity,
         waiter: Waiter,
-        job_ids: &[u64],
+        job_ids: Vec<u64>,
         out: &mut impl Outbox,
     ) {
         let (face, token) = (waiter.face, waiter.token);
-        let purpose = Purpose::Confirmation(identity, waiter);
+        let purpose = Purpose::Inquiry(identity, waiter, Round::Confirmation);
         let id = (self.queries).start_query(now, purpose, Question::Lookup, [face].into_iter());
-        self.queries
-            .record_answer(id, None, Answer::Absent, job_ids);
+        let findings = Findings {
+            job_ids,
+            ..Findings::default()
+        };
+        self.queries.record_answer(id, None, findings);
         match self.queries.legacy_faces.contains(&face) {
             true => self.queries.record_confirmation(face, token),
-            false => LinkMessage::CheckCancellation(token).send(face, out),
+            false => LinkMessage::CheckWaiter(token).send(face, out),
         }
     }
 
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
-        let Query {
-            purpose,
-            answer,
+        let (mut identity, mut waiter, round) = match query.purpose {
+            Purpose::Relay(requester) => return self.send_answer(requester, query.findings, out),
+            Purpose::Inquiry(identity, waiter, round) => (identity, waiter, round),
+        };
+        let Findings {
+            mut answer,
             job_ids,
-            ..
-        } = query;
-        let (identity, waiter) = match (purpose, answer) {
-            (Purpose::Relay(requester), _) => {
-                return self.send_answer(requester, answer, job_ids, out);
+            other_version,
+            has_silent_node,
+            has_submission,
+        } = query.findings;
+        let is_absent = matches!(answer, Answer::Absent | Answer::Silent);
+        match (round, other_version) {
+            (Round::Search, Some((state, version))) if is_absent => {
+                identity = IdentityRef {
+                    version: &version,
+                    ..identity.as_ref()
+                }
+                .to_identity();
+                answer = state;
+                if waiter.method == Method::Cancel {
+                    waiter.flags.remove(InterestFlags::ANY_VERSION);
+                    return self.start_inquiry(now, identity, waiter, out);
+                }
             }
-            (Purpose::Inquiry(identity, mut waiter), Answer::Absent | Answer::Silent)
-                if waiter.method == Method::Lookup =>
-            {
+            (Round::Search, _) if is_absent && waiter.method == Method::Lookup => {
                 waiter.has_asked_peers = true;
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
             }
-            (Purpose::Inquiry(identity, waiter), _) if is_cancellable(&waiter, answer) => {
-                return self.request_confirmation(now, identity, waiter, &job_ids, out);
+            // A silent holder may have a job of its own, which it would start on its return.
+            (Round::Search | Round::Suspension { .. }, _) if has_silent_node && has_submission => {
+                answer = Answer::Silent;
             }
-            (Purpose::Confirmation(identity, waiter), Answer::Queued) => {
-                let key = identity.compute_key();
-                let question = Question::Cancel {
-                    caller: waiter.caller,
-                    is_privileged: waiter.may_cancel_running(),
-                };
-                let purpose = Purpose::Cancellation(identity, waiter);
-                return self.ask_replicas(now, purpose, key, question, Some(job_ids), out);
+            (Round::Search, _) if is_cancellable(&waiter, answer) => {
+                return self.request_confirmation(now, identity, waiter, job_ids, out);
+            }
+            (Round::Confirmation, _) if answer == Answer::Queued => {
+                return self.ask_replicas(
+                    now,
+                    identity,
+                    waiter,
+                    Round::Suspension { job_ids },
+                    out,
+                );
             }
             // The named jobs have ended, or have moved to another node.
-            (Purpose::Cancellation(identity, waiter), Answer::Absent) => {
+            (Round::Suspension { .. }, _) if answer == Answer::Absent => {
                 return self.start_inquiry(now, identity, waiter, out);
             }
-            (
-                Purpose::Inquiry(identity, waiter)
-                | Purpose::Confirmation(identity, waiter)
-                | Purpose::Cancellation(identity, waiter),
-                _,
-            ) => (identity, waiter),
-        };
+            (Round::Suspension { job_ids: named_ids }, _) if answer == Answer::Cancelled => {
+                let round = Round::Completion {
+                    job_ids: named_ids,
+                    suspended_ids: job_ids,
+                };
+                return self.ask_replicas(now, identity, waiter, round, out);
+            }
+            // Some of the suspended work has resumed, or its node has fallen silent.
+            (Round::Completion { .. }, _) if answer != Answer::Cancelled => {
+                return self.start_inquiry(now, identity, waiter, out);
+            }
+            _ => {}
+        }
         let reply = match answer {
             Answer::Queued => Reply::Status(RequestState::Queued, None),
             Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),

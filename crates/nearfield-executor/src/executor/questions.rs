@@ -1,15 +1,16 @@
 //! Takes a question to the nodes that may have a job of an identity, and answers for this node's.
 
 use nearfield_replication::Storage;
-use nearfield_wire::{Channel, FaceId, Key, Outbox, Time, encode_message};
+use nearfield_wire::{
+    Channel, FaceId, Identity, InterestFlags, Key, Method, Outbox, Time, encode_message,
+};
 
 use super::Executor;
-use crate::Action;
 use crate::job::Phase;
-use crate::job_directory::REGISTRATION_INTERVAL;
+use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, JobQuery, Purpose, Question, Requester};
-use crate::reply::Reply;
+use crate::queries::{Answer, Findings, JobQuery, Purpose, Question, Requester, Round};
+use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message
@@ -18,8 +19,10 @@ impl<S: Storage> Executor<S> {
         if self.engine.is_replica(key) {
             return;
         }
-        self.jobs.get_job_mut(key).next_registration = now + REGISTRATION_INTERVAL;
-        let message = PeerMessage::Registration(key);
+        let job = self.jobs.get_job_mut(key);
+        job.next_registration = now + REGISTRATION_INTERVAL;
+        let directory_key = compute_directory_key(job.identity.as_ref());
+        let message = PeerMessage::Registration { key, directory_key };
         let replicas = self.engine.iter_other_replicas(key);
         for face in replicas.filter_map(|node| self.engine.find_face(node)) {
             if !self.queries.legacy_faces.contains(&face) {
@@ -30,16 +33,31 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Asks this node and the replicas of `key`. While some node keeps no directory, it asks all.
+    /// Asks this node and the replicas of `identity`. While some node keeps no directory, it asks all.
     pub(super) fn ask_replicas(
         &mut self,
         now: Time,
-        purpose: Purpose,
-        key: Key,
-        question: Question,
-        job_ids: Option<Vec<u64>>,
+        identity: Identity,
+        waiter: Waiter,
+        round: Round,
         out: &mut impl Outbox,
     ) {
+        let (key, caller) = (identity.compute_key(), waiter.caller);
+        let (question, job_ids) = match &round {
+            Round::Suspension { job_ids } => {
+                let is_privileged = waiter.may_cancel_running();
+                (
+                    Question::Cancel {
+                        caller,
+                        is_privileged,
+                    },
+                    Some(job_ids.clone()),
+                )
+            }
+            Round::Completion { job_ids, .. } => (Question::EndSuspended, Some(job_ids.clone())),
+            _ if waiter.method == Method::Cancel => (Question::MayCancel { caller }, None),
+            _ => (Question::Lookup, None),
+        };
         let legacy_faces = &self.queries.legacy_faces;
         let includes_directory = legacy_faces.is_empty()
             || !(self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face));
@@ -53,10 +71,14 @@ impl<S: Storage> Executor<S> {
         };
         let query = JobQuery {
             key,
+            directory_key: compute_directory_key(identity.as_ref()),
             question,
+            includes_other_versions: job_ids.is_none()
+                && waiter.flags.contains(InterestFlags::ANY_VERSION),
             job_ids,
             includes_directory,
         };
+        let purpose = Purpose::Inquiry(identity, waiter, round);
         self.spread_query(now, purpose, query, faces, out);
     }
 
@@ -87,7 +109,8 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let JobQuery { key, question, .. } = query;
-        let registered = (self.directory.iter_nodes(now, key)).filter(|_| query.includes_directory);
+        let registered = (self.directory.iter_nodes(now, query.directory_key))
+            .filter(|_| query.includes_directory);
         let mut faces = Vec::from_iter(registered.map(|node| self.engine.find_face(node)));
         // The receiver of a hand-off may not have registered yet.
         if let Some(Phase::HandedOff { face, .. }) = self.jobs.find_job(key).map(|job| &job.phase) {
@@ -96,6 +119,9 @@ impl<S: Storage> Executor<S> {
         faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
+        if matches!(question, Question::EndSuspended) {
+            faces.retain(|face| face.is_none_or(|face| !self.queries.legacy_faces.contains(&face)));
+        }
         let id =
             (self.queries).start_query(now, purpose, question, faces.iter().flatten().copied());
         for &face in faces.iter().flatten() {
@@ -131,74 +157,85 @@ impl<S: Storage> Executor<S> {
         requester: Requester,
         out: &mut impl Outbox,
     ) {
-        let job = self.jobs.find_job_mut(query.key);
-        let Some(job) = job.filter(|job| {
-            query
-                .job_ids
-                .as_ref()
-                .is_none_or(|ids| ids.contains(&job.id))
-        }) else {
-            return self.send_answer(requester, Answer::Absent, Vec::new(), out);
-        };
-        let (caller, is_privileged) = match query.question {
-            Question::Lookup => {
-                let answer = Answer::from_state(job.get_request_state(), job.fraction);
-                return self.send_answer(requester, answer, Vec::new(), out);
+        let findings = match query.question {
+            Question::Lookup => Some(self.find_local_state(query.key).into()),
+            Question::MayCancel { caller } => {
+                self.prepare_cancellation(now, query, (caller, false), requester, out)
             }
-            Question::MayCancel { caller } => (caller, false),
             Question::Cancel {
                 caller,
                 is_privileged,
-            } => (caller, is_privileged),
+            } => self.prepare_cancellation(now, query, (caller, is_privileged), requester, out),
+            Question::EndSuspended => {
+                let job_ids = query.job_ids.as_deref().unwrap_or_default();
+                Some(self.complete_cancellation(now, query.key, job_ids, out))
+            }
         };
-        let job_id = job.id;
-        let answer = match &mut job.phase {
-            Phase::Running(running)
-                if is_privileged
-                    && !(self.scheduler)
-                        .has_batch_mates(running.work.function_index, running.run_id) =>
+        // A node of release 0.4.0 names no jobs, and has no third round.
+        if matches!(query.question, Question::Cancel { .. })
+            && query.job_ids.is_none()
+            && findings
+                .as_ref()
+                .is_none_or(|findings| findings.answer == Answer::Cancelled)
+        {
+            let mut job_ids = self.submissions.list_ids(query.key);
+            job_ids.extend(self.jobs.find_job(query.key).map(|job| job.id));
+            self.complete_cancellation(now, query.key, &job_ids, out);
+        }
+        if let Some(mut findings) = findings {
+            if query.includes_other_versions {
+                self.search_other_versions(query, &mut findings);
+            }
+            self.send_answer(requester, findings, out);
+        }
+    }
+
+    fn find_local_state(&self, key: Key) -> Answer {
+        let job = self.jobs.find_job(key);
+        match job.map(|job| Answer::from_state(job.get_request_state(), job.fraction)) {
+            None | Some(Answer::Absent)
+                if self.submissions.iter_by_key(key).next().is_some()
+                    && !self.engine.has_local_outcome(key) =>
             {
-                if running.cancellers.is_empty() {
-                    (self.actions).push_back(Action::CancelExecution(running.execution_id));
-                }
-                return running.cancellers.push(requester);
+                Answer::Queued
             }
-            Phase::Running(_) => Answer::Started,
-            // The caller may repeat the cancellation once the crash has been recorded.
-            Phase::Crashed { .. } => Answer::Silent,
-            Phase::Saving | Phase::Hashing { .. } => Answer::Finished,
-            // The node that runs the work answers, and tells this one.
-            Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
-            Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,
-            _ if !is_privileged && !job.waiters.is_requested_only_by(caller) => Answer::Shared,
-            _ if matches!(query.question, Question::MayCancel { .. }) => Answer::Queued,
-            _ => {
-                self.abort_job(now, query.key, Reply::new_cancelled(), out);
-                Answer::Cancelled
+            answer => answer.unwrap_or_default(),
+        }
+    }
+
+    /// Takes time in proportion to the number of jobs, since an index would cost every call.
+    fn search_other_versions(&self, query: &JobQuery, findings: &mut Findings) {
+        let jobs = self.jobs.iter_jobs().map(|(key, job)| (key, &job.identity));
+        let submissions = (self.submissions.iter_submissions())
+            .map(|submission| (submission.key, &submission.description.identity));
+        for (key, identity) in jobs.chain(submissions) {
+            if key.get_shard() == query.key.get_shard()
+                && key != query.key
+                && compute_directory_key(identity.as_ref()) == query.directory_key
+                && let answer = self.find_local_state(key)
+                && answer != Answer::Absent
+            {
+                findings.merge(Findings {
+                    other_version: Some((answer, identity.as_ref().version.into())),
+                    ..Findings::default()
+                });
             }
-        };
-        self.send_answer(requester, answer, vec![job_id], out);
+        }
     }
 
     pub(super) fn send_answer(
         &mut self,
         requester: Requester,
-        answer: Answer,
-        job_ids: Vec<u64>,
+        findings: Findings,
         out: &mut impl Outbox,
     ) {
-        let id = requester.query_id;
+        let (id, answer) = (requester.query_id, findings.answer);
         match requester.face {
             Some(face) if self.queries.legacy_faces.contains(&face) => {
                 PeerMessage::Answer { id, answer }.send(face, out)
             }
-            Some(face) => PeerMessage::JobAnswer {
-                id,
-                answer,
-                job_ids,
-            }
-            .send(face, out),
-            None => self.queries.record_answer(id, None, answer, &job_ids),
+            Some(face) => PeerMessage::JobAnswer { id, findings }.send(face, out),
+            None => self.queries.record_answer(id, None, findings),
         }
     }
 }

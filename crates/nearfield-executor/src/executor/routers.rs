@@ -11,6 +11,7 @@ use nearfield_wire::{
 };
 
 use super::Executor;
+use super::submitted_jobs::COPY_HANDOVER_TIMEOUT;
 use crate::job::Phase;
 
 impl<S: Storage> Executor<S> {
@@ -109,6 +110,7 @@ impl<S: Storage> Executor<S> {
         self.engine.set_claim_deadline(claim_deadline);
         if is_draining && !self.announcement.draining {
             self.announcement.draining = true;
+            self.copy_handover_deadline = now + COPY_HANDOVER_TIMEOUT;
             self.send_announcement(&self.routers, out);
             self.review_waiting_jobs(now, out);
         }
@@ -135,7 +137,12 @@ impl<S: Storage> Executor<S> {
                     self.send_load_report(&[face], out);
                 }
             }
-            Role::Compute => self.work_stealer.add_peer(face, peer),
+            Role::Compute => {
+                self.work_stealer.add_peer(face, peer);
+                if peer.capabilities.contains(Capabilities::SUBMISSIONS) {
+                    self.holder_faces.push(face);
+                }
+            }
             _ => {}
         }
         self.load.request_check();
@@ -152,6 +159,8 @@ impl<S: Storage> Executor<S> {
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
         self.queries.remove_face(face);
+        self.holder_faces.retain(|other| *other != face);
+        self.submissions.handle_close(now, face, out);
         self.engine.handle_close(face);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {
             self.look_up_handoff(now, key, out);
@@ -184,8 +193,8 @@ impl<S: Storage> Executor<S> {
                         self.handle_options_change(now, key, out);
                     }
                 }
-                Ok(LinkMessage::ConfirmCancellation(token)) => {
-                    self.queries.record_confirmation(face, token)
+                Ok(LinkMessage::ConfirmWaiter(token)) => {
+                    self.handle_confirmation(now, face, token, out)
                 }
                 // A newer router may send messages that this release does not know.
                 _ => {}

@@ -40,6 +40,7 @@ impl<S: Storage> Executor<S> {
     pub(super) fn sweep_jobs(&mut self, now: Time, out: &mut impl Outbox) {
         self.start_deferred_lookups(now);
         self.review_waiting_jobs(now, out);
+        self.sweep_submissions(now, out);
         self.process_events(now, out);
         self.report_progress(now, out);
         self.expire_waiters(now, out);
@@ -49,12 +50,15 @@ impl<S: Storage> Executor<S> {
             self.register_job(now, key, out);
         }
         self.scheduler.remove_idle_flows();
-        self.next_sweep = (self.jobs.count_jobs() > 0).then(|| now + PROGRESS_INTERVAL);
+        let pending_count = self.jobs.count_jobs() + self.submissions.count_submissions();
+        self.next_sweep = (pending_count > 0).then(|| now + PROGRESS_INTERVAL);
     }
 
     /// Removes the queued, parked and handed-off jobs that should wait no longer.
     pub(super) fn review_waiting_jobs(&mut self, now: Time, out: &mut impl Outbox) {
-        for key in self.jobs.list_keys(|job| job.phase.get_work().is_some()) {
+        let is_reviewed =
+            |job: &Job| job.phase.get_work().is_some() || matches!(job.phase, Phase::Suspended(..));
+        for key in self.jobs.list_keys(is_reviewed) {
             let job = self.jobs.get_job_mut(key);
             match job.phase {
                 Phase::Queued(_) => {
@@ -72,6 +76,9 @@ impl<S: Storage> Executor<S> {
                     self.drop_abandoned_job(now, key, out);
                 }
                 Phase::Parked(_) | Phase::Granted { .. } => job.record_advance(now, None),
+                Phase::Suspended(suspension, _) => {
+                    self.review_suspended_job(now, key, suspension, out)
+                }
                 Phase::HandedOff { .. } if is_stalled(now, job, HANDOFF_TIMEOUT) => {
                     self.look_up_handoff(now, key, out);
                 }

@@ -72,14 +72,15 @@ impl<S: Storage> Executor<S> {
 
     /// Continues a job whose lookup has found nothing, or whose own pull has failed.
     pub(super) fn acquire_inputs(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        let has_handoff = self.jobs.get_job(key).waiters.has_handoff();
+        let waiters = &self.jobs.get_job(key).waiters;
+        // Pulling from another compute node costs no device an upload, and a submitter needs a copy.
+        let skips_election = waiters.has_handoff() || waiters.has_submitter();
         let Some(step) = self.jobs.find_upload_step(key) else {
             unreachable!("only an uploading job acquires inputs");
         };
         let failure = step.take_failure();
-        // Pulling from another compute node costs no device an upload.
-        let pulls_from_peer = has_handoff && failure.is_none();
-        if !pulls_from_peer && self.engine.try_wait_for_upload(now, key) {
+        let must_pull = skips_election && failure.is_none();
+        if !must_pull && self.engine.try_wait_for_upload(now, key) {
             *step = UploadStep::AwaitingPeer { failure };
             return;
         } else if let Some(failure) = failure {

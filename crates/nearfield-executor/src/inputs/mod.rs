@@ -45,9 +45,22 @@ impl Inputs {
     /// Only a job that has won its claim pays for this. They are not cached, because a later
     /// request for them brings them along too.
     pub fn verify_attached_blobs(&mut self) -> bool {
-        let start = self.blobs.len() - std::mem::take(&mut self.unverified_count);
+        let is_valid = self.has_valid_blobs();
+        self.unverified_count = 0;
+        is_valid
+    }
+
+    pub fn has_valid_blobs(&self) -> bool {
+        let start = self.blobs.len() - self.unverified_count;
         let mut attached = self.blobs[start..].iter();
         attached.all(|(digest, content)| compute_sha256(content) == *digest)
+    }
+
+    /// Lists the blobs, and then the parameters if `identity` has only a reference to them.
+    pub fn list_contents(&self, identity: IdentityRef<'_>) -> Vec<(Sha256Digest, Bytes)> {
+        let reference = identity.get_params_reference();
+        let params = reference.map(|reference| (reference.sha256, self.params.clone()));
+        self.blobs.iter().cloned().chain(params).collect()
     }
 
     fn add_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
@@ -184,6 +197,24 @@ impl InputStore {
         inputs.unverified_count = attached.len();
         for (digest, content) in attached {
             (inputs.add_blob(*digest, Bytes::copy_from_slice(content))).ok()?;
+        }
+        Some(inputs)
+    }
+
+    /// Inverts [`Inputs::list_contents`]. Returns `None` while there is no memory.
+    pub fn restore_inputs<'a>(
+        &self,
+        identity: IdentityRef<'_>,
+        contents: impl Iterator<Item = (&'a Sha256Digest, &'a Bytes)>,
+    ) -> Option<Inputs> {
+        let mut blobs = Vec::from_iter(contents);
+        let params = match identity.get_params_reference() {
+            Some(_) => blobs.pop()?.1.clone(),
+            None => Bytes::copy_from_slice(identity.params),
+        };
+        let mut inputs = self.create_inputs(params).ok()?;
+        for (digest, content) in blobs {
+            inputs.add_blob(*digest, content.clone()).ok()?;
         }
         Some(inputs)
     }

@@ -279,9 +279,9 @@ impl Host {
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,
-            LinkMessage::CheckCancellation(token) if self.confirms_cancellations => self
+            LinkMessage::CheckWaiter(token) if self.confirms_cancellations => self
                 .push_frame(ROUTER, |buffer| {
-                    LinkMessage::ConfirmCancellation(token).encode(buffer)
+                    LinkMessage::ConfirmWaiter(token).encode(buffer)
                 }),
             LinkMessage::Load(report) => self.load_reports.push(report),
             LinkMessage::Status(status) => {

@@ -250,3 +250,45 @@ fn cancellation_of_a_batch_member_is_refused_and_changes_nothing() {
         Some(Reply::Result(b"answer".into()))
     );
 }
+
+#[test]
+fn call_of_cancelled_work_starts_only_once_its_router_confirms_it() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    cluster.send_interest(0, &identity);
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+
+    cluster.hosts[1].confirms_cancellations = false;
+    let delayed_call = cluster.send_interest(1, &identity);
+    cluster.advance_time(1500);
+    assert_eq!(
+        cluster.get_reply(delayed_call),
+        Some(Reply::Failure(ErrorCode::Unavailable))
+    );
+    assert_eq!(cluster.count_executions(), 1);
+    cluster.send_interest(2, &identity);
+    assert_eq!(cluster.count_executions(), 2);
+}
+
+#[test]
+fn cancellation_that_one_node_refuses_in_its_second_round_ends_no_job() {
+    let (mut cluster, tokens) = create_busy_cluster();
+    let identity = create_plain_identity(3);
+    cluster.send_call(1, &identity, Call::new());
+    cluster.hosts[2].confirms_cancellations = false;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    // Node 1 starts the work between the rounds.
+    cluster.finish_execution(1, Ok(b""));
+    let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+    cluster.advance_time(0);
+    assert_eq!(cluster.get_reply(cancel), Some(FORBIDDEN));
+    cluster.finish_execution(1, Ok(b"three"));
+    cluster.advance_time(4000);
+    assert_eq!(
+        cluster.get_reply(tokens[3]),
+        Some(Reply::Result(b"three".into()))
+    );
+}

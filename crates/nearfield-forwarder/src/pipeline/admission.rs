@@ -92,8 +92,7 @@ impl<O: Observer> Forwarder<O> {
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
         if native_token.is_none() && options.method != Method::Call {
-            let message =
-                "a lookup or a cancellation needs the NATIVE flag and an 8-byte PIT token";
+            let message = "a method other than call needs the NATIVE flag and an 8-byte PIT token";
             return Err((ErrorCode::InvalidParams, message.into()));
         }
         let received_at = prepared.map_or(now - out.get_input_delay(), |frame| frame.received_at);

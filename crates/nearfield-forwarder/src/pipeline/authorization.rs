@@ -118,6 +118,8 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
     (waiter.flags).set(InterestFlags::NO_CONTENT, options.omits_content);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;
+    } else if !options.method.may_start_work() {
+        waiter.flags |= InterestFlags::ANY_VERSION;
     }
     (waiter.method, waiter.priority) = (options.method, options.priority);
     waiter

@@ -10,7 +10,6 @@ use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Ti
 use super::Forwarder;
 use super::invalidation::compute_cache_expiry;
 use super::lookup::Arrival;
-use super::version_selection::Continuation;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::content_store::ResultContent;
@@ -77,16 +76,14 @@ impl<O: Observer> Forwarder<O> {
         &mut self,
         now: Time,
         hop: HopIndex,
-        status: StatusReply,
+        status: StatusReply<'_>,
         out: &mut impl Outbox,
     ) {
         match self.match_reply(now, hop, &status.token.to_be_bytes()) {
             Some(id) if self.pit.get(id).get_method() == Method::Call => {
                 self.reject_reply(now, id, hop, "a status for a call", out)
             }
-            Some(id) => {
-                self.finish_entry(now, id, Reply::Status(status.state, status.fraction), out)
-            }
+            Some(id) => self.finish_entry(now, id, Reply::Status(status), out),
             None => {}
         }
     }
@@ -250,9 +247,7 @@ impl<O: Observer> Forwarder<O> {
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
-            let mut waiter = waiter;
-            let continuation = self.select_continuation(&mut waiter, request, reply);
-            if let Continuation::Repeat(target) = &continuation {
+            if let Some(target) = &self.find_successor_target(&waiter, request, reply) {
                 let arrival = Arrival {
                     waiter,
                     scope: entry.scope,
@@ -267,8 +262,6 @@ impl<O: Observer> Forwarder<O> {
                     },
                 };
                 self.look_up_request(now, arrival, Request { target, ..request }, out);
-            } else if let Continuation::Fail(failure) = &continuation {
-                (self.replier).send_reply(now, waiter, request, Reply::Failure(failure), out);
             } else {
                 self.replier.send_reply(now, waiter, request, reply, out);
             }

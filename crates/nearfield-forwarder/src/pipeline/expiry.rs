@@ -145,7 +145,7 @@ impl<O: Observer> Forwarder<O> {
             if !retransmissions.contains(&get_reply_key(&waiter)) {
                 waiter.face.remove_request(waiter.get_key(id));
                 self.replier
-                    .send_deadline_failure(now, waiter, request, out);
+                    .send_deadline_failure(now, waiter, request, entry.has_progress, out);
             }
         }
         drop(retransmissions);

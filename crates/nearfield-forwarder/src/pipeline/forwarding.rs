@@ -1,8 +1,8 @@
 //! Sends an entry's Interests, and tries another next hop after a refusal.
 
 use nearfield_wire::{
-    ErrorCode, Failure, InterestFlags, InterestOptions, Outbox, OutgoingInterest, Sha256Digest,
-    Time,
+    ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox, OutgoingInterest,
+    Sha256Digest, Time,
 };
 
 use super::Forwarder;
@@ -154,6 +154,8 @@ impl<O: Observer> Forwarder<O> {
             let mut message = format!("no reachable compute node runs {function}");
             if !entry.get_references().is_empty() {
                 message += " and accepts references, which need release 0.5.0";
+            } else if entry.get_method() == Method::Submit {
+                message += " and accepts `submit`, which needs release 0.5.0";
             }
             self.replier.create_failure(ErrorCode::Unavailable, message)
         });

@@ -18,7 +18,7 @@ use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE, WindowState};
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
-use crate::table::waiter::{MAX_WAITERS, Requester, Waiter};
+use crate::table::waiter::{MAX_WAITERS, Waiter};
 
 /// What a request brings besides its identity.
 pub struct Arrival<'a> {
@@ -75,7 +75,6 @@ impl<O: Observer> Forwarder<O> {
         if scope != Scope::Crossed
             && self.fib.has_fresh_versions(now)
             && waiter.method != Method::Cancel
-            && waiter.requester != Requester::DeviceInSearch
             && let Some((content, node, expiry)) =
                 self.content_store
                     .find(now, short_hash, identity, !waiter.omits_content())
@@ -114,7 +113,8 @@ impl<O: Observer> Forwarder<O> {
             (scope, attachments) = (Scope::Shed, Attachments::default());
             pending = self
                 .pit
-                .find_identity(short_hash, identity, scope, is_compatible);
+                .find_identity(short_hash, identity, scope, is_compatible)
+                .filter(|_| waiter.method == Method::Call);
         }
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
             uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
@@ -137,7 +137,7 @@ impl<O: Observer> Forwarder<O> {
         }
 
         let inputs = match pending {
-            None if waiter.method == Method::Call && scope != Scope::Shed => {
+            None if waiter.method.may_start_work() && scope != Scope::Shed => {
                 self.collect_attachments(attachments, &uploads)
             }
             _ => Some(Inputs::new()),

@@ -4,8 +4,8 @@ mod admission;
 mod attachments;
 mod authorization;
 mod blob_relay;
-mod cancellation;
 mod completion;
+mod confirmation;
 mod direct_links;
 mod expiry;
 mod failover;
@@ -270,11 +270,9 @@ impl<O: Observer> Forwarder<O> {
                 self.handle_transfer(now, id, face, message, out)
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
-            (LinkMessage::CheckCancellation(token), Some(hop)) => {
-                self.check_cancellation(hop, token, out)
-            }
-            (LinkMessage::ConfirmCancellation(token), _) if !face.is_device() => {
-                self.confirm_cancellation(face, token, out)
+            (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(hop, token, out),
+            (LinkMessage::ConfirmWaiter(token), _) if !face.is_device() => {
+                self.confirm_waiter(face, token, out)
             }
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{Attachments, InterestFlags, Method, Source, Stage, Time};
+use nearfield_wire::{Attachments, InterestFlags, Source, Stage, Time};
 
 use super::Forwarder;
 use crate::Observer;
@@ -21,7 +21,7 @@ const MAX_ADMITTED_OFFERS: u32 = 256;
 #[inline]
 fn is_counted(waiter: &Waiter, target: &Target) -> bool {
     waiter.face.is_device()
-        && waiter.method == Method::Call
+        && waiter.method.may_start_work()
         && target.class == FunctionClass::Short
         // Refusing a function's inner call would waste its parent's run.
         && !waiter.flags.contains(InterestFlags::CHILD)

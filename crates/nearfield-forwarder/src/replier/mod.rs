@@ -10,11 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
+use nearfield_wire::link::{LinkMessage, StatusReply};
 use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
-    ErrorCode, FaceId, Failure, IdentityRef, Outbox, Reference, Source, Time, Trace, Traceparent,
-    compute_parameters_digest, format_name,
+    ErrorCode, FaceId, Failure, IdentityRef, InterestFlags, Method, Outbox, Reference, Source,
+    Time, Trace, Traceparent, compute_parameters_digest, format_name,
 };
 
 use self::backlog::ReplyBacklog;
@@ -45,8 +45,8 @@ impl<'a> Request<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Reply<'a> {
     Result(ResultContent<'a>, Trace<'a>),
-    /// The state and the completed fraction of work that was looked up or cancelled.
-    Status(RequestState, Option<f32>),
+    /// A next hop's status of work that was looked up, cancelled or submitted.
+    Status(StatusReply<'a>),
     Failure(&'a Failure),
 }
 
@@ -150,18 +150,28 @@ impl<O: Observer> Replier<O> {
         }
     }
 
-    /// Tells a waiter that its deadline has passed.
+    /// Tells a waiter that its deadline has passed. `has_progress` shows that a node has the work.
     pub fn send_deadline_failure(
         &mut self,
         now: Time,
         waiter: Waiter,
         request: Request<'_>,
+        has_progress: bool,
         out: &mut impl Outbox,
     ) {
         let elapsed_ms = (now - waiter.arrived_at).as_millis();
-        let message = format!(
-            "no result after {elapsed_ms} ms; work that has started continues, and a retry joins it"
-        );
+        let is_detached = waiter.flags.contains(InterestFlags::DETACH);
+        let advice = match waiter.method {
+            Method::Submit => "two replicas have not confirmed the job, so submit it again",
+            Method::Call if is_detached && has_progress => {
+                "a compute node has accepted the detached request, and `lookup` returns its state or result"
+            }
+            Method::Call if is_detached => {
+                "the detached request continues, and `lookup` shows whether it was accepted; `submit` confirms that itself"
+            }
+            _ => "work that has started continues, and a retry joins it",
+        };
+        let message = format!("no result after {elapsed_ms} ms; {advice}");
         let failure = self.create_failure(ErrorCode::DeadlineExceeded, message);
         self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
     }
@@ -228,19 +238,19 @@ impl<O: Observer> Replier<O> {
                 Ok((content, trace))
             }
             Reply::Failure(failure) => Err(failure),
-            Reply::Status(state, fraction) => {
+            Reply::Status(mut status) => {
+                if status.version.is_empty() {
+                    status.version = &request.target.version;
+                }
                 return match waiter.face.id {
-                    Some(face) => LinkMessage::Status(StatusReply {
-                        token,
-                        state,
-                        fraction,
-                    })
-                    .send(face, out),
+                    Some(face) => {
+                        LinkMessage::Status(StatusReply { token, ..status }).send(face, out)
+                    }
                     None => self.local_events.push_back(LocalEvent::Status {
                         token,
-                        state,
-                        fraction,
-                        version: request.target.version.to_string(),
+                        state: status.state,
+                        fraction: status.fraction,
+                        version: status.version.into(),
                     }),
                 };
             }

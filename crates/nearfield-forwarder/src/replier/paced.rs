@@ -152,7 +152,7 @@ impl<O: Observer> Replier<O> {
                         out,
                     );
                 } else if waiter.deadline <= now {
-                    self.send_deadline_failure(now, waiter, result.get_request(), out);
+                    self.send_deadline_failure(now, waiter, result.get_request(), true, out);
                 } else {
                     remaining.push(waiter);
                 }

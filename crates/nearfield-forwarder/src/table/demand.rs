@@ -10,7 +10,8 @@ pub const DEMAND_FLAGS: InterestFlags = InterestFlags::DETACH
     .union(InterestFlags::CHILD)
     .union(InterestFlags::SHARED)
     .union(InterestFlags::ABANDONED)
-    .union(InterestFlags::MAY_CANCEL_RUNNING);
+    .union(InterestFlags::MAY_CANCEL_RUNNING)
+    .union(InterestFlags::ANY_VERSION);
 
 /// Next hops are not told of a deadline that is later by less than this, so that merging requests
 /// for a short function costs no message.

@@ -194,7 +194,7 @@ impl Entry {
         Some(waiter)
     }
 
-    /// A lookup or a cancellation has its own entry, which nothing merges into.
+    /// Each request but a call has its own entry, which nothing merges into.
     #[inline]
     pub fn get_method(&self) -> Method {
         match (&self.first_waiter, &self.extension) {
@@ -215,7 +215,7 @@ impl Entry {
     /// Whether the entry's Interests need an execution slot.
     #[inline]
     pub fn may_start_work(&self) -> bool {
-        self.get_method() == Method::Call && self.scope != Scope::Shed
+        self.get_method().may_start_work() && self.scope != Scope::Shed
     }
 
     #[inline]
@@ -275,7 +275,8 @@ impl Entry {
     /// Whether `hop` can parse the entry's Interests.
     #[inline]
     pub fn is_supported_by(&self, hop: &NextHop) -> bool {
-        hop.supports_references || self.get_references().is_empty()
+        (hop.supports_references || self.get_references().is_empty())
+            && (hop.supports_submissions || self.get_method() != Method::Submit)
     }
 
     /// Whether the entry's Interests ask for all that `waiter` needs, and supply its `references`.

@@ -46,6 +46,7 @@ pub struct NextHop {
     /// Whether the load header of its replies is an expected delay.
     pub reports_load: bool,
     pub supports_references: bool,
+    pub supports_submissions: bool,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
     /// A zone router's last report.
@@ -68,6 +69,7 @@ impl NextHop {
             prompt_reply_at: Time::ZERO,
             reports_load: peer.capabilities.contains(Capabilities::LOAD_REPORTS),
             supports_references: peer.capabilities.contains(Capabilities::REFERENCES),
+            supports_submissions: peer.capabilities.contains(Capabilities::SUBMISSIONS),
             loads: Vec::new(),
             zone_load: None,
         }

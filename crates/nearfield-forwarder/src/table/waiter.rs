@@ -33,9 +33,6 @@ pub enum Requester {
     /// This router chooses the version, and chooses again after an activation that it had missed.
     Device,
     DeviceWithVersion,
-    /// A lookup or a cancellation without a version has found nothing under the selected one, and
-    /// now asks the function's other versions for pending work.
-    DeviceInSearch,
 }
 
 /// Not `Clone`: sending the reply consumes it.

@@ -171,22 +171,20 @@ fn lookup_and_call_never_share_an_entry() {
         token: lookup.token,
         state: RequestState::Running,
         fraction: Some(0.5),
+        version: "1",
     };
     network.send_frame(lookup.face, |buffer| {
         LinkMessage::Status(status).encode(buffer)
     });
     let received = network.take_frames(zone.devices[0], |_, frame| {
         match parse_link_message(frame)? {
-            LinkMessage::Status(status) => Some(status),
+            LinkMessage::Status(status) => Some((status.token, status.state, status.fraction)),
             _ => None,
         }
     });
     assert_eq!(
         received,
-        [StatusReply {
-            token: u64::from_be_bytes([9; 8]),
-            ..status
-        }]
+        [(u64::from_be_bytes([9; 8]), status.state, status.fraction)]
     );
     network.send_result(&call);
     network.assert_result(zone.devices[0], 1);
@@ -215,9 +213,9 @@ fn cancellation_is_confirmed_only_while_its_device_waits() {
     let job = network.start_job(&zone, &create_query(Method::Cancel));
     let count_confirmations = |network: &mut Network| {
         network.send_frame(job.face, |buffer| {
-            LinkMessage::CheckCancellation(job.token).encode(buffer)
+            LinkMessage::CheckWaiter(job.token).encode(buffer)
         });
-        let expected = LinkMessage::ConfirmCancellation(job.token);
+        let expected = LinkMessage::ConfirmWaiter(job.token);
         let select = |_, frame: &[u8]| (parse_link_message(frame)? == expected).then_some(());
         network.take_frames(job.node, select).len()
     };

@@ -219,38 +219,32 @@ fn request_whose_retired_version_no_node_runs_continues_under_the_active_one() {
 }
 
 #[test]
-fn lookup_without_a_version_finds_pending_work_of_another_but_never_its_result() {
-    for is_pending in [true, false] {
+fn lookup_without_a_version_asks_for_any_and_its_status_names_one() {
+    for (named_version, replied_version, expected_version) in [("", "2", "2"), ("1", "", "1")] {
         let (mut network, zone) = create_zone(1, 1);
-        let mut announcement = announce_canary(0, 2, "1");
-        announcement.functions[0].other_versions[0].cost = Some(0);
-        network.send_announcement(zone.computes[0], announcement);
         let mut lookup = Call::new(1);
         lookup.options.method = Method::Lookup;
+        lookup.options.version = named_version.as_bytes();
         let job = network.start_job(&zone, &lookup);
-        network.send_failure(&job, ErrorCode::NotFound);
-        let job = expect_one(network.take_jobs(&zone.computes));
-        assert_eq!(job.identity.as_ref().version, b"2");
-        if is_pending {
-            let (token, state) = (job.token, RequestState::Running);
-            let status = LinkMessage::Status(StatusReply {
-                token,
-                state,
-                fraction: None,
-            });
-            network.send_frame(job.face, |buffer| status.encode(buffer));
-            let states =
-                network.take_frames(zone.devices[0], |_, frame| {
-                    match parse_link_message(frame)? {
-                        LinkMessage::Status(status) => Some(status.state),
-                        _ => None,
-                    }
-                });
-            assert_eq!(states, [state]);
-        } else {
-            network.send_result(&job);
-            network.assert_failure(zone.devices[0], ErrorCode::NotFound);
-        }
+        assert_eq!(
+            job.flags
+                .contains(nearfield_wire::InterestFlags::ANY_VERSION),
+            named_version.is_empty()
+        );
+        let status = LinkMessage::Status(StatusReply {
+            token: job.token,
+            state: RequestState::Running,
+            fraction: None,
+            version: replied_version,
+        });
+        network.send_frame(job.face, |buffer| status.encode(buffer));
+        let versions = network.take_frames(zone.devices[0], |_, frame| {
+            match parse_link_message(frame)? {
+                LinkMessage::Status(status) => Some(status.version.to_owned()),
+                _ => None,
+            }
+        });
+        assert_eq!(versions, [expected_version]);
         network.assert_tables_empty();
     }
 }

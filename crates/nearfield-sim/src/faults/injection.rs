@@ -49,12 +49,7 @@ impl Simulation {
         self.recorder.coverage.increment("fault", kind.into());
     }
 
-    pub(super) fn apply_fault(
-        &mut self,
-        kind: FaultKind,
-        targets: Vec<HostId>,
-        duration: Duration,
-    ) {
+    pub fn apply_fault(&mut self, kind: FaultKind, targets: Vec<HostId>, duration: Duration) {
         trace!(
             self,
             "fault {kind:?} for {duration:.3?} on {:?}",

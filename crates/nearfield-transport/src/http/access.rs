@@ -14,7 +14,7 @@ use crate::security::Access;
 use crate::{Caller, LocalNode};
 
 pub(super) fn is_device_path(path: &str) -> bool {
-    ["/v1/call/", "/v1/lookup/", "/v1/cancel/"]
+    ["/v1/call/", "/v1/lookup/", "/v1/cancel/", "/v1/submit/"]
         .iter()
         .any(|prefix| path.starts_with(prefix))
         || path == "/v1/ndn"

@@ -35,6 +35,9 @@ bitflags::bitflags! {
         /// The sender needs only the result's SHA-256 and length. The Data has a
         /// [`Content::Reference`](crate::Content::Reference), which cannot be pulled.
         const NO_CONTENT = 1 << 13;
+        /// The device has named no version, so its lookup or cancellation also finds pending work
+        /// of the function's other versions and bindings.
+        const ANY_VERSION = 1 << 15;
     }
 }
 

@@ -10,7 +10,7 @@ use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT};
 use crate::tlv::{self, types};
 use crate::{Sha256Digest, Traceparent, compute_sha256};
 
-/// What an Interest asks for. Only a call starts work or joins it.
+/// What an Interest asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Method {
     #[default]
@@ -19,6 +19,17 @@ pub enum Method {
     Lookup,
     /// Asks to end the work.
     Cancel,
+    /// Like a detached call, but is answered once two replicas hold the request and its inputs.
+    /// Requires [`Capabilities::SUBMISSIONS`](crate::Capabilities::SUBMISSIONS).
+    Submit,
+}
+
+impl Method {
+    /// Returns whether the Interest starts work or joins it, and so needs its inputs.
+    #[inline]
+    pub fn may_start_work(self) -> bool {
+        matches!(self, Self::Call | Self::Submit)
+    }
 }
 
 /// The order in which requests receive contended capacity. A greater value is served first.
@@ -88,6 +99,7 @@ impl<'a> InterestOptions<'a> {
         match (tlv_type, value) {
             (types::METHOD, [1]) => self.method = Method::Lookup,
             (types::METHOD, [2]) => self.method = Method::Cancel,
+            (types::METHOD, [3]) => self.method = Method::Submit,
             (types::PRIORITY, &[index @ 0..=2]) => {
                 self.priority = Priority::ALL[usize::from(index)];
             }

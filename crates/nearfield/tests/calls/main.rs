@@ -7,6 +7,7 @@ mod lifetime;
 mod lineage;
 mod references;
 mod scheduling;
+mod submissions;
 mod support;
 mod tracing;
 

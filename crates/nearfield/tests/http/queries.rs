@@ -77,7 +77,7 @@ fn cancellation_ends_running_work_and_tells_its_waiter() -> Result<()> {
     assert!(status == Some(75) && text.starts_with("running"), "{text}");
     assert_eq!(
         run_query_command(&cluster, "cancel", params)?,
-        (Some(0), "cancelled\n".into())
+        (Some(0), "cancelled (version 1)\n".into())
     );
     assert_failure(
         &read_reply(waiter)?,

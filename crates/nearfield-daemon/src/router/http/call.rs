@@ -1,4 +1,4 @@
-//! `POST /v1/call/NAME`, `/v1/lookup/NAME` and `/v1/cancel/NAME`.
+//! `POST /v1/call/NAME`, `/v1/submit/NAME`, `/v1/lookup/NAME` and `/v1/cancel/NAME`.
 
 use std::num::NonZeroU32;
 use std::rc::Rc;

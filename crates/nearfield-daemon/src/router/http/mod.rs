@@ -84,6 +84,7 @@ fn parse_call_path(path: &str) -> Option<(nearfield_wire::Method, &str)> {
         "call" => nearfield_wire::Method::Call,
         "lookup" => nearfield_wire::Method::Lookup,
         "cancel" => nearfield_wire::Method::Cancel,
+        "submit" => nearfield_wire::Method::Submit,
         _ => return None,
     };
     Some((method, function))

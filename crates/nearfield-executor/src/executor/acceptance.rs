@@ -1,0 +1,171 @@
+//! Answers a `submit` once its job has been admitted, and two replicas have a copy of it.
+
+use nearfield_membership::QUORUM;
+use nearfield_replication::Storage;
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{ErrorCode, Key, Outbox, Time};
+
+use super::Executor;
+use super::admission::Preparation;
+use crate::job::{Job, Phase, UploadStep, Work};
+use crate::reply::{Refusal, Reply};
+use crate::submissions::{ACKNOWLEDGEMENT_TIMEOUT, CopyState, Description};
+use crate::waiters::Waiter;
+
+impl<S: Storage> Executor<S> {
+    pub(super) fn answer_submitters(&mut self, now: Time, out: &mut impl Outbox) {
+        let mut keys = std::mem::take(&mut self.unanswered_submit_keys);
+        keys.retain(|key| {
+            let is_pending =
+                (self.jobs.find_job(*key)).is_some_and(|job| job.waiters.has_submitter());
+            if is_pending && let Err(reply) = self.advance_acceptance(now, *key, out) {
+                self.answer_waiters(now, *key, Waiter::is_submitter, &reply, out);
+            }
+            is_pending
+        });
+        self.unanswered_submit_keys = keys;
+    }
+
+    fn advance_acceptance(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> Result<(), Reply> {
+        let job = self.jobs.get_job(key);
+        if job.has_deferred_lookup && matches!(job.phase, Phase::Queued(_)) {
+            self.start_lookup(now, key);
+        }
+        let job = self.jobs.get_job(key);
+        let id = self
+            .submissions
+            .find_complete(key)
+            .map(|submission| submission.id);
+        let id = match (id, job.phase.get_work()) {
+            _ if !is_admitted(job) => return Ok(()),
+            (Some(id), _) => id,
+            (None, Some(_)) => self.create_submission(now, key)?,
+            (None, None) => return self.upload_for_submitter(now, key, out),
+        };
+        let (job, faces) = (self.jobs.get_job(key), self.list_replica_faces(key));
+        let submission = self
+            .submissions
+            .find_submission(id)
+            .expect("the copy exists");
+        let mut latest_arrival = submission.created_at;
+        for waiter in job
+            .waiters
+            .iter_calls()
+            .filter(|waiter| waiter.is_submitter())
+        {
+            submission.is_shared |= waiter.caller != submission.description.caller;
+            latest_arrival = latest_arrival.max(waiter.received_at);
+        }
+        // Earlier acknowledgements may predate a cancellation that this node has missed.
+        if submission.announced_at < latest_arrival {
+            submission.send_announcements(now, &faces, true, out);
+        }
+        let required_count = QUORUM - usize::from(self.engine.is_replica(key));
+        let replicas = submission
+            .holders
+            .iter()
+            .filter(|holder| faces.contains(&holder.face));
+        let mut confirmations = Vec::from_iter(replicas.clone().filter_map(|holder| {
+            (holder.state == CopyState::Complete).then_some(holder.confirmed_at)
+        }));
+        confirmations.sort_unstable();
+        let refusal_count = (replicas.clone())
+            .filter(|holder| holder.state == CopyState::Refused)
+            .count();
+        let candidate_count = replicas
+            .filter(|holder| holder.state != CopyState::Refused)
+            .filter(|holder| {
+                now - holder.confirmed_at.max(latest_arrival) < ACKNOWLEDGEMENT_TIMEOUT
+            })
+            .count();
+
+        if let Some(&confirmed_at) = confirmations.iter().nth_back(required_count - 1) {
+            let reply = match job.phase {
+                Phase::Running(_) | Phase::Attached(_) => {
+                    Reply::Status(RequestState::Running, job.fraction)
+                }
+                _ => Reply::Status(RequestState::Queued, None),
+            };
+            let is_accepted =
+                |waiter: &Waiter| waiter.is_submitter() && waiter.received_at <= confirmed_at;
+            self.answer_waiters(now, key, is_accepted, &reply, out);
+        }
+        match (candidate_count >= required_count, refusal_count) {
+            (true, _) => Ok(()),
+            (false, 1..) => Err(Refusal::NoSubmissionMemory.into()),
+            (false, 0) => Err(Reply::new_failure(
+                ErrorCode::Unavailable,
+                "fewer than two replicas of the request are reachable and newer than release 0.4.0",
+            )),
+        }
+    }
+
+    fn create_submission(&mut self, now: Time, key: Key) -> Result<u64, Reply> {
+        let id = self.jobs.allocate_id();
+        let job = self.jobs.get_job(key);
+        let Work { inputs, .. } = job.phase.get_work().expect("the job has its inputs");
+        if !inputs.has_valid_blobs() {
+            let message = "an attached blob does not match its SHA-256";
+            return Err(Reply::new_failure(ErrorCode::MissingBlob, message));
+        }
+        let (digests, contents): (_, Vec<_>) = inputs
+            .list_contents(job.identity.as_ref())
+            .into_iter()
+            .unzip();
+        let lineage = job.waiters.compute_lineage();
+        let description = Description {
+            identity: job.identity.clone(),
+            digests,
+            byte_count: contents.iter().map(|content| content.len() as u64).sum(),
+            priority: lineage.priority,
+            caller: lineage.caller,
+            depth: lineage.depth,
+        };
+        match self.submissions.try_insert(now, id, description, contents) {
+            true => Ok(id),
+            false => Err(Refusal::NoSubmissionMemory.into()),
+        }
+    }
+
+    /// The node that runs the work may crash, so a job that only follows it needs the inputs too.
+    fn upload_for_submitter(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> Result<(), Reply> {
+        let identity = self.jobs.get_job(key).identity.as_ref();
+        let index = self.find_runnable_function(now, identity);
+        let index = index.map_err(|obstacle| self.describe_obstacle(identity, obstacle))?;
+        self.engine.cancel_operation(now, key);
+        self.leave_phase(now, key, out);
+        self.engine.leave_upload_election(key, false);
+        self.request_inputs(now, key, index, Preparation::LookedUp, out);
+        Ok(())
+    }
+}
+
+/// Returns whether the job has found no saved outcome, and will not be refused for lack of capacity.
+fn is_admitted(job: &Job) -> bool {
+    match job.phase {
+        Phase::Queued(_) => {
+            !job.has_deferred_lookup && (!job.is_looking_up || job.advanced_at.is_some())
+        }
+        Phase::Attached(_)
+        | Phase::Uploading {
+            step: UploadStep::AwaitingPeer { failure: None },
+            ..
+        }
+        | Phase::Parked(_)
+        | Phase::HandedOff { .. }
+        | Phase::Granted { .. }
+        | Phase::Deferred(_)
+        | Phase::Running(_) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,226 @@
+//! The submitted requests of which this node is a *holder*: it keeps a copy, with the inputs.
+//!
+//! Each holder announces its copy to the identity's replicas, which fetch one too, and starts a job
+//! when no holder has one. A holder only stands in for a device that retries, so claims still decide
+//! who runs. See `journal/submitted-jobs.md`.
+
+mod submission;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use nearfield_wire::link::TransferMessage;
+use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
+
+pub(crate) use self::submission::{
+    ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Announcement, CopyState, Description,
+    Submission, SubmissionMessage,
+};
+use crate::recent_set::RecentSet;
+
+/// Transfers of copies have at least this identifier, and those of a job's inputs a lower one.
+pub(crate) const FIRST_COPY_TRANSFER_ID: u64 = 1 << 56;
+
+/// What a copy is charged besides its inputs. It also bounds the rate of announcements.
+const OVERHEAD_BYTES: u64 = 64 << 10;
+
+pub(crate) struct SubmissionTable {
+    pub fetcher: Fetcher<FaceId, u64>,
+    submissions: BTreeMap<u64, Submission>,
+    ids_by_key: BTreeSet<(Key, u64)>,
+    /// Keeps a holder that has missed the end of a submission from spreading it again.
+    ended_ids: RecentSet<u64>,
+    capacity_bytes: u64,
+}
+
+impl SubmissionTable {
+    pub fn new(capacity_bytes: u64, spawner: Option<WorkSpawner>) -> Self {
+        Self {
+            fetcher: Fetcher::new(capacity_bytes, spawner)
+                .with_first_transfer_id(FIRST_COPY_TRANSFER_ID),
+            submissions: BTreeMap::new(),
+            ids_by_key: BTreeSet::new(),
+            ended_ids: RecentSet::default(),
+            capacity_bytes,
+        }
+    }
+
+    pub fn count_submissions(&self) -> usize {
+        self.submissions.len()
+    }
+
+    pub fn iter_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.submissions.values()
+    }
+
+    /// Nodes that accept one identity at the same time create a submission each.
+    pub fn iter_by_key(&self, key: Key) -> impl Iterator<Item = &Submission> {
+        let entries = self.ids_by_key.range((key, 0)..=(key, u64::MAX));
+        entries.map(|(_, id)| &self.submissions[id])
+    }
+
+    pub fn list_ids(&self, key: Key) -> Vec<u64> {
+        self.iter_by_key(key)
+            .map(|submission| submission.id)
+            .collect()
+    }
+
+    pub fn find_complete(&self, key: Key) -> Option<&Submission> {
+        self.iter_by_key(key)
+            .find(|submission| submission.is_complete())
+    }
+
+    pub fn find_submission(&mut self, id: u64) -> Option<&mut Submission> {
+        self.submissions.get_mut(&id)
+    }
+
+    pub fn has_ended(&self, id: u64) -> bool {
+        self.ended_ids.contains(id)
+    }
+
+    /// Returns whether `caller` may add a copy with inputs of `byte_count`. A caller that already
+    /// holds as much as is free may not, so that it cannot fill the table against the others.
+    pub fn has_capacity(&self, caller: u64, byte_count: u64) -> bool {
+        let (mut free_bytes, mut caller_bytes) = (self.capacity_bytes, 0);
+        for Submission { description, .. } in self.submissions.values() {
+            let charge = OVERHEAD_BYTES + description.byte_count;
+            free_bytes -= charge;
+            caller_bytes += charge * u64::from(description.caller == caller);
+        }
+        OVERHEAD_BYTES + byte_count <= free_bytes && caller_bytes < free_bytes
+    }
+
+    /// Returns false, and does nothing, if the table has no capacity for the copy.
+    pub fn try_insert(
+        &mut self,
+        now: Time,
+        id: u64,
+        description: Description,
+        contents: Vec<Bytes>,
+    ) -> bool {
+        let has_capacity = self.has_capacity(description.caller, description.byte_count);
+        if has_capacity {
+            let submission = Submission::new(now, id, description, contents);
+            self.ids_by_key.insert((submission.key, id));
+            self.submissions.insert(id, submission);
+        }
+        has_capacity
+    }
+
+    /// Ends the submission `id` on every holder, and returns its key if this node was one.
+    pub fn end_submission(&mut self, id: u64, out: &mut impl Outbox) -> Option<Key> {
+        self.ended_ids.insert(id);
+        let submission = self.remove_copy(id, out)?;
+        for holder in &submission.holders {
+            SubmissionMessage::End.send(id, holder.face, out);
+        }
+        Some(submission.key)
+    }
+
+    /// Acknowledges `announcement`, and with `accepts_copies` starts to fetch a missing copy.
+    pub fn handle_announcement(
+        &mut self,
+        now: Time,
+        (face, id): (FaceId, u64),
+        mut announcement: Announcement,
+        accepts_copies: bool,
+        out: &mut impl Outbox,
+    ) {
+        if self.has_ended(id) {
+            return SubmissionMessage::End.send(id, face, out);
+        }
+        let is_new = !self.submissions.contains_key(&id);
+        let refusal = match announcement.description.take() {
+            _ if !is_new => None,
+            None => Some(CopyState::Missing),
+            Some(description) => {
+                let is_accepted =
+                    accepts_copies && self.try_insert(now, id, *description, Vec::new());
+                (!is_accepted).then_some(CopyState::Refused)
+            }
+        };
+        if let Some(state) = refusal {
+            let sent_at_ns = announcement.sent_at_ns;
+            return SubmissionMessage::Acknowledgement { sent_at_ns, state }.send(id, face, out);
+        }
+        let submission = self.submissions.get_mut(&id).expect("the copy exists");
+        submission.record_announcement(now, face, &announcement);
+        submission.send_acknowledgements(|other| other == face, out);
+        if is_new {
+            self.fetch_next_input(now, id, out);
+        }
+    }
+
+    /// Handles a message of a transfer from [`FIRST_COPY_TRANSFER_ID`] on. Its token is a submission.
+    pub fn handle_transfer(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        message: &TransferMessage<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let TransferMessage::Request(request) = message else {
+            return (self.fetcher).handle_message(now, face, message, &mut send_to(out));
+        };
+        let content = self.submissions.get(&request.token).and_then(|submission| {
+            let mut inputs = submission.iter_inputs();
+            inputs.find_map(|(digest, content)| (*digest == request.digest).then_some(&content[..]))
+        });
+        serve_range(face, request, content, &mut send_to(out));
+    }
+
+    pub fn handle_fetch_event(&mut self, now: Time, event: FetchEvent<u64>, out: &mut impl Outbox) {
+        let FetchEvent::Finished {
+            key: id, result, ..
+        } = event
+        else {
+            return;
+        };
+        let Ok(content) = result else {
+            // The next announcement starts the copy again.
+            self.remove_copy(id, out);
+            return;
+        };
+        let submission = self
+            .submissions
+            .get_mut(&id)
+            .expect("a fetch ends with its copy");
+        submission.contents.push(content);
+        match submission.is_complete() {
+            true => submission.send_acknowledgements(|_| true, out),
+            false => self.fetch_next_input(now, id, out),
+        }
+    }
+
+    pub fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.fetcher.handle_close(now, face, &mut send_to(out));
+        for submission in self.submissions.values_mut() {
+            submission.holders.retain(|holder| holder.face != face);
+        }
+    }
+
+    fn fetch_next_input(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
+        let Submission {
+            description,
+            contents,
+            holders,
+            ..
+        } = &self.submissions[&id];
+        if let Some(digest) = description.digests.get(contents.len()) {
+            let holders = holders
+                .iter()
+                .filter(|holder| holder.state == CopyState::Complete);
+            let sources = holders.map(|holder| (holder.face, id));
+            let max_length = description.byte_count;
+            (self.fetcher).start(now, id, *digest, max_length, sources, &mut send_to(out));
+        }
+    }
+
+    fn remove_copy(&mut self, id: u64, out: &mut impl Outbox) -> Option<Submission> {
+        let submission = self.submissions.remove(&id)?;
+        self.ids_by_key.remove(&(submission.key, id));
+        self.fetcher.cancel(&id, &mut send_to(out));
+        Some(submission)
+    }
+}

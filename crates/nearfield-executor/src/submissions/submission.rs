@@ -1,0 +1,241 @@
+//! One node's copy of a submitted request, and what it knows of the other copies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_wire::{FaceId, Identity, Key, Outbox, Priority, Sha256Digest, Time};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::peer_message::PeerMessage;
+
+pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A holder that has acknowledged no announcement of this period counts as unreachable.
+pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A holder starts a job once no holder has had one for this long.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+
+/// The delay after a job without an outcome doubles from 1 s, this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 5;
+
+// A holder that is cut off notices it before it would take over.
+const _: () = assert!(
+    TAKEOVER_DELAY.as_millis()
+        >= ACKNOWLEDGEMENT_TIMEOUT.as_millis() + ANNOUNCEMENT_INTERVAL.as_millis()
+);
+
+/// A submitted request, without the content of its inputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub identity: Identity,
+    /// The blobs in order, and then the parameters if the identity has only a reference to them.
+    pub digests: Vec<Sha256Digest>,
+    /// The total length of the content of `digests`.
+    pub byte_count: u64,
+    pub priority: Priority,
+    pub caller: u64,
+    pub depth: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CopyState {
+    Missing,
+    /// The node is draining, or has no memory for the copy.
+    Refused,
+    Fetching,
+    Complete,
+}
+
+/// Requires [`Capabilities::SUBMISSIONS`](nearfield_wire::Capabilities::SUBMISSIONS).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SubmissionMessage {
+    /// The sender has a complete copy.
+    Announcement(Announcement),
+    /// The state of the sender's copy, after the announcement with `sent_at_ns`.
+    Acknowledgement { sent_at_ns: u64, state: CopyState },
+    /// The request has an outcome, was cancelled, or can never run.
+    End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    /// On the sender's clock.
+    pub sent_at_ns: u64,
+    pub has_job: bool,
+    pub is_shared: bool,
+    /// Omitted once the receiver is known to have it.
+    pub description: Option<Box<Description>>,
+}
+
+impl SubmissionMessage {
+    pub fn send(self, id: u64, face: FaceId, out: &mut impl Outbox) {
+        PeerMessage::Submission(id, self).send(face, out);
+    }
+}
+
+/// Another node that has a copy, or should have one. A restarted node has a new face.
+#[derive(Debug)]
+pub(crate) struct Holder {
+    pub face: FaceId,
+    pub state: CopyState,
+    /// When this node sent the latest announcement that the holder has acknowledged.
+    pub confirmed_at: Time,
+    /// The `sent_at_ns` of the holder's latest announcement.
+    announced_at_ns: u64,
+}
+
+impl Holder {
+    pub fn has_copy(&self) -> bool {
+        matches!(self.state, CopyState::Fetching | CopyState::Complete)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Submission {
+    /// The same on every holder. A later submission of the identity has another.
+    pub id: u64,
+    pub key: Key,
+    pub description: Description,
+    /// The verified content of a prefix of `description.digests`.
+    pub contents: Vec<Bytes>,
+    /// More than one device has submitted the request.
+    pub is_shared: bool,
+    /// This node cannot run the function, and has asked the others for an offer.
+    pub awaits_offer: bool,
+    pub holders: SmallVec<[Holder; 3]>,
+    pub created_at: Time,
+    pub announced_at: Time,
+    /// When this node or another holder last had a job.
+    last_job_at: Time,
+    earliest_start: Time,
+    failure_count: u32,
+}
+
+impl Submission {
+    pub fn new(now: Time, id: u64, description: Description, contents: Vec<Bytes>) -> Self {
+        Self {
+            id,
+            key: description.identity.compute_key(),
+            description,
+            contents,
+            is_shared: false,
+            awaits_offer: false,
+            holders: SmallVec::new(),
+            created_at: now,
+            announced_at: Time::ZERO,
+            last_job_at: now,
+            earliest_start: now,
+            failure_count: 0,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.contents.len() == self.description.digests.len()
+    }
+
+    pub fn iter_inputs(&self) -> impl Iterator<Item = (&Sha256Digest, &Bytes)> {
+        self.description.digests.iter().zip(&self.contents)
+    }
+
+    pub fn is_requested_only_by(&self, caller: u64) -> bool {
+        !self.is_shared && self.description.caller == caller
+    }
+
+    /// Returns whether some holder has had a job so recently that it may still have it.
+    pub fn has_recent_job(&self, now: Time) -> bool {
+        now < self.last_job_at + TAKEOVER_DELAY
+    }
+
+    /// A holder that no other answers starts nothing, because it may have missed a cancellation.
+    pub fn should_start_job(&self, now: Time) -> bool {
+        let is_reachable = |holder: &Holder| now - holder.confirmed_at < ACKNOWLEDGEMENT_TIMEOUT;
+        !self.has_recent_job(now)
+            && self.earliest_start <= now
+            && self.holders.iter().any(is_reachable)
+    }
+
+    pub fn postpone_start(&mut self, time: Time) {
+        self.earliest_start = self.earliest_start.max(time);
+    }
+
+    /// This node's job has ended without an outcome.
+    pub fn record_failure(&mut self, now: Time) {
+        let exponent = self.failure_count.min(MAX_BACKOFF_EXPONENT);
+        self.postpone_start(now + Duration::from_secs(1 << exponent));
+        self.failure_count += 1;
+        self.last_job_at = Time::ZERO;
+    }
+
+    pub fn ensure_holder(&mut self, face: FaceId) -> &mut Holder {
+        let index = self.holders.iter().position(|holder| holder.face == face);
+        let index = index.unwrap_or_else(|| {
+            self.holders.push(Holder {
+                face,
+                state: CopyState::Missing,
+                confirmed_at: Time::ZERO,
+                announced_at_ns: 0,
+            });
+            self.holders.len() - 1
+        });
+        &mut self.holders[index]
+    }
+
+    /// Announces the copy to the other holders, and asks the nodes behind `faces` to be holders.
+    pub fn send_announcements(
+        &mut self,
+        now: Time,
+        faces: &[FaceId],
+        has_job: bool,
+        out: &mut impl Outbox,
+    ) {
+        self.announced_at = now;
+        (self.holders).retain(|holder| holder.has_copy() || faces.contains(&holder.face));
+        for face in faces {
+            self.ensure_holder(*face);
+        }
+        for holder in &self.holders {
+            let announcement = Announcement {
+                sent_at_ns: now.as_nanos(),
+                has_job,
+                is_shared: self.is_shared,
+                description: (!holder.has_copy()).then(|| self.description.clone().into()),
+            };
+            SubmissionMessage::Announcement(announcement).send(self.id, holder.face, out);
+        }
+    }
+
+    pub fn record_announcement(&mut self, now: Time, face: FaceId, announcement: &Announcement) {
+        self.is_shared |= announcement.is_shared;
+        if announcement.has_job {
+            (self.last_job_at, self.awaits_offer) = (now, false);
+        }
+        let holder = self.ensure_holder(face);
+        (holder.state, holder.announced_at_ns) = (CopyState::Complete, announcement.sent_at_ns);
+    }
+
+    /// Acknowledges the latest announcement of each holder whose face `is_selected`.
+    pub fn send_acknowledgements(
+        &self,
+        is_selected: impl Fn(FaceId) -> bool,
+        out: &mut impl Outbox,
+    ) {
+        let state = match self.is_complete() {
+            true => CopyState::Complete,
+            false => CopyState::Fetching,
+        };
+        for holder in self
+            .holders
+            .iter()
+            .filter(|holder| is_selected(holder.face))
+        {
+            let sent_at_ns = holder.announced_at_ns;
+            SubmissionMessage::Acknowledgement { sent_at_ns, state }.send(
+                self.id,
+                holder.face,
+                out,
+            );
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Submitted jobs, which no device waits for.
+
+use std::fs;
+
+use anyhow::Result;
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::wait_for_value;
+
+use crate::support::*;
+
+fn wait_for_result(project: &Project, name: &str, params: &str) -> Result<String> {
+    wait_for_value("the job has a result", TIMEOUT, || {
+        Ok(Some(
+            project.get_result(&format!("lookup{name}"), params)?.1,
+        ))
+    })
+}
+
+#[test]
+fn running_and_queued_jobs_survive_the_crash_of_their_only_executor() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "echo >> $SHARED/runs; wait_for_file released; printf %s ${#params}";
+    project.deploy_program(
+        "/job",
+        "1",
+        "nodes = ['compute-0']\nconcurrency = 1",
+        script,
+    )?;
+    let requests =
+        [1, 10_000, 400_000].map(|length| format!(r#"{{"text":"{}"}}"#, "x".repeat(length)));
+    for params in &requests {
+        let reply = project.send_request("submit/job", params)?;
+        assert_eq!(reply.status, 202, "{}", reply.get_text());
+        assert_eq!(reply.parse_json()?["version"], "1");
+    }
+    project.run_command("submit /job --params {}")?;
+    project.run_command("cancel /job --params {}")?;
+    project.wait_for_file("runs")?;
+    project
+        .cluster
+        .apply_fault(FaultAction::Restart, "compute-0")?;
+    assert_eq!(
+        project.send_request("lookup/job", &requests[2])?.status,
+        202
+    );
+
+    fs::write(project.get_shared_path("released"), "")?;
+    for params in &requests {
+        let expected = params.len().to_string();
+        assert_eq!(wait_for_result(&project, "/job", params)?, expected);
+        assert_eq!(project.get_result("submit/job", params)?.1, expected);
+    }
+    assert_eq!(project.count_lines("runs"), requests.len() + 1);
+    assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
+    Ok(())
+}
+
+#[test]
+fn running_parent_is_found_and_cancelled_after_its_callees_activation() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/child", "1", "", "printf one")?;
+    project.deploy_program("/child", "2", "", "printf two")?;
+    let script = "echo >> $SHARED/runs; wait_for_file never";
+    project.deploy_program("/parent", "1", "calls = ['/child']", script)?;
+    project.run_command("submit /parent --params {}")?;
+    project.wait_for_file("runs")?;
+    project.run_command("function activate /child 2")?;
+    for (path, state) in [("lookup/parent", "running"), ("cancel/parent", "cancelled")] {
+        let body = project.send_request(path, "{}")?.parse_json()?;
+        assert_eq!(body["state"], state, "{body}");
+        assert_eq!(body["version"], "1,/child@1");
+    }
+    assert_failure(
+        &project.send_request("lookup/parent", "{}")?,
+        "not-found",
+        "",
+    );
+    Ok(())
+}
+
+#[test]
+fn job_keeps_a_referenced_input_through_its_deletion_and_a_crash() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/source", "1", "", "printf content")?;
+    let script = "wait_for_file released; cat $NEARFIELD_BLOB_DIRECTORY/*";
+    project.deploy_program(
+        "/job",
+        "1",
+        "nodes = ['compute-0']\nblobs = ['input']",
+        script,
+    )?;
+    let output = project.run_command("call /source --params {} --no-content")?;
+    let description: serde_json::Value = serde_json::from_str(&output)?;
+    let params = format!(r#"{{"input":{}}}"#, description["sha256"]);
+    let reference = description["reference"].as_str().unwrap_or_default();
+    project
+        .cluster
+        .run_command(&["submit", "/job", "--params", &params, "--input", reference])?;
+    project.run_command("delete /source --params {} --yes")?;
+    project
+        .cluster
+        .apply_fault(FaultAction::Restart, "compute-0")?;
+    fs::write(project.get_shared_path("released"), "")?;
+    assert_eq!(wait_for_result(&project, "/job", &params)?, "content");
+    Ok(())
+}
