@@ -36,6 +36,8 @@ pub(crate) enum Question {
     },
     /// Ends and names the suspended work, once no node has refused. Requires `REPLICA_QUERIES`.
     EndSuspended,
+    /// Finds the run of a cancelled parent's child, or with `job_ids` stops it.
+    StopOrphan,
 }
 
 /// One node's answer. The greatest of all nodes' answers is the reply.
@@ -138,6 +140,9 @@ pub(crate) struct Requester {
 pub(crate) enum Purpose {
     /// Passes it on to the node that asked.
     Relay(Requester),
+    /// Stops the run that was found, unless some node has a caller for it.
+    OrphanSearch(Identity),
+    OrphanStop,
     /// Continues a router's lookup or cancellation.
     Inquiry(Identity, Waiter, Round),
 }

@@ -2,21 +2,26 @@
 
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Context;
 use nearfield_executor::Execution;
 use nearfield_transport::security::CredentialsDirectory;
-use nearfield_transport::{DeviceCredentials, LoopbackTls};
+use nearfield_transport::{DeviceCredentials, LoopbackTls, Reactor};
 use nearfield_wire::config::{Listener, NodeConfig};
 use nearfield_wire::{Lineage, Role};
 use nearfield_worker::ExecutionResult;
-use nearfield_worker::gateway::{Edges, Gateway, ParentRun};
+use nearfield_worker::gateway::{ChildRequest, Edges, Gateway, ParentRun};
 
 use crate::node::driver::Driver;
+use crate::node::process::update_executor;
 use crate::process::NodeContext;
 
 /// A node uses at most this many edge routers.
 const MAX_EDGE_COUNT: usize = 8;
+
+/// The delay before each attempt to cancel a child. Its parent's abandonment must reach it first.
+const CHILD_CANCELLATION_DELAYS_MS: [u64; 3] = [20, 200, 1000];
 
 /// Nodes start at different edge routers, and prefer those of their zone. An open listener would
 /// ignore the node's token.
@@ -92,5 +97,18 @@ pub(crate) fn end_execution(
             ))
         }
         (ending, _) => ending,
+    }
+}
+
+/// Stops the run of `child`, whose parent has been cancelled, unless others wait for it.
+pub(crate) async fn cancel_child(reactor: Reactor<Driver>, child: ChildRequest) {
+    let Some(identity) = child.compute_identity().await else {
+        return;
+    };
+    for delay_ms in CHILD_CANCELLATION_DELAYS_MS {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        update_executor(&reactor, |executor, now, links| {
+            executor.cancel_orphan(now, &identity, links)
+        });
     }
 }

@@ -146,7 +146,7 @@ fn create_config(
 }
 
 /// Calls `update` unless the node is unregistered or has exited.
-fn update_executor(
+pub(crate) fn update_executor(
     reactor: &Reactor<Driver>,
     update: impl FnOnce(&mut Executor<DiskStorage>, Time, &mut Links),
 ) {
@@ -186,6 +186,11 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
 
 fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: ExecutionResult) {
     reactor.with(|driver, now, links| {
+        if ending == ExecutionResult::Cancelled {
+            for child in driver.gateway.list_awaited_children(id) {
+                nearfield_transport::spawn_task(calls::cancel_child(reactor.clone(), child));
+            }
+        }
         let ending = calls::end_execution(&driver.gateway, id, ending);
         driver.functions.record_end(now, id, &ending);
         if let Some(executor) = driver.node.get_executor_mut() {

@@ -10,6 +10,7 @@ mod claims;
 mod execution;
 mod handoff;
 mod load;
+mod orphans;
 mod phases;
 mod queries;
 mod questions;

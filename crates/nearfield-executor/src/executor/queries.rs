@@ -98,6 +98,10 @@ impl<S: Storage> Executor<S> {
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let (mut identity, mut waiter, round) = match query.purpose {
             Purpose::Relay(requester) => return self.send_answer(requester, query.findings, out),
+            Purpose::OrphanSearch(identity) => {
+                return self.stop_orphan(now, &identity, query.findings, out);
+            }
+            Purpose::OrphanStop => return,
             Purpose::Inquiry(identity, waiter, round) => (identity, waiter, round),
         };
         let Findings {

@@ -58,17 +58,7 @@ impl<S: Storage> Executor<S> {
             _ if waiter.method == Method::Cancel => (Question::MayCancel { caller }, None),
             _ => (Question::Lookup, None),
         };
-        let legacy_faces = &self.queries.legacy_faces;
-        let includes_directory = legacy_faces.is_empty()
-            || !(self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face));
-        let faces = match includes_directory {
-            true => self
-                .engine
-                .iter_other_replicas(key)
-                .map(|node| self.engine.find_face(node))
-                .collect(),
-            false => self.work_stealer.iter_peers().map(Some).collect(),
-        };
+        let (faces, includes_directory) = self.list_query_faces(key);
         let query = JobQuery {
             key,
             directory_key: compute_directory_key(identity.as_ref()),
@@ -80,6 +70,22 @@ impl<S: Storage> Executor<S> {
         };
         let purpose = Purpose::Inquiry(identity, waiter, round);
         self.spread_query(now, purpose, query, faces, out);
+    }
+
+    /// Returns the nodes to ask about `key`, and whether they keep a directory.
+    pub(super) fn list_query_faces(&self, key: Key) -> (Vec<Option<FaceId>>, bool) {
+        let legacy_faces = &self.queries.legacy_faces;
+        let includes_directory = legacy_faces.is_empty()
+            || !(self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face));
+        let faces = match includes_directory {
+            true => self
+                .engine
+                .iter_other_replicas(key)
+                .map(|node| self.engine.find_face(node))
+                .collect(),
+            false => self.work_stealer.iter_peers().map(Some).collect(),
+        };
+        (faces, includes_directory)
     }
 
     /// Answers the query `query_id` of the node behind `face`.
@@ -100,7 +106,7 @@ impl<S: Storage> Executor<S> {
 
     /// Puts `query` to this node, to `replica_faces`, and to the other nodes that this one knows to
     /// have a job. `None` stands for a node without a link.
-    fn spread_query(
+    pub(super) fn spread_query(
         &mut self,
         now: Time,
         purpose: Purpose,
@@ -166,6 +172,7 @@ impl<S: Storage> Executor<S> {
                 caller,
                 is_privileged,
             } => self.prepare_cancellation(now, query, (caller, is_privileged), requester, out),
+            Question::StopOrphan => self.answer_orphan_query(now, query, requester, out),
             Question::EndSuspended => {
                 let job_ids = query.job_ids.as_deref().unwrap_or_default();
                 Some(self.complete_cancellation(now, query.key, job_ids, out))

@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_testkit::local::harness::wait_until;
+use nearfield_testkit::local::harness::{send_post, wait_until};
 
 use crate::support::*;
 
@@ -79,5 +79,42 @@ fn a_workers_queued_children_are_abandoned_when_its_run_ends() -> Result<()> {
             .get_metric("compute-0", "nearfield_abandoned_total")?,
         3.0
     );
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_stops_the_descendants_that_nobody_else_awaits() -> Result<()> {
+    let project = &Project::start(&["--slots", "8"])?;
+    let script = "echo >> $SHARED/runs; wait_for_file released";
+    project.deploy_program("/child", "1", "max_runtime = '5m'", script)?;
+    project.deploy_program("/middle", "1", "calls = ['/child']", CALL_CHILD)?;
+    let script = r#"
+        call_ndn /child '{"shared":0}' &
+        call_events /middle '{"ndn":0}' &
+        call_ndn /middle '{"http":0}'
+    "#;
+    project.deploy_program("/parent", "1", "calls = ['/child', '/middle']", script)?;
+    let other_edge = project.cluster.get_node("edge-1")?.http_address;
+    thread::scope(|scope| {
+        let shared = scope.spawn(|| send_post(&other_edge, "/v1/call/child", br#"{"shared":0}"#));
+        project.wait_for_file("runs")?;
+        let parent = scope.spawn(|| project.send_request("call/parent", "{}"));
+        wait_until("three children run", TIMEOUT, || {
+            Ok(project.count_lines("runs") == 3)
+        })?;
+        project.run_command("cancel /parent --params {}")?;
+        let stopped = [r#"{"ndn":0}"#, r#"{"http":0}"#]
+            .iter()
+            .try_for_each(|params| {
+                wait_until("the grandchild has stopped", TIMEOUT, || {
+                    Ok(project.send_request("lookup/child", params)?.status == 404)
+                })
+            });
+        fs::write(project.get_shared_path("released"), "")?;
+        assert_failure(&parent.join().unwrap()?, "cancelled", "");
+        assert_eq!(shared.join().unwrap()?.status, 200);
+        stopped
+    })?;
+    assert_eq!(project.count_lines("runs"), 3);
     Ok(())
 }
