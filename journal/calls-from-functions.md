@@ -77,6 +77,14 @@ Letting a child overtake the blocked head was rejected without a trial: low-prio
 workers busy for ever. Instead a function that has a waiting child and no run may start one job, in the queue's order. This
 adds at most one run for each function, and the deepest function of any acyclic call graph can always run.
 
+## A child's lifetime
+
+Plain HTTP shows the gateway no progress reports, so any pending call counts as its parent's progress. The call itself
+fails 3 s after its work stalls.
+
+A running parent whose callers have left keeps its children. Abandoning them would fail the run, and a caller that polls
+with short deadlines would never get a result.
+
 ## Results
 
 | | 0.4.0, as reported | Now |

@@ -156,6 +156,10 @@ impl<S: Storage> Executor<S> {
         job.record_advance(now, None);
         let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
         let mut inputs = work.inputs.list_contents(identity);
+        if self.inputs.are_shared(&work.inputs) {
+            let params = identity.get_params_reference();
+            inputs.retain(|(digest, _)| params.is_some_and(|params| params.sha256 == *digest));
+        }
         let mut references = Vec::new();
         if let Some(results) = &job.referenced
             && self.engine.supports_references(face)

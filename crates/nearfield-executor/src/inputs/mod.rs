@@ -7,7 +7,9 @@ mod references;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::limits::{
+    MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES, MAX_REATTACHED_BYTES,
+};
 use nearfield_wire::transfer::{FetchError, Fetcher, WorkSpawner, send_to};
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Reference,
@@ -128,6 +130,12 @@ impl InputStore {
             cache: create_blob_cache(settings.blob_cache_bytes),
             budget: MemoryBudget::new(settings.input_memory_bytes),
         }
+    }
+
+    /// Returns whether `inputs` are large and cached, so that another node may have them too.
+    pub fn are_shared(&self, inputs: &Inputs) -> bool {
+        inputs.blob_bytes > MAX_REATTACHED_BYTES
+            && (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_key(digest))
     }
 
     pub fn get_used_bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Collects the small inputs that travel with a new entry's Interests.
 
 use bytes::Bytes;
+use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{Attachments, Sha256Digest};
 
 use super::Forwarder;
@@ -24,10 +25,15 @@ impl<O: Observer> Forwarder<O> {
             };
             inputs.push((*digest, content));
         }
+        let is_pulled = Attachments::new(&inputs).is_none_or(|attachments| {
+            attachments.count_bytes() > MAX_REATTACHED_BYTES
+                && (inputs.iter())
+                    .all(|(digest, content)| self.blob_store.find(digest) == Some(content))
+        });
         for (digest, content) in &inputs {
             self.blob_store.insert(*digest, content);
         }
-        if Attachments::new(&inputs).is_none() {
+        if is_pulled {
             inputs.clear();
         }
         Some(inputs)

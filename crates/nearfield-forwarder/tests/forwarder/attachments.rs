@@ -1,6 +1,7 @@
 //! Inputs that travel with the Interest, and the edge router's blob store.
 
 use bytes::Bytes;
+use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::blobs::{Download, create_content};
@@ -44,7 +45,7 @@ fn attachments_follow_the_interest_to_each_next_hop() {
 #[test]
 fn offered_blob_is_requested_once_and_then_supplied_by_the_edge() {
     let (mut network, zone) = create_zone(1, 1);
-    let input = create_input(70_000);
+    let input = create_input(MAX_REATTACHED_BYTES);
     let offer = (input.0, Bytes::new());
     network.send_call(zone.devices[0], &create_call(1, &offer));
     network.assert_failure(zone.devices[0], ErrorCode::MissingBlob);
@@ -56,6 +57,14 @@ fn offered_blob_is_requested_once_and_then_supplied_by_the_edge() {
             .attachments
             == [input]
     );
+}
+
+#[test]
+fn a_repeated_input_over_the_limit_is_attached_only_once() {
+    let (mut network, zone) = create_zone(1, 1);
+    let input = create_input(MAX_REATTACHED_BYTES + 1);
+    let jobs = [1, 2].map(|id| network.start_job(&zone, &create_call(id, &input)));
+    assert_eq!(jobs.map(|job| job.attachments.len()), [1, 0]);
 }
 
 #[test]
