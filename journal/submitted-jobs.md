@@ -32,3 +32,8 @@ A detached call keeps the code `deadline-exceeded`, which programs for 0.4.0 cat
   job that had learned that nobody else runs the work still failed 51 of 2,000 seeds, mostly because a silent node started its own queued job on its return. A
   submission's cancellation is now `unavailable` while any node that it asks is silent.
 - The check was wrong twice: it took a crash's tombstone for an outcome, and a cancellation that timed out for one without effect.
+
+## Open
+
+15 of the first 2,000 seeds of `jobs` still fail: 148, 164, 257, 356, 609, 634, 885, 1091, 1248, 1532, 1638, 1653, 1775, 1802, 1906. In those that I read, a
+cancellation that overlaps a fault gets a reply that does not match its effect.

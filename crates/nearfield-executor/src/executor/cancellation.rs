@@ -130,6 +130,11 @@ impl<S: Storage> Executor<S> {
         }
         let mut findings = Findings::default();
         (findings.job_ids).extend(job_ids.iter().filter(|id| self.submissions.has_ended(**id)));
+        if !findings.job_ids.is_empty()
+            && (self.jobs.find_job(key)).is_some_and(|job| job_ids.contains(&job.id))
+        {
+            self.abort_submitted_job(now, key, out);
+        }
         if let Some(job) = self.jobs.find_job(key)
             && job_ids.contains(&job.id)
             && matches!(job.phase, Phase::Suspended(Suspension::Cancellation, _))
@@ -228,6 +233,7 @@ impl<S: Storage> Executor<S> {
         self.engine.cancel_operation(now, key);
         self.engine.leave_upload_election(key, false);
         let work = self.leave_phase(now, key, out).into_work();
+        self.jobs.get_job_mut(key).end_lookup();
         self.set_phase(key, Phase::Suspended(suspension, work));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_replication::Storage;
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -72,12 +72,21 @@ impl<S: Storage> Executor<S> {
 
     /// Also ends a job that has not started, if it existed only for the submission `id`.
     pub(super) fn end_submission(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
-        if let Some(key) = self.submissions.end_submission(id, out)
+        if let Some(key) = self.submissions.end_submission(id, out) {
+            self.abort_submitted_job(now, key, out);
+        }
+    }
+
+    /// Ends a job that has not started, and has neither a submission left nor a router's call.
+    pub(super) fn abort_submitted_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        if let Some(job) = self.jobs.find_job(key)
             && self.submissions.iter_by_key(key).next().is_none()
-            && (self.jobs.find_job(key))
-                .is_some_and(|job| job.waiters.is_empty() && job.phase.is_waiting())
+            && job.waiters.iter_calls().all(|waiter| waiter.is_handoff)
+            && (job.phase.is_waiting() || matches!(job.phase, Phase::HandedOff { .. }))
         {
-            self.abort_job(now, key, Reply::new_cancelled(), out);
+            // A node that has handed the job off queues it again if it has another caller.
+            let reply = Reply::new_failure(ErrorCode::Unavailable, "the submitted job has ended");
+            self.abort_job(now, key, reply, out);
         }
     }
 
