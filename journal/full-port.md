@@ -1,6 +1,6 @@
 # The full port, a dozen machines and a soak
 
-All runs used commit f47f2d6 unless a change is named. [Performance](../docs/performance.md) has the tables. Two changes were tried, and
+All runs used commit f47f2d6 unless a change is named. [The measurements](measurements-0.5.0.md) have the tables. Two changes were tried, and
 both were reverted.
 
 ## The first layout measured the test network

@@ -1,6 +1,6 @@
 # What grows with a store
 
-[The manual](../docs/performance.md#large-stores) has the figures at 1.2 and 11.6 million results per node. Memory, restarts and reads
+[The manual](measurements-0.5.0.md#large-stores) has the figures at 1.2 and 11.6 million results per node. Memory, restarts and reads
 hardly grow. Repair and the return of space grow with the store.
 
 ## Counting each function's results

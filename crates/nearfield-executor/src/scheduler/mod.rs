@@ -1,5 +1,5 @@
 //! Decides which job claims next, and which granted jobs run next.
-//! See `docs/scheduling.md` and `docs/internals/architecture.md`.
+//! See `docs/scheduling.md` and `docs/internals/scheduler.md`.
 //!
 //! A slot is held only by a run. A job leaves its queue to claim when a slot is free or about to
 //! be, so that the claim's round trip overlaps the previous run.
