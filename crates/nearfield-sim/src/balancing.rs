@@ -110,7 +110,7 @@ pub fn measure_balancing(load: &BalancingLoad) -> BalancingReport {
         let call = Call {
             device: Some(device.expect("a zone has a positive weight").1),
             deadline,
-            ..Call::new(simulation.add_subject(request, function))
+            ..Call::new(simulation.add_test_request(request, function))
         };
         simulation.schedule_call(call, delay);
         runtimes.push(runtime);

@@ -84,9 +84,9 @@ impl Simulation {
         self.replace_lost_references();
         self.faults.exit_count_at_recovery = Some(self.recorder.history.exits.len());
         self.clear_deleted_results();
-        for subject_index in 0..self.workload.subjects.len() {
+        for test_request_index in 0..self.workload.test_requests.len() {
             let remaining_retries =
-                if self.may_be_in_doubt(self.workload.subjects[subject_index].key) {
+                if self.may_be_in_doubt(self.workload.test_requests[test_request_index].key) {
                     3
                 } else {
                     u32::MAX
@@ -96,7 +96,7 @@ impl Simulation {
                 Call {
                     remaining_retries,
                     is_final: true,
-                    ..Call::new(subject_index)
+                    ..Call::new(test_request_index)
                 },
                 delay,
             );
@@ -218,13 +218,13 @@ impl Simulation {
     }
 
     fn check_final_replies(&self) -> Condition {
-        for subject in &self.workload.subjects {
-            match &subject.final_reply {
-                None => return Err(format!("{:?} is pending", subject.key)),
+        for test_request in &self.workload.test_requests {
+            match &test_request.final_reply {
+                None => return Err(format!("{:?} is pending", test_request.key)),
                 Some(Err(failure)) => require!(
-                    self.may_be_in_doubt(subject.key),
+                    self.may_be_in_doubt(test_request.key),
                     "{:?} fails with {failure}",
-                    subject.key
+                    test_request.key
                 ),
                 Some(Ok(())) => {}
             }
@@ -233,18 +233,15 @@ impl Simulation {
     }
 
     fn check_replication(&self) -> Condition {
-        for subject in self
-            .workload
-            .subjects
-            .iter()
-            .filter(|subject| subject.is_saved && subject.final_reply == Some(Ok(())))
-        {
-            for host in self.list_replicas(subject.key.get_shard()) {
+        for test_request in self.workload.test_requests.iter().filter(|test_request| {
+            test_request.is_saved && test_request.final_reply == Some(Ok(()))
+        }) {
+            for host in self.list_replicas(test_request.key.get_shard()) {
                 require!(
-                    self.hosts[host].disk.has_outcome(&subject.key),
+                    self.hosts[host].disk.has_outcome(&test_request.key),
                     "{} lacks {:?}",
                     self.peers[host].name,
-                    subject.key
+                    test_request.key
                 );
             }
         }

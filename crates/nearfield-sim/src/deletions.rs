@@ -19,28 +19,28 @@ pub struct DeletionRequest {
 impl Simulation {
     pub fn delete_random_outcomes(&mut self) {
         let map_version = self.consensus.get_map().get_version();
-        let subject_count = self.workload.subjects.len();
-        for index in 0..subject_count {
+        let test_request_count = self.workload.test_requests.len();
+        for index in 0..test_request_count {
             if !self
                 .timeline
                 .rng
-                .random_ratio(3.min(subject_count as u32), subject_count as u32)
+                .random_ratio(3.min(test_request_count as u32), test_request_count as u32)
             {
                 continue;
             }
-            let subject = &mut self.workload.subjects[index];
-            let key = subject.key;
+            let test_request = &mut self.workload.test_requests[index];
+            let key = test_request.key;
             let selector = Selector {
-                params_sha256: Some(subject.identity.params_sha256),
+                params_sha256: Some(test_request.identity.params_sha256),
                 shard: Some(key.get_shard()),
-                ..Selector::new(subject.request.get_function().clone())
+                ..Selector::new(test_request.request.get_function().clone())
             };
-            subject.is_saved = false;
-            subject.attempts.reset_count += 1;
-            subject.deletions.push(DeletionRequest {
+            test_request.is_saved = false;
+            test_request.attempts.reset_count += 1;
+            test_request.deletions.push(DeletionRequest {
                 selector: selector.clone(),
                 map_version,
-                deleted_execution_ids: subject.delivered_execution_ids.clone(),
+                deleted_execution_ids: test_request.delivered_execution_ids.clone(),
             });
             trace!(self, "fault deletes {key:?}");
             self.submit_operation(Operation::Delete {
@@ -52,15 +52,15 @@ impl Simulation {
 
     /// Does what `nearfield delete` does once every replica has applied the deletion.
     pub fn clear_deleted_results(&mut self) {
-        for subject in self
+        for test_request in self
             .workload
-            .subjects
+            .test_requests
             .iter()
-            .filter(|subject| !subject.deletions.is_empty())
+            .filter(|test_request| !test_request.deletions.is_empty())
         {
             for host in &mut self.hosts {
                 if let Some(Process::Router(router)) = &mut host.process {
-                    router.clear_cached_results(subject.request.get_function());
+                    router.clear_cached_results(test_request.request.get_function());
                 }
             }
         }
@@ -68,22 +68,22 @@ impl Simulation {
 
     /// Checks an outcome that a device has received for an identity with deletions. A final call
     /// follows the recovery, so every replica and router has applied them.
-    pub fn check_deleted_subject(
+    pub fn check_deleted_test_request(
         &mut self,
-        subject_index: usize,
+        test_request_index: usize,
         execution_id: u64,
         is_final: bool,
     ) {
-        let subject = &self.workload.subjects[subject_index];
+        let test_request = &self.workload.test_requests[test_request_index];
         assert!(
-            subject.delivered_execution_ids.len() <= 1 + subject.deletions.len(),
+            test_request.delivered_execution_ids.len() <= 1 + test_request.deletions.len(),
             "P3: {:?} had the outcomes of executions {:?}, and {} deletions",
-            subject.key,
-            subject.delivered_execution_ids,
-            subject.deletions.len()
+            test_request.key,
+            test_request.delivered_execution_ids,
+            test_request.deletions.len()
         );
         let map = self.consensus.get_map();
-        for deletion in subject.deletions.iter().filter(|_| is_final) {
+        for deletion in test_request.deletions.iter().filter(|_| is_final) {
             if map
                 .find_deletion(&deletion.selector, deletion.map_version)
                 .is_some()
@@ -92,7 +92,7 @@ impl Simulation {
                 assert!(
                     !deletion.deleted_execution_ids.contains(&execution_id),
                     "the deleted outcome of {:?}, from execution {execution_id}, has returned",
-                    subject.key
+                    test_request.key
                 );
             }
         }

@@ -93,12 +93,12 @@ impl Simulation {
             !self.is_running(key),
             "P4: {key:?} starts while it is running"
         );
-        let Some(subject) = self.workload.find_subject_mut(key) else {
+        let Some(test_request) = self.workload.find_test_request_mut(key) else {
             return;
         };
-        let attempts = &mut subject.attempts;
+        let attempts = &mut test_request.attempts;
         assert!(
-            !subject.is_saved,
+            !test_request.is_saved,
             "P3: {key:?} starts after a device has seen its outcome"
         );
         assert!(
@@ -132,10 +132,10 @@ impl Simulation {
         trace!(self, "execution {execution_id} of {key:?} ends: {name}");
         self.recorder.coverage.increment("ending", name);
         self.fire_trigger(Trigger::ExecutionEnd, Some(key.get_shard()), Some(host));
-        let Some(subject) = self.workload.find_subject_mut(key) else {
+        let Some(test_request) = self.workload.find_test_request_mut(key) else {
             return;
         };
-        let attempts = &mut subject.attempts;
+        let attempts = &mut test_request.attempts;
         match ending {
             // An outcome that wins the race with a cancellation is saved.
             ExecutionResult::Result(_) | ExecutionResult::Error(_) => {}

@@ -239,7 +239,7 @@ impl Simulation {
     fn start_flow_call(&mut self, flow: &Flow) {
         let request = build_plain_request(
             flow.function,
-            self.workload.subjects.len(),
+            self.workload.test_requests.len(),
             flow.runtime,
             "result",
         );
@@ -247,7 +247,7 @@ impl Simulation {
             device: Some(self.timeline.rng.random_range(flow.devices.clone())),
             priority: flow.priority,
             deadline: flow.deadline,
-            ..Call::new(self.add_subject(request, flow.function))
+            ..Call::new(self.add_test_request(request, flow.function))
         };
         self.schedule_call(call, Duration::ZERO);
     }

@@ -32,7 +32,10 @@ impl Simulation {
             Err(_) => return,
         };
         let stages = &self.workload.stages;
-        if stages.iter().any(|stage| stage.index == call.subject_index) {
+        if stages
+            .iter()
+            .any(|stage| stage.index == call.test_request_index)
+        {
             self.recorder.coverage.increment("reference", "result");
         }
         if !self.scenario.has_pipelines
@@ -41,8 +44,8 @@ impl Simulation {
         {
             return;
         }
-        let (index, source_index) = (self.workload.subjects.len(), call.subject_index);
-        let reference = result.to_reference(&self.workload.subjects[source_index].request);
+        let (index, source_index) = (self.workload.test_requests.len(), call.test_request_index);
+        let reference = result.to_reference(&self.workload.test_requests[source_index].request);
         let rng = &mut self.timeline.rng;
         let blob = rng.random_ratio(1, 4).then(|| draw_unique_blob(rng, index));
         let digests = blob
@@ -64,7 +67,7 @@ impl Simulation {
             source_index,
             uploading_request,
         });
-        self.add_subject(
+        self.add_test_request(
             request
                 .with_reference(reference)
                 .expect("the result is small"),
@@ -82,9 +85,9 @@ impl Simulation {
     /// other reference must still work.
     pub fn replace_lost_references(&mut self) {
         for stage in std::mem::take(&mut self.workload.stages) {
-            let source = &self.workload.subjects[stage.source_index];
+            let source = &self.workload.test_requests[stage.source_index];
             if !source.deletions.is_empty() || self.may_be_in_doubt(source.key) {
-                self.workload.subjects[stage.index].request = stage.uploading_request;
+                self.workload.test_requests[stage.index].request = stage.uploading_request;
             }
         }
     }

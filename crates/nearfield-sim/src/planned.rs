@@ -159,7 +159,7 @@ impl Simulation {
 
     /// Calls a new identity now, and sometimes again during or just after its run.
     fn schedule_request(&mut self, is_long: bool, runtime: Duration) {
-        let serial_number = self.workload.subjects.len();
+        let serial_number = self.workload.test_requests.len();
         let request = draw_request_with_runtime(
             &mut self.timeline.rng,
             serial_number,
@@ -169,7 +169,7 @@ impl Simulation {
             false,
             None,
         );
-        let call = Call::new(self.add_subject(request, is_long.into()));
+        let call = Call::new(self.add_test_request(request, is_long.into()));
         self.schedule_call(call, Duration::ZERO);
         if self.timeline.rng.random_ratio(1, 3) {
             let delay = self.timeline.rng.random_range(Duration::ZERO..=2 * runtime);

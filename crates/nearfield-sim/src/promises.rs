@@ -12,21 +12,21 @@ impl Simulation {
         let history = &mut self.recorder.history;
         history.functions = FUNCTION_NAMES.map(String::from).into();
         history.exits.append(&mut self.recorder.worker_exits);
-        // The checker knows of no deletion. `check_deleted_subject` has seen these identities' outcomes.
-        let subjects = self.workload.subjects.iter();
+        // The checker knows of no deletion. `check_deleted_test_request` has seen these identities' outcomes.
+        let test_requests = self.workload.test_requests.iter();
         let deleted = BTreeSet::from_iter(
-            subjects
-                .filter(|subject| !subject.deletions.is_empty())
-                .map(|subject| subject.identity),
+            test_requests
+                .filter(|test_request| !test_request.deletions.is_empty())
+                .map(|test_request| test_request.identity),
         );
         history
             .requests
             .retain(|request| !deleted.contains(&request.identity));
         // The checker knows of two attempts only. `check_execution_start` has seen every run.
         let mut counted_ids = BTreeSet::new();
-        for subject in &self.workload.subjects {
-            let ids = subject.attempts.execution_ids.iter().copied();
-            counted_ids.extend(ids.filter(|_| subject.attempts.reset_count == 0));
+        for test_request in &self.workload.test_requests {
+            let ids = test_request.attempts.execution_ids.iter().copied();
+            counted_ids.extend(ids.filter(|_| test_request.attempts.reset_count == 0));
         }
         let results = history
             .requests

@@ -127,10 +127,10 @@ impl Simulation {
         self.recorder
             .coverage
             .increment("status", if is_cancelled { "cancelled" } else { "pending" });
-        let subject = &mut self.workload.subjects[call.subject_index];
-        subject.is_accepted |= call.method == Method::Submit;
+        let test_request = &mut self.workload.test_requests[call.test_request_index];
+        test_request.is_accepted |= call.method == Method::Submit;
         if is_cancelled {
-            subject.cancelled_us = Some(self.timeline.get_microseconds());
+            test_request.cancelled_us = Some(self.timeline.get_microseconds());
         }
         let outcome = Outcome::Failure(ErrorCode::NotFound);
         self.recorder.history.requests[id].record_reply(self.timeline.get_microseconds(), outcome);
@@ -139,21 +139,21 @@ impl Simulation {
 
     fn handle_reply(&mut self, id: usize, reply: Result<CallResult, Failure>) {
         let call = self.workload.calls[id];
-        let subject = &self.workload.subjects[call.subject_index];
+        let test_request = &self.workload.test_requests[call.test_request_index];
         trace!(
             self,
             "call {id} of {:?} ends: {:?}",
-            subject.key,
+            test_request.key,
             reply.as_ref().map(|result| result.content.len())
         );
         let outcome = match &reply {
             Ok(result) => Outcome::Result(parse_result(
-                subject.identity,
-                &subject.request,
+                test_request.identity,
+                &test_request.request,
                 &result.content,
             )),
             Err(failure) if failure.code == ErrorCode::FunctionError => {
-                Outcome::Result(parse_error(subject.identity, &failure.message))
+                Outcome::Result(parse_error(test_request.identity, &failure.message))
             }
             Err(failure) => Outcome::Failure(failure.code),
         };
@@ -175,7 +175,7 @@ impl Simulation {
         if let Some(cost) = &mut self.recorder.path_cost {
             cost.result = reply.clone().ok();
         }
-        self.workload.subjects[call.subject_index].may_be_cancelled |=
+        self.workload.test_requests[call.test_request_index].may_be_cancelled |=
             call.method == Method::Cancel && reply.as_ref().is_err_and(|failure| failure.retryable);
         let transient_failure = reply.err().filter(|failure| {
             !matches!(
@@ -200,7 +200,7 @@ impl Simulation {
             );
         }
         if call.is_final {
-            self.workload.subjects[call.subject_index].final_reply =
+            self.workload.test_requests[call.test_request_index].final_reply =
                 Some(transient_failure.map_or(Ok(()), Err));
         }
     }
@@ -215,41 +215,42 @@ impl Simulation {
     /// The promises allow any request to fail, so this check keeps them from holding vacuously.
     fn check_failure_cause(&self, call_id: usize, failure: &Failure) {
         let call = self.workload.calls[call_id];
-        let subject = &self.workload.subjects[call.subject_index];
+        let test_request = &self.workload.test_requests[call.test_request_index];
         let is_healthy = self.scenario.fault_count == 0
             || self.faults.exit_count_at_recovery == Some(self.recorder.history.exits.len());
         let has_cause = match failure.code {
             ErrorCode::Busy => true,
             ErrorCode::DeadlineExceeded => !is_healthy || call.deadline < LONG_DEADLINE,
-            ErrorCode::ProgressTimeout => !is_healthy || has_stall(&subject.request),
-            ErrorCode::MissingBlob => !is_healthy || !subject.is_saved && !call.is_final,
+            ErrorCode::ProgressTimeout => !is_healthy || has_stall(&test_request.request),
+            ErrorCode::MissingBlob => !is_healthy || !test_request.is_saved && !call.is_final,
             ErrorCode::Unavailable => {
                 // A cancellation must be repeated while a worker's crash is being recorded.
                 let sent_us = self.recorder.history.requests[call_id].sent_us;
-                let overlaps_crash = (subject.attempts.last_worker_crash_us)
+                let overlaps_crash = (test_request.attempts.last_worker_crash_us)
                     .is_some_and(|crash_us| sent_us < crash_us + MAX_CRASH_RECORDING_US);
                 !is_healthy
-                    || self.may_be_in_doubt(subject.key)
-                    || subject.attempts.was_refused
+                    || self.may_be_in_doubt(test_request.key)
+                    || test_request.attempts.was_refused
                     || call.method == Method::Cancel && overlaps_crash
             }
             // A holder that is evicted behind a partition has used its attempt before it exits.
             ErrorCode::AttemptsExhausted => {
-                self.count_dead_incarnations() + subject.attempts.worker_crash_count >= 2
+                self.count_dead_incarnations() + test_request.attempts.worker_crash_count >= 2
             }
-            ErrorCode::Cancelled => subject.attempts.has_cancellation,
+            ErrorCode::Cancelled => test_request.attempts.has_cancellation,
             ErrorCode::Forbidden => call.method == Method::Cancel,
             // P3: a lookup finds every outcome that a device saw before it.
             ErrorCode::NotFound => {
                 call.method == Method::Cancel
-                    || call.method == Method::Lookup && !(call.follows_save && subject.is_saved)
+                    || call.method == Method::Lookup
+                        && !(call.follows_save && test_request.is_saved)
             }
             _ => false,
         };
         assert!(
             has_cause && self.scenario.allows_failures,
             "no fault explains the reply to {:?}: {failure}",
-            subject.key
+            test_request.key
         );
     }
 }

@@ -124,9 +124,9 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
 impl Simulation {
     /// Also returns whether the executor holds the referenced result.
     fn measure_reference(&mut self) -> (PathCost, bool) {
-        let index = self.workload.subjects.len();
+        let index = self.workload.test_requests.len();
         let source = build_stage_request(SHORT_FUNCTION_INDEX, index, Vec::new(), 400_000);
-        self.add_subject(source.clone(), SHORT_FUNCTION_INDEX);
+        self.add_test_request(source.clone(), SHORT_FUNCTION_INDEX);
         let result = self.measure_call(index, 1).result;
         let reference = result.expect("the call has a result").to_reference(&source);
         let holders = self.list_replicas(reference.compute_key().get_shard());
@@ -136,30 +136,30 @@ impl Simulation {
             vec![reference.to_hex_digest()],
             64,
         );
-        self.add_subject(
+        self.add_test_request(
             request
                 .with_reference(reference)
                 .expect("the result is small"),
             SHORT_FUNCTION_INDEX,
         );
         let cost = self.measure_call(index + 1, 1);
-        let key = self.workload.subjects[index + 1].key;
+        let key = self.workload.test_requests[index + 1].key;
         let has_run = |host| self.recorder.executors.contains(&(key, host));
         (cost, holders.into_iter().any(has_run))
     }
 
-    fn measure_call(&mut self, subject_index: usize, device_index: usize) -> PathCost {
-        if subject_index == self.workload.subjects.len() {
-            self.add_subject(
-                build_image_request(subject_index, RUNTIME),
+    fn measure_call(&mut self, test_request_index: usize, device_index: usize) -> PathCost {
+        if test_request_index == self.workload.test_requests.len() {
+            self.add_test_request(
+                build_image_request(test_request_index, RUNTIME),
                 SHORT_FUNCTION_INDEX,
             );
         }
-        let is_new = !self.workload.subjects[subject_index].is_saved;
+        let is_new = !self.workload.test_requests[test_request_index].is_saved;
         let call = Call {
             device: Some(self.list_hosts(Role::Device).start + device_index),
             deadline: Duration::from_secs(2),
-            ..Call::new(subject_index)
+            ..Call::new(test_request_index)
         };
         self.recorder.path_cost = Some(PathCost::default());
         self.schedule_call(call, Duration::ZERO);

@@ -94,7 +94,7 @@ pub fn measure_cluster(compute_count: usize, zone_count: usize) -> ScaleReport {
     let request_count = REQUEST_RATE * LOAD_PERIOD.as_secs() as u32 * compute_count as u32;
     for index in 0..request_count {
         let request = build_plain_request(SHORT_FUNCTION_INDEX, index as usize, RUNTIME, "result");
-        let call = Call::new(simulation.add_subject(request, SHORT_FUNCTION_INDEX));
+        let call = Call::new(simulation.add_test_request(request, SHORT_FUNCTION_INDEX));
         simulation.schedule_call(call, LOAD_PERIOD * index / request_count);
     }
     let load_rates = simulation.measure_frame_rates(LOAD_PERIOD);

@@ -76,13 +76,13 @@ impl Simulation {
         self.verify_final_state();
     }
 
-    /// Submits a new identity from one or two devices, and returns its subject's index.
+    /// Submits a new identity from one or two devices, and returns its test request's index.
     fn submit_job(&mut self) -> usize {
         let is_long = self.timeline.rng.random_ratio(3, 4);
         let runtime = self
             .timeline
             .draw_duration(0.01..=if is_long { 8.0 } else { 0.3 });
-        let (rng, serial_number) = (&mut self.timeline.rng, self.workload.subjects.len());
+        let (rng, serial_number) = (&mut self.timeline.rng, self.workload.test_requests.len());
         let request = draw_request_with_runtime(
             rng,
             serial_number,
@@ -132,17 +132,17 @@ impl Simulation {
 
     /// Checks the jobs of the latest round.
     fn check_submitted_jobs(&mut self) {
-        for subject in self.workload.subjects.iter().rev().take(JOBS_PER_ROUND) {
-            let key = subject.key;
+        for test_request in self.workload.test_requests.iter().rev().take(JOBS_PER_ROUND) {
+            let key = test_request.key;
             let mut executions = self.recorder.history.executions.iter().flatten();
             let last_execution =
-                executions.rfind(|execution| execution.identity == subject.identity);
+                executions.rfind(|execution| execution.identity == test_request.identity);
             let hosts = self.list_hosts(Role::Compute);
             let is_saved = hosts
                 .filter(|host| self.hosts[*host].disk.has_outcome(&key))
                 .count()
                 >= 2;
-            let ending = match subject.cancelled_us {
+            let ending = match test_request.cancelled_us {
                 Some(cancelled_us) => {
                     assert!(
                         last_execution.is_none_or(|execution| execution.started_us <= cancelled_us),
@@ -150,18 +150,18 @@ impl Simulation {
                     );
                     // A disk counts the tombstone of a crash as an outcome.
                     assert!(
-                        !is_saved || subject.attempts.worker_crash_count > 0,
+                        !is_saved || test_request.attempts.worker_crash_count > 0,
                         "{key:?} was cancelled, and has an outcome"
                     );
                     "cancelled"
                 }
-                None if !subject.is_accepted => "not accepted",
+                None if !test_request.is_accepted => "not accepted",
                 None if is_saved => "finished",
-                None if subject.may_be_cancelled => "cancellation in doubt",
+                None if test_request.may_be_cancelled => "cancellation in doubt",
                 None => {
                     // One fault of a node uses at most one of the two attempts.
                     assert!(
-                        subject.attempts.worker_crash_count > 0,
+                        test_request.attempts.worker_crash_count > 0,
                         "the accepted job {key:?} was lost"
                     );
                     "exhausted"

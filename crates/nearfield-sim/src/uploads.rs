@@ -86,13 +86,12 @@ impl Simulation {
             };
             self.recorder.coverage.increment("upload", name);
             // A device stops serving its inputs at its call's deadline.
-            let mut calls = self
-                .workload
-                .calls
-                .iter()
-                .filter(|call| self.workload.subjects[call.subject_index].key == *key);
+            let mut calls =
+                self.workload.calls.iter().filter(|call| {
+                    self.workload.test_requests[call.test_request_index].key == *key
+                });
             let was_interrupted = calls.any(|call| {
-                let attempts = &self.workload.subjects[call.subject_index].attempts;
+                let attempts = &self.workload.test_requests[call.test_request_index].attempts;
                 call.deadline < LONG_DEADLINE
 // Its node needs the inputs even if another runs the work.
 || call.method == nearfield_wire::Method::Submit

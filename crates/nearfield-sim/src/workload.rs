@@ -20,7 +20,7 @@ use crate::uploads::draw_unique_blob;
 
 pub const LONG_DEADLINE: Duration = Duration::from_secs(120);
 
-pub struct Subject {
+pub struct TestRequest {
     pub request: Request,
     pub identity: IdentityId,
     pub wire_identity: Identity,
@@ -43,8 +43,8 @@ pub struct Subject {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Call {
-    /// Index into [`Workload::subjects`].
-    pub subject_index: usize,
+    /// Index into [`Workload::test_requests`].
+    pub test_request_index: usize,
     /// `None` selects a random device for each try.
     pub device: Option<HostId>,
     pub method: Method,
@@ -63,8 +63,8 @@ pub struct Call {
 #[derive(Default)]
 pub struct Workload {
     /// The distinct identities.
-    pub subjects: Vec<Subject>,
-    subject_indexes: BTreeMap<Key, usize>,
+    pub test_requests: Vec<TestRequest>,
+    test_request_indexes: BTreeMap<Key, usize>,
     /// Indexed by call ID, like the requests of the history.
     pub calls: Vec<Call>,
     /// Calls that are scheduled or await their reply.
@@ -74,9 +74,9 @@ pub struct Workload {
 
 impl Call {
     /// Returns a call from a random device, with default options and without retries.
-    pub fn new(subject_index: usize) -> Self {
+    pub fn new(test_request_index: usize) -> Self {
         Self {
-            subject_index,
+            test_request_index,
             device: None,
             method: Method::Call,
             priority: Priority::Normal,
@@ -91,8 +91,8 @@ impl Call {
 }
 
 impl Workload {
-    pub fn find_subject_mut(&mut self, key: Key) -> Option<&mut Subject> {
-        Some(&mut self.subjects[*self.subject_indexes.get(&key)?])
+    pub fn find_test_request_mut(&mut self, key: Key) -> Option<&mut TestRequest> {
+        Some(&mut self.test_requests[*self.test_request_indexes.get(&key)?])
     }
 }
 
@@ -110,30 +110,30 @@ pub fn to_wire_identity(request: &Request) -> Identity {
 impl Simulation {
     pub fn schedule_workload(&mut self) {
         for _ in 0..self.scenario.identity_count {
-            let subject_index = self.create_subject(false);
+            let test_request_index = self.create_test_request(false);
             for _ in 0..self.timeline.rng.random_range(1..=2) {
                 let delay = self
                     .timeline
                     .rng
                     .random_range(Duration::ZERO..=self.scenario.duration);
-                self.schedule_burst(subject_index, delay);
+                self.schedule_burst(test_request_index, delay);
             }
         }
     }
 
-    pub fn create_subject(&mut self, crashes_node: bool) -> usize {
-        let index = self.workload.subjects.len();
+    pub fn create_test_request(&mut self, crashes_node: bool) -> usize {
+        let index = self.workload.test_requests.len();
         let blob = self
             .scenario
             .has_contended_uploads
             .then(|| draw_unique_blob(&mut self.timeline.rng, index));
         let (request, function) = draw_request(&mut self.timeline, index, crashes_node, blob);
-        self.add_subject(request, function)
+        self.add_test_request(request, function)
     }
 
-    /// Returns the index of the new subject. `function` is the index of the request's function.
-    pub fn add_subject(&mut self, request: Request, function: u16) -> usize {
-        let index = self.workload.subjects.len();
+    /// Returns the index of the new test request. `function` is the index of the request's function.
+    pub fn add_test_request(&mut self, request: Request, function: u16) -> usize {
+        let index = self.workload.test_requests.len();
         let identity = IdentityId {
             params_sha256: request.get_params_sha256(),
             function,
@@ -145,8 +145,8 @@ impl Simulation {
             "identity {key:?} in shard {} is {wire_identity:?}",
             key.get_shard()
         );
-        self.workload.subject_indexes.insert(key, index);
-        self.workload.subjects.push(Subject {
+        self.workload.test_request_indexes.insert(key, index);
+        self.workload.test_requests.push(TestRequest {
             request,
             identity,
             wire_identity,
@@ -164,7 +164,7 @@ impl Simulation {
     }
 
     /// Schedules nearly simultaneous calls for one identity, starting after `delay`.
-    pub fn schedule_burst(&mut self, subject_index: usize, delay: Duration) {
+    pub fn schedule_burst(&mut self, test_request_index: usize, delay: Duration) {
         let spread_seconds = choose_value(&mut self.timeline.rng, &[0.0, 0.005, 0.5]);
         let call_counts = match self.scenario.has_contended_uploads {
             true => [2, 3, 4, 6],
@@ -179,7 +179,7 @@ impl Simulation {
                     LONG_DEADLINE
                 },
                 remaining_retries: choose_value(&mut self.timeline.rng, &[0, 2, 8]),
-                ..self.draw_call(subject_index)
+                ..self.draw_call(test_request_index)
             };
             let offset = self.timeline.draw_duration(0.0..=spread_seconds);
             self.schedule_call(call, delay + offset);
@@ -187,7 +187,7 @@ impl Simulation {
     }
 
     /// Returns a call with random options.
-    pub fn draw_call(&mut self, subject_index: usize) -> Call {
+    pub fn draw_call(&mut self, test_request_index: usize) -> Call {
         let rng = &mut self.timeline.rng;
         let method = match rng.random_bool(self.scenario.query_probability) {
             true => choose_value(rng, &[Method::Lookup, Method::Cancel]),
@@ -203,7 +203,7 @@ impl Simulation {
             },
             priority,
             is_detached,
-            ..Call::new(subject_index)
+            ..Call::new(test_request_index)
         }
     }
 
@@ -216,21 +216,23 @@ impl Simulation {
     fn start_call(&mut self, call: Call) {
         self.send_call(
             call,
-            self.workload.subjects[call.subject_index].request.clone(),
+            self.workload.test_requests[call.test_request_index]
+                .request
+                .clone(),
         );
     }
 
-    /// `request` has the identity of the call's subject.
+    /// `request` has the identity of the call's test request.
     pub fn send_call(&mut self, call: Call, request: Request) {
         let devices = self.list_hosts(Role::Device);
         let device = call
             .device
             .unwrap_or_else(|| self.timeline.rng.random_range(devices));
-        let subject = &self.workload.subjects[call.subject_index];
-        let id = self.recorder.add_request(subject.identity, device);
+        let test_request = &self.workload.test_requests[call.test_request_index];
+        let id = self.recorder.add_request(test_request.identity, device);
         trace!(
             self,
-            "call {id} of {:?} from {}: {call:?}", subject.key, self.peers[device].name
+            "call {id} of {:?} from {}: {call:?}", test_request.key, self.peers[device].name
         );
         let request = request
             .with_deadline(call.deadline)
@@ -238,10 +240,10 @@ impl Simulation {
             .with_priority(call.priority)
             .with_detach(call.is_detached)
             .into();
-        self.workload.subjects[call.subject_index]
+        self.workload.test_requests[call.test_request_index]
             .attempts
             .has_cancellation |= call.method == Method::Cancel;
-        let follows_save = self.workload.subjects[call.subject_index].is_saved;
+        let follows_save = self.workload.test_requests[call.test_request_index].is_saved;
         self.workload.calls.push(Call {
             follows_save,
             ..call

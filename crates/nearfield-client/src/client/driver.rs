@@ -138,7 +138,7 @@ async fn fail_unrecoverable_calls(
 
 /// Dials every edge router. If all fail, returns a refusal of the credentials or else the first error.
 async fn diagnose_connections(config: &ClientConfig) -> Option<Failure> {
-    let attempts = config.edges.iter().map(|edge| async move {
+    let dials = config.edges.iter().map(|edge| async move {
         let error = connect_device(&edge.address, config.credentials.as_ref())
             .await
             .err()?;
@@ -150,7 +150,7 @@ async fn diagnose_connections(config: &ClientConfig) -> Option<Failure> {
             Failure::new(ErrorCode::Unavailable, message)
         }))
     });
-    let failures: Option<Vec<Failure>> = join_all(attempts).await.into_iter().collect();
+    let failures: Option<Vec<Failure>> = join_all(dials).await.into_iter().collect();
     failures?
         .into_iter()
         .min_by_key(|failure| failure.retryable)

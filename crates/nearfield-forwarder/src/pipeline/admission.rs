@@ -13,14 +13,14 @@ use nearfield_wire::{
 
 use super::Forwarder;
 use super::authorization::apply_options;
-use super::lookup::Arrival;
+use super::lookup::IncomingRequest;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
 use crate::replier::Request;
-use crate::table::demand::DEMAND_FLAGS;
 use crate::table::entry::Scope;
 use crate::table::face::Face;
+use crate::table::scheduling::SCHEDULING_FLAGS;
 use crate::table::target::Target;
 use crate::table::waiter::{NameDigest, Waiter};
 use crate::{CallOptions, Observer};
@@ -102,7 +102,7 @@ impl<O: Observer> Forwarder<O> {
         }
         // The deadline counts the device's upload, but the latency that detects an overload does not.
         let uploaded_at = now - out.get_read_delay();
-        let create_arrival = |name_digest| {
+        let create_incoming_request = |name_digest| {
             let waiter = Waiter::new(
                 received_at,
                 face.clone(),
@@ -113,17 +113,17 @@ impl<O: Observer> Forwarder<O> {
             let lifetime = Duration::from_millis(interest.lifetime_ms);
             let mut waiter = apply_options(waiter, options).with_timeout(lifetime);
             waiter.arrived_at = uploaded_at;
-            Arrival {
+            IncomingRequest {
                 references: options.references,
-                ..Arrival::new(now, waiter)
+                ..IncomingRequest::new(now, waiter)
             }
         };
         if let Some(prepared) = prepared
             && let Some(params) = prepared.params.clone().transpose()?
         {
             let name_digest = *interest.digest.expect("the digest has been verified");
-            let arrival = create_arrival(NameDigest::Other(name_digest));
-            self.admit_hashed_params(now, arrival, &target, params, out);
+            let incoming = create_incoming_request(NameDigest::Other(name_digest));
+            self.admit_hashed_params(now, incoming, &target, params, out);
             return Ok(());
         }
         // A native device's parameters are nearly always canonical, and checking that takes as long as
@@ -152,12 +152,12 @@ impl<O: Observer> Forwarder<O> {
             true => NameDigest::Canonical(*name_digest),
             false => NameDigest::Other(*name_digest),
         };
-        let arrival = Arrival {
+        let incoming = IncomingRequest {
             attachments: interest.options.attachments,
             short_hash: short_hash.filter(|_| is_canonical_name),
-            ..create_arrival(name_digest)
+            ..create_incoming_request(name_digest)
         };
-        self.admit_params(now, arrival, &target, params, out);
+        self.admit_params(now, incoming, &target, params, out);
         Ok(())
     }
 
@@ -204,7 +204,7 @@ impl<O: Observer> Forwarder<O> {
             InterestFlags::NATIVE
                 | InterestFlags::PROGRESS
                 | (interest.flags
-                    & (DEMAND_FLAGS | InterestFlags::SUSPECTED | InterestFlags::NO_CONTENT)),
+                    & (SCHEDULING_FLAGS | InterestFlags::SUSPECTED | InterestFlags::NO_CONTENT)),
             interest.token,
             NameDigest::Canonical(digest),
         );
@@ -220,11 +220,11 @@ impl<O: Observer> Forwarder<O> {
         };
         self.look_up_request(
             now,
-            Arrival {
+            IncomingRequest {
                 scope,
                 attachments: interest.options.attachments,
                 references: interest.options.references,
-                ..Arrival::new(now, waiter)
+                ..IncomingRequest::new(now, waiter)
             },
             request,
             out,
@@ -236,7 +236,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn admit_params(
         &mut self,
         now: Time,
-        arrival: Arrival<'_>,
+        incoming: IncomingRequest<'_>,
         target: &Rc<Target>,
         params: Cow<'_, [u8]>,
         out: &mut impl Outbox,
@@ -244,13 +244,13 @@ impl<O: Observer> Forwarder<O> {
         if params.len() > MAX_INLINE_PARAMS_BYTES {
             self.admit_hashed_params(
                 now,
-                arrival,
+                incoming,
                 target,
                 (compute_sha256(&params), params.into_owned().into()),
                 out,
             );
         } else {
-            self.select_version(now, arrival, target, &params, out);
+            self.select_version(now, incoming, target, &params, out);
         }
     }
 
@@ -258,19 +258,19 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn admit_hashed_params(
         &mut self,
         now: Time,
-        mut arrival: Arrival<'_>,
+        mut incoming: IncomingRequest<'_>,
         target: &Rc<Target>,
         (sha256, params): HashedParams,
         out: &mut impl Outbox,
     ) {
         if params.len() <= MAX_INLINE_PARAMS_BYTES {
-            return self.admit_params(now, arrival, target, Cow::Borrowed(&params), out);
+            return self.admit_params(now, incoming, target, Cow::Borrowed(&params), out);
         }
         let reference = BlobReference {
             sha256,
             length: params.len() as u32,
         };
-        arrival.uploads.push((sha256, params));
-        self.select_version(now, arrival, target, &reference.encode(), out);
+        incoming.uploads.push((sha256, params));
+        self.select_version(now, incoming, target, &reference.encode(), out);
     }
 }

@@ -9,7 +9,7 @@ use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Ti
 
 use super::Forwarder;
 use super::invalidation::compute_cache_expiry;
-use super::lookup::Arrival;
+use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::content_store::ResultContent;
@@ -248,7 +248,7 @@ impl<O: Observer> Forwarder<O> {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
             if let Some(target) = &self.find_successor_target(&waiter, request, reply) {
-                let arrival = Arrival {
+                let incoming = IncomingRequest {
                     waiter,
                     scope: entry.scope,
                     uploads: uploads.clone(),
@@ -261,7 +261,7 @@ impl<O: Observer> Forwarder<O> {
                         now
                     },
                 };
-                self.look_up_request(now, arrival, Request { target, ..request }, out);
+                self.look_up_request(now, incoming, Request { target, ..request }, out);
             } else {
                 self.replier.send_reply(now, waiter, request, reply, out);
             }

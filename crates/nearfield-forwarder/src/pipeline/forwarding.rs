@@ -109,8 +109,8 @@ impl<O: Observer> Forwarder<O> {
         self.set_next_hop(now, id, index);
         let (entry, hop) = (self.pit.get(id), self.fib.get_hop(index));
         let is_crossing = matches!(hop.locality, Locality::Sibling | Locality::OtherZone);
-        let demand = entry.get_demand();
-        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | demand.flags;
+        let scheduling = entry.get_scheduling_options();
+        let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | scheduling.flags;
         flags |= match hop.locality {
             Locality::Parent => get_replica_hint(&self.fib, entry, digest),
             _ => InterestFlags::MAY_QUEUE,
@@ -129,9 +129,9 @@ impl<O: Observer> Forwarder<O> {
             flags,
             options: InterestOptions {
                 method: entry.get_method(),
-                priority: demand.priority,
-                caller: demand.caller,
-                depth: demand.depth,
+                priority: scheduling.priority,
+                caller: scheduling.caller,
+                depth: scheduling.depth,
                 traceparent: entry.iter_waiters().find_map(Waiter::get_traceparent),
                 attachments: entry.get_attachments(),
                 references: entry.get_references(),
@@ -139,7 +139,7 @@ impl<O: Observer> Forwarder<O> {
             },
             identity: entry.get_identity(),
             digest,
-            lifetime_ms: Some(demand.get_lifetime_ms(now)),
+            lifetime_ms: Some(scheduling.get_lifetime_ms(now)),
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
         self.refresh_versions(now, out);

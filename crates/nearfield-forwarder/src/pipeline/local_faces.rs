@@ -6,7 +6,7 @@ use nearfield_wire::{ErrorCode, FunctionName, InterestFlags, Outbox, Peer, Time}
 
 use super::Forwarder;
 use super::authorization::apply_options;
-use super::lookup::Arrival;
+use super::lookup::IncomingRequest;
 use crate::params::{Refusal, canonicalize};
 use crate::table::face::Face;
 use crate::table::waiter::{NameDigest, Waiter};
@@ -92,17 +92,17 @@ impl<O: Observer> Forwarder<O> {
             NameDigest::Absent,
         )
         .with_timeout(request.timeout);
-        let arrival = Arrival {
+        let incoming = IncomingRequest {
             uploads: request.blobs,
             references: request.options.references,
-            ..Arrival::new(now, apply_options(waiter, request.options))
+            ..IncomingRequest::new(now, apply_options(waiter, request.options))
         };
         match request.params {
             Params::Encoded(input) => {
-                self.admit_params(now, arrival, &target, canonicalize(input)?, out)
+                self.admit_params(now, incoming, &target, canonicalize(input)?, out)
             }
             Params::Hashed(params, sha256) => {
-                self.admit_hashed_params(now, arrival, &target, (sha256, params), out)
+                self.admit_hashed_params(now, incoming, &target, (sha256, params), out)
             }
         }
         Ok(())

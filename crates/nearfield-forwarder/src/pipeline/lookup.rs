@@ -21,7 +21,7 @@ use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
 /// What a request brings besides its identity.
-pub struct Arrival<'a> {
+pub struct IncomingRequest<'a> {
     pub waiter: Waiter,
     pub scope: Scope,
     /// Content that the router must serve for the requester.
@@ -35,7 +35,7 @@ pub struct Arrival<'a> {
     pub short_hash: Option<u32>,
 }
 
-impl Arrival<'_> {
+impl IncomingRequest<'_> {
     #[inline]
     pub fn new(now: Time, waiter: Waiter) -> Self {
         Self {
@@ -54,11 +54,11 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn look_up_request(
         &mut self,
         now: Time,
-        arrival: Arrival<'_>,
+        incoming: IncomingRequest<'_>,
         request: Request<'_>,
         out: &mut impl Outbox,
     ) {
-        let Arrival {
+        let IncomingRequest {
             waiter,
             mut scope,
             mut uploads,
@@ -66,7 +66,7 @@ impl<O: Observer> Forwarder<O> {
             references,
             last_progress,
             short_hash,
-        } = arrival;
+        } = incoming;
         let identity = request.get_identity();
         let short_hash = short_hash.unwrap_or_else(|| self.compute_short_hash(identity));
         debug_assert_eq!(short_hash, self.compute_short_hash(identity));
@@ -291,5 +291,9 @@ impl<O: Observer> Forwarder<O> {
 fn is_forbidden_cancellation(waiter: &Waiter, entry: &Entry) -> bool {
     waiter.method == Method::Cancel
         && !waiter.flags.contains(InterestFlags::MAY_CANCEL_RUNNING)
-        && (entry.get_demand().merge(waiter.get_demand()).flags).contains(InterestFlags::SHARED)
+        && (entry
+            .get_scheduling_options()
+            .merge(waiter.get_scheduling_options())
+            .flags)
+            .contains(InterestFlags::SHARED)
 }

@@ -7,9 +7,9 @@ use nearfield_wire::{InterestFlags, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::table::demand::DEMAND_FLAGS;
 use crate::table::face::Face;
 use crate::table::pit::EntryId;
+use crate::table::scheduling::SCHEDULING_FLAGS;
 use crate::table::waiter::Waiter;
 
 /// A link that closes with many entries pending must not delay other traffic.
@@ -28,7 +28,7 @@ impl<O: Observer> Forwarder<O> {
             return;
         };
         let entry = self.pit.get_mut(id);
-        entry.ensure_demands();
+        entry.ensure_scheduling_state();
         let link = face.id.map(|id| (id, update.token));
         let Some(waiter) = entry
             .iter_waiters_mut()
@@ -40,12 +40,12 @@ impl<O: Observer> Forwarder<O> {
             waiter.flags |= update.flags & InterestFlags::ABANDONED;
         } else {
             waiter.flags =
-                (waiter.flags - InterestFlags::ABANDONED) | (update.flags & DEMAND_FLAGS);
+                (waiter.flags - InterestFlags::ABANDONED) | (update.flags & SCHEDULING_FLAGS);
             waiter.priority = update.priority;
             waiter.deadline = now + Duration::from_millis(update.lifetime_ms);
         }
-        let demand = waiter.get_demand();
-        entry.raise_demand(demand);
+        let scheduling = waiter.get_scheduling_options();
+        entry.raise_scheduling_options(scheduling);
         self.check_abandonment(now, id, out);
     }
 
@@ -53,7 +53,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn check_abandonment(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
         let entry = self.pit.get_mut(id);
         let is_abandoned = !entry.iter_waiters().any(Waiter::is_interested);
-        let flags = &mut entry.ensure_demands().current.flags;
+        let flags = &mut entry.ensure_scheduling_state().current.flags;
         let is_detached = flags.contains(InterestFlags::DETACH);
         flags.set(InterestFlags::ABANDONED, is_abandoned && !is_detached);
         self.send_update(now, id, out);
@@ -73,16 +73,16 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Sends the entry's demand, if it has changed, to each next hop that owes the entry a reply.
+    /// Sends changed scheduling options to each next hop that owes the entry a reply.
     pub(super) fn send_update(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
-        let demands = self.pit.get_mut(id).ensure_demands();
-        let demand = demands.current;
-        let is_urgent = demand.changes_schedule(&demands.sent);
-        if !is_urgent && demand.flags == demands.sent.flags {
+        let scheduling_state = self.pit.get_mut(id).ensure_scheduling_state();
+        let scheduling = scheduling_state.current;
+        let is_urgent = scheduling.changes_schedule(&scheduling_state.sent);
+        if !is_urgent && scheduling.flags == scheduling_state.sent.flags {
             return;
         }
-        demands.sent = demand;
-        let message = LinkMessage::Update(demand.to_update(now, id.to_token()));
+        scheduling_state.sent = scheduling;
+        let message = LinkMessage::Update(scheduling.to_update(now, id.to_token()));
         let current_face = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop).face);
         for face in self.pit.get(id).iter_unanswered_faces().chain(current_face) {
             match is_urgent {

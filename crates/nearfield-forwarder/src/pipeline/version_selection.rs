@@ -5,7 +5,7 @@ use std::rc::Rc;
 use nearfield_wire::{ErrorCode, Outbox, Time};
 
 use super::Forwarder;
-use super::lookup::Arrival;
+use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::target::Target;
@@ -37,22 +37,24 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn select_version(
         &mut self,
         now: Time,
-        mut arrival: Arrival,
+        mut incoming: IncomingRequest,
         target: &Rc<Target>,
         params: &[u8],
         out: &mut impl Outbox,
     ) {
-        let is_named = arrival.waiter.requester != Requester::Device;
+        let is_named = incoming.waiter.requester != Requester::Device;
         match self.fib.select_target(target, params, is_named) {
             Ok(selected) => {
-                arrival.short_hash = arrival.short_hash.filter(|_| Rc::ptr_eq(&selected, target));
+                incoming.short_hash = incoming
+                    .short_hash
+                    .filter(|_| Rc::ptr_eq(&selected, target));
                 let target = &selected;
-                self.look_up_request(now, arrival, Request { target, params }, out);
+                self.look_up_request(now, incoming, Request { target, params }, out);
             }
             Err(failure) => {
                 let failure = self.replier.create_failure(failure.code, failure.message);
                 let (request, reply) = (Request { target, params }, Reply::Failure(&failure));
-                (self.replier).send_reply(now, arrival.waiter, request, reply, out);
+                (self.replier).send_reply(now, incoming.waiter, request, reply, out);
             }
         }
     }

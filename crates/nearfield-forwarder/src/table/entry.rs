@@ -9,9 +9,9 @@ use nearfield_wire::{
     compute_parameters_digest,
 };
 
-use super::demand::Demand;
 use super::face::{Face, Usage};
 use super::next_hop::NextHop;
+use super::scheduling::SchedulingOptions;
 use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
 use crate::LocalTrace;
@@ -66,7 +66,7 @@ pub struct Entry {
 // With its list links, index slot and allocator rounding, an entry must fit in 256 bytes.
 const _: () = assert!(size_of::<Entry>() <= 144);
 
-/// State that an entry with one waiter and one attempt does not need.
+/// State that an entry with one waiter and one next hop does not need.
 #[derive(Debug, Default)]
 pub struct Extension {
     pub merged_waiters: Vec<Waiter>,
@@ -89,8 +89,8 @@ pub struct Extension {
     pub fetched_result_trace: Option<LocalTrace>,
     /// Its result may have been deleted, so it is not cached, and no request merges into the entry.
     pub is_invalidated: bool,
-    /// `None` while the first waiter alone determines the demand.
-    demands: Option<Demands>,
+    /// `None` while the first waiter alone determines the scheduling options.
+    scheduling_state: Option<SchedulingState>,
     /// The first waiter's method, once it has left.
     method: Method,
     /// The digest in the entry's Interests, if the first waiter stated a wrong one and has left.
@@ -98,10 +98,10 @@ pub struct Extension {
 }
 
 #[derive(Debug)]
-pub struct Demands {
-    pub current: Demand,
+pub struct SchedulingState {
+    pub current: SchedulingOptions,
     /// What the next hops were last told.
-    pub sent: Demand,
+    pub sent: SchedulingOptions,
 }
 
 /// State of an entry that has needed more than one next hop.
@@ -181,7 +181,7 @@ impl Entry {
 
     /// Removes the first waiter if its deadline has passed.
     pub fn expire_first_waiter(&mut self, now: Time) -> Option<Waiter> {
-        self.ensure_demands();
+        self.ensure_scheduling_state();
         let waiter = self
             .first_waiter
             .take_if(|waiter| waiter.get_expiry() <= now)?;
@@ -219,27 +219,33 @@ impl Entry {
     }
 
     #[inline]
-    pub fn get_demand(&self) -> Demand {
-        let demands = self
+    pub fn get_scheduling_options(&self) -> SchedulingOptions {
+        let scheduling_state = self
             .extension
             .as_ref()
-            .and_then(|state| state.demands.as_ref());
-        (demands.map(|demands| demands.current))
-            .or_else(|| self.first_waiter.as_ref().map(Waiter::get_demand))
-            .expect("the demand is recorded before the first waiter leaves")
+            .and_then(|state| state.scheduling_state.as_ref());
+        (scheduling_state.map(|scheduling_state| scheduling_state.current))
+            .or_else(|| {
+                self.first_waiter
+                    .as_ref()
+                    .map(Waiter::get_scheduling_options)
+            })
+            .expect("the scheduling options are recorded before the first waiter leaves")
     }
 
-    pub fn ensure_demands(&mut self) -> &mut Demands {
-        let current = self.get_demand();
-        self.ensure_extension().demands.get_or_insert(Demands {
-            current,
-            sent: current,
-        })
+    pub fn ensure_scheduling_state(&mut self) -> &mut SchedulingState {
+        let current = self.get_scheduling_options();
+        self.ensure_extension()
+            .scheduling_state
+            .get_or_insert(SchedulingState {
+                current,
+                sent: current,
+            })
     }
 
-    pub fn raise_demand(&mut self, demand: Demand) {
-        let current = &mut self.ensure_demands().current;
-        *current = current.merge(demand);
+    pub fn raise_scheduling_options(&mut self, scheduling: SchedulingOptions) {
+        let current = &mut self.ensure_scheduling_state().current;
+        *current = current.merge(scheduling);
     }
 
     #[inline]
@@ -333,9 +339,9 @@ impl Entry {
 
     /// Whether no caller can use the entry's result, so that a compute node would drop its Interest.
     pub fn is_stale(&self, now: Time) -> bool {
-        let Demand {
+        let SchedulingOptions {
             deadline, flags, ..
-        } = self.get_demand();
+        } = self.get_scheduling_options();
         !flags.contains(InterestFlags::DETACH)
             && (flags.contains(InterestFlags::ABANDONED) || deadline <= now)
     }
@@ -360,7 +366,7 @@ impl Entry {
 
     pub fn merge_waiter(&mut self, mut waiter: Waiter) {
         waiter.is_merged = true;
-        self.raise_demand(waiter.get_demand());
+        self.raise_scheduling_options(waiter.get_scheduling_options());
         let extension = self.ensure_extension();
         extension.earliest_deadline = Some(
             waiter

@@ -7,9 +7,9 @@ use nearfield_wire::limits::MAX_TOKEN_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time, Traceparent};
 
-use super::demand::{DEMAND_FLAGS, Demand};
 use super::face::Face;
 use super::pit::EntryId;
+use super::scheduling::{SCHEDULING_FLAGS, SchedulingOptions};
 use crate::timing::get_deadline_margin;
 
 /// The most waiters of one identity. It bounds the time of a scan for passed deadlines.
@@ -133,11 +133,11 @@ impl Waiter {
     }
 
     #[inline]
-    pub fn get_demand(&self) -> Demand {
-        Demand {
+    pub fn get_scheduling_options(&self) -> SchedulingOptions {
+        SchedulingOptions {
             deadline: self.deadline,
             priority: self.priority,
-            flags: self.flags & DEMAND_FLAGS,
+            flags: self.flags & SCHEDULING_FLAGS,
             caller: self.caller,
             depth: self.depth,
         }

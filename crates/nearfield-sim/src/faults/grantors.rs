@@ -29,8 +29,8 @@ impl Simulation {
     /// Starts requests that only the continuing members of a sealed copyset may learn of.
     pub fn schedule_calls_during_seal(&mut self) {
         if self.may_lose_grantors() && self.timeline.rng.random_ratio(1, 3) {
-            let subject_index = self.create_subject(false);
-            self.schedule_burst(subject_index, Duration::ZERO);
+            let test_request_index = self.create_test_request(false);
+            self.schedule_burst(test_request_index, Duration::ZERO);
         }
     }
 
@@ -62,10 +62,12 @@ impl Simulation {
         let duration = self.timeline.draw_duration(11.0..=60.0);
         self.apply_fault(kind, grantors, duration);
 
-        let mut subjects = self.workload.subjects.iter();
-        if let Some(subject_index) = subjects.position(|subject| subject.key == key) {
+        let mut test_requests = self.workload.test_requests.iter();
+        if let Some(test_request_index) =
+            test_requests.position(|test_request| test_request.key == key)
+        {
             for fraction in [0.5, 0.9, 1.1] {
-                self.schedule_burst(subject_index, duration.mul_f64(fraction));
+                self.schedule_burst(test_request_index, duration.mul_f64(fraction));
             }
         }
     }

@@ -154,11 +154,11 @@ impl Simulation {
                 }
             }
             (FaultKind::Reset, Role::Compute) => {
-                for index in 0..self.workload.subjects.len() {
-                    let subject = &mut self.workload.subjects[index];
-                    if !ends_in_error(&subject.request) && self.timeline.rng.random() {
-                        subject.attempts.reset_count += 1;
-                        let identity = subject.wire_identity.clone();
+                for index in 0..self.workload.test_requests.len() {
+                    let test_request = &mut self.workload.test_requests[index];
+                    if !ends_in_error(&test_request.request) && self.timeline.rng.random() {
+                        test_request.attempts.reset_count += 1;
+                        let identity = test_request.wire_identity.clone();
                         self.push_input(host, Input::Reset(identity));
                     }
                 }

@@ -158,20 +158,20 @@ impl Simulation {
         if self.scenario.interleavings.is_some() {
             return self.run_interleaving_round(0);
         }
-        let (mut subject_index, mut delay) = (0, Duration::ZERO);
+        let (mut test_request_index, mut delay) = (0, Duration::ZERO);
         for index in 0..self.scenario.fault_count {
             let kind = choose_value(&mut self.timeline.rng, &self.scenario.fault_kinds);
             if index == 0
                 || kind == FaultKind::CrashingRequest
                 || self.timeline.rng.random_ratio(2, 5)
             {
-                subject_index = self.create_subject(kind == FaultKind::CrashingRequest);
+                test_request_index = self.create_test_request(kind == FaultKind::CrashingRequest);
                 delay = self
                     .timeline
                     .rng
                     .random_range(Duration::ZERO..=self.scenario.duration);
             }
-            self.schedule_burst(subject_index, delay);
+            self.schedule_burst(test_request_index, delay);
             let scale_seconds = choose_value(
                 &mut self.timeline.rng,
                 &[
@@ -182,7 +182,9 @@ impl Simulation {
                 ],
             );
             delay += self.timeline.draw_duration(0.0..=scale_seconds);
-            let shard = self.workload.subjects[subject_index].key.get_shard();
+            let shard = self.workload.test_requests[test_request_index]
+                .key
+                .get_shard();
             self.schedule_fault_step(delay, move |simulation| {
                 simulation.arm_fault(index, kind, shard)
             });
@@ -230,8 +232,8 @@ impl Simulation {
         for fault in fired {
             if self.scenario.interleavings.is_none() {
                 // New claims then race with the step and with the fault.
-                let subject_index = self.create_subject(false);
-                self.schedule_burst(subject_index, Duration::ZERO);
+                let test_request_index = self.create_test_request(false);
+                self.schedule_burst(test_request_index, Duration::ZERO);
             }
             let round_trip_seconds =
                 2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;

@@ -66,13 +66,13 @@ impl Simulation {
             self.schedule_fault_step(delay, move |simulation| {
                 simulation.apply_fault(kind, vec![host], duration);
                 for _ in 0..2 {
-                    let subject_index = simulation.create_subject(false);
-                    simulation.schedule_burst(subject_index, Duration::ZERO);
+                    let test_request_index = simulation.create_test_request(false);
+                    simulation.schedule_burst(test_request_index, Duration::ZERO);
                     let delay = simulation
                         .timeline
                         .rng
                         .random_range(Duration::ZERO..=2 * duration);
-                    simulation.schedule_burst(subject_index, delay);
+                    simulation.schedule_burst(test_request_index, delay);
                 }
             });
             delay += self.timeline.draw_duration(0.0..=6.0);

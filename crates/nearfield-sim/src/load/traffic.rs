@@ -69,7 +69,7 @@ impl Traffic {
         let device_index = self.rng.sample(&self.edges) * devices_per_edge
             + self.rng.random_range(0..devices_per_edge);
         let get_device = |offset| devices.start + (device_index + offset) % devices.len();
-        let image_count = simulation.workload.subjects.len();
+        let image_count = simulation.workload.test_requests.len();
         if image_count > 0 && self.rng.random_ratio(1, 3) {
             // Every doubling of the rank is equally popular, as under Zipf's law.
             let first_rank = 1 << self.rng.random_range(0..=image_count.ilog2());
@@ -82,9 +82,12 @@ impl Traffic {
         }
         let request = build_image_request(image_count, RUNTIME);
         let function = FUNCTION_NAMES[usize::from(SHORT_FUNCTION_INDEX)];
-        // The subject outlives the call, so it keeps no image.
-        let subject = Request::new(function, request.get_canonical_params());
-        simulation.add_subject(subject.expect("the request is valid"), SHORT_FUNCTION_INDEX);
+        // The test request outlives the call, so it keeps no image.
+        let test_request = Request::new(function, request.get_canonical_params());
+        simulation.add_test_request(
+            test_request.expect("the request is valid"),
+            SHORT_FUNCTION_INDEX,
+        );
         if self.rng.random_ratio(1, MAX_BURST_SIZE as u32) {
             for offset in 1..self.rng.random_range(2..=MAX_BURST_SIZE) {
                 let (device, request) = (get_device(offset), request.clone());

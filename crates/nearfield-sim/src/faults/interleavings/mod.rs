@@ -85,11 +85,13 @@ impl Simulation {
             has_map_lag,
             ..
         } = self.get_interleavings_mut();
-        let subject_count = self.workload.subjects.len();
+        let test_request_count = self.workload.test_requests.len();
         let recent_count = ACTIVE_ROUND_COUNT * max_identities_per_round.div_ceil(2);
-        for subject_index in subject_count.saturating_sub(recent_count)..subject_count {
-            let subject = &self.workload.subjects[subject_index];
-            let (key, is_saved) = (subject.key, subject.is_saved);
+        for test_request_index in
+            test_request_count.saturating_sub(recent_count)..test_request_count
+        {
+            let test_request = &self.workload.test_requests[test_request_index];
+            let (key, is_saved) = (test_request.key, test_request.is_saved);
             if self.timeline.rng.random_ratio(1, 4) {
                 self.replace_filter(key);
             }
@@ -99,7 +101,7 @@ impl Simulation {
                 0.6
             };
             if self.timeline.rng.random_bool(call_probability) {
-                self.schedule_single_call(subject_index, 0.5);
+                self.schedule_single_call(test_request_index, 0.5);
             }
         }
         self.replace_shard_filter();
@@ -125,10 +127,10 @@ impl Simulation {
         interleavings.reaction_count = 3 * count + 2;
         let (shard, long_probability) = (interleavings.shard, interleavings.long_probability);
         for _ in 0..count {
-            let subject_index = self.create_copyset_subject(shard, long_probability);
-            self.replace_filter(self.workload.subjects[subject_index].key);
+            let test_request_index = self.create_copyset_test_request(shard, long_probability);
+            self.replace_filter(self.workload.test_requests[test_request_index].key);
             for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2, 3]) {
-                self.schedule_single_call(subject_index, 0.02);
+                self.schedule_single_call(test_request_index, 0.02);
             }
         }
         self.schedule_fault_step(fault_delay, move |simulation| {
@@ -184,15 +186,17 @@ impl Simulation {
             return;
         }
         interleavings.reaction_count -= 1;
-        let mut subjects = self.workload.subjects.iter();
+        let mut test_requests = self.workload.test_requests.iter();
         if self.timeline.rng.random_ratio(1, 8) {
             self.replace_filter(key);
-        } else if let Some(subject_index) = subjects.position(|subject| subject.key == key) {
-            self.schedule_single_call(subject_index, 0.05);
+        } else if let Some(test_request_index) =
+            test_requests.position(|test_request| test_request.key == key)
+        {
+            self.schedule_single_call(test_request_index, 0.05);
         }
     }
 
-    fn create_copyset_subject(&mut self, shard: Shard, long_probability: f64) -> usize {
+    fn create_copyset_test_request(&mut self, shard: Shard, long_probability: f64) -> usize {
         let shards = self
             .consensus
             .get_map()
@@ -202,18 +206,22 @@ impl Simulation {
         loop {
             let (request, function) = draw_small_request(
                 &mut self.timeline,
-                self.workload.subjects.len(),
+                self.workload.test_requests.len(),
                 long_probability,
             );
             if shards.contains(&to_wire_identity(&request).compute_key().get_shard()) {
-                return self.add_subject(request, function);
+                return self.add_test_request(request, function);
             }
         }
     }
 
-    fn schedule_single_call(&mut self, subject_index: usize, max_delay_seconds: f64) {
+    fn schedule_single_call(&mut self, test_request_index: usize, max_delay_seconds: f64) {
         // A replica's messages to itself cannot be lost, so most calls go to other nodes' zones.
-        let hosts = self.list_non_replicas(self.workload.subjects[subject_index].key.get_shard());
+        let hosts = self.list_non_replicas(
+            self.workload.test_requests[test_request_index]
+                .key
+                .get_shard(),
+        );
         let coordinator = hosts
             .choose(&mut self.timeline.rng)
             .filter(|_| self.timeline.rng.random_ratio(4, 5));
@@ -221,7 +229,7 @@ impl Simulation {
         let call = Call {
             device: coordinator.map(|host| devices.start + host % devices.len()),
             remaining_retries: choose_value(&mut self.timeline.rng, &[0, 0, 1]),
-            ..self.draw_call(subject_index)
+            ..self.draw_call(test_request_index)
         };
         let delay = self.timeline.draw_duration(0.0..=max_delay_seconds);
         self.schedule_call(call, delay);

@@ -6,7 +6,7 @@ use nearfield_wire::link::InterestUpdate;
 use nearfield_wire::{InterestFlags, Priority, Time};
 
 /// The flags that pass from waiters to the executor.
-pub const DEMAND_FLAGS: InterestFlags = InterestFlags::DETACH
+pub const SCHEDULING_FLAGS: InterestFlags = InterestFlags::DETACH
     .union(InterestFlags::CHILD)
     .union(InterestFlags::SHARED)
     .union(InterestFlags::ABANDONED)
@@ -19,10 +19,10 @@ const DEADLINE_TOLERANCE: Duration = Duration::from_millis(100);
 
 /// The scheduling options of one waiter, or the strongest of several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Demand {
+pub struct SchedulingOptions {
     pub deadline: Time,
     pub priority: Priority,
-    /// A subset of [`DEMAND_FLAGS`].
+    /// A subset of [`SCHEDULING_FLAGS`].
     pub flags: InterestFlags,
     /// The first caller.
     pub caller: u64,
@@ -30,7 +30,7 @@ pub struct Demand {
     pub depth: u8,
 }
 
-impl Demand {
+impl SchedulingOptions {
     /// Takes the later deadline and the higher priority. Neither falls when a waiter leaves.
     pub fn merge(self, other: Self) -> Self {
         let mut flags = self.flags | other.flags;
