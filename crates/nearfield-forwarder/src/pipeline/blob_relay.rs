@@ -12,7 +12,7 @@ use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::table::entry::BlobSearch;
+use crate::table::inputs::BlobSearch;
 use crate::table::next_hop::HopIndex;
 use crate::table::pit::EntryId;
 
@@ -60,6 +60,7 @@ impl<O: Observer> Forwarder<O> {
                 .get(id)
                 .extension
                 .as_ref()?
+                .inputs
                 .uploads
                 .get(&request.digest)
         });
@@ -195,18 +196,23 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn reopen_blob_searches(&mut self, id: EntryId) -> bool {
         let entry = self.pit.get(id);
         let has_new_source = entry.extension.as_ref().is_some_and(|extension| {
-            extension.blob_searches.iter().any(|(digest, search)| {
-                search.is_exhausted
-                    && (extension.uploads.contains_key(digest)
-                        || self.blob_store.find(digest).is_some()
-                        || entry.select_blob_source(digest).is_some())
-            })
+            extension
+                .inputs
+                .blob_searches
+                .iter()
+                .any(|(digest, search)| {
+                    search.is_exhausted
+                        && (extension.inputs.uploads.contains_key(digest)
+                            || self.blob_store.find(digest).is_some()
+                            || entry.select_blob_source(digest).is_some())
+                })
         });
         if has_new_source {
             for search in self
                 .pit
                 .get_mut(id)
                 .ensure_extension()
+                .inputs
                 .blob_searches
                 .values_mut()
             {
@@ -227,6 +233,7 @@ impl<O: Observer> Forwarder<O> {
         let extension = entry.ensure_extension();
         let Some(source) = source else {
             extension
+                .inputs
                 .blob_searches
                 .entry(digest)
                 .or_default()
@@ -235,7 +242,7 @@ impl<O: Observer> Forwarder<O> {
         };
         self.relays.created_count += 1;
         let relay_id = RELAY_ID_FLAG | self.relays.created_count;
-        extension.relay_ids.push(relay_id);
+        extension.inputs.relay_ids.push(relay_id);
         self.relays.relays.insert(
             relay_id,
             Relay {
@@ -262,6 +269,7 @@ impl<O: Observer> Forwarder<O> {
             self.pit
                 .get_mut(id)
                 .ensure_extension()
+                .inputs
                 .relay_ids
                 .retain(|&other_id| other_id != relay_id);
         }
@@ -280,6 +288,7 @@ impl<O: Observer> Forwarder<O> {
             .pit
             .get_mut(relay.entry)
             .ensure_extension()
+            .inputs
             .blob_searches
             .entry(relay.digest)
             .or_default();

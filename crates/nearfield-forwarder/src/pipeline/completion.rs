@@ -228,18 +228,18 @@ impl<O: Observer> Forwarder<O> {
         let mut merged_waiters = Vec::new();
         let mut references = Box::default();
         if let Some(extension) = entry.extension {
-            if extension.fetched_result_trace.is_some() {
+            if extension.result.fetched_trace.is_some() {
                 self.result_fetcher.cancel(&id, &mut send_to(out));
             }
-            for relay_id in extension.relay_ids {
+            for relay_id in extension.inputs.relay_ids {
                 self.interrupt_relay(relay_id, out);
             }
-            for (digest, upload) in extension.uploads {
+            for (digest, upload) in extension.inputs.uploads {
                 self.faces.release_usage(&upload.owner, upload.get_usage());
                 uploads.push((digest, upload.content));
             }
-            references = extension.references;
-            merged_waiters = extension.merged_waiters;
+            references = extension.inputs.references;
+            merged_waiters = extension.merged.waiters;
             for waiter in &merged_waiters {
                 self.faces.release_usage(&waiter.face, WAITER_USAGE);
             }

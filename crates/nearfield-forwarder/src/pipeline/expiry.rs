@@ -110,14 +110,16 @@ impl<O: Observer> Forwarder<O> {
         let mut expired = Vec::from_iter(entry.expire_first_waiter(now));
         if let Some(extension) = &mut entry.extension {
             for waiter in extension
-                .merged_waiters
+                .merged
+                .waiters
                 .extract_if(.., |waiter| waiter.get_expiry() <= now)
             {
                 self.faces.release_usage(&waiter.face, WAITER_USAGE);
                 expired.push(waiter);
             }
-            extension.earliest_deadline = extension
-                .merged_waiters
+            extension.merged.earliest_deadline = extension
+                .merged
+                .waiters
                 .iter()
                 .map(Waiter::get_expiry)
                 .min();

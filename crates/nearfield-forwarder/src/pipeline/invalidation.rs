@@ -21,7 +21,7 @@ impl<O: Observer> Forwarder<O> {
         for id in self.list_all_entries() {
             let entry = self.pit.get_mut(id);
             if entry.target.function == *function {
-                entry.ensure_extension().is_invalidated = true;
+                entry.ensure_extension().result.is_invalidated = true;
             }
         }
     }

@@ -15,8 +15,9 @@ use super::attachments::Inputs;
 use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::table::entry::{Entry, Scope, Upload, WAITER_USAGE, WindowState};
+use crate::table::entry::{Entry, Scope, WAITER_USAGE, WindowState};
 use crate::table::face::Face;
+use crate::table::inputs::Upload;
 use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
@@ -117,7 +118,7 @@ impl<O: Observer> Forwarder<O> {
                 .filter(|_| waiter.method == Method::Call);
         }
         if let Some(extension) = pending.and_then(|id| self.pit.get(id).extension.as_ref()) {
-            uploads.retain(|(digest, _)| !extension.uploads.contains_key(digest));
+            uploads.retain(|(digest, _)| !extension.inputs.uploads.contains_key(digest));
         }
         let upload_bytes: usize = uploads.iter().map(|(_, content)| content.len()).sum();
         let new_bytes = upload_bytes
@@ -223,12 +224,12 @@ impl<O: Observer> Forwarder<O> {
             extension: None,
         };
         if omits_content || !references.is_empty() {
-            entry.ensure_extension().omits_content = omits_content;
-            entry.ensure_extension().references = references.into();
+            entry.ensure_extension().result.omits_content = omits_content;
+            entry.ensure_extension().inputs.references = references.into();
         }
         if !attachments.is_empty() {
-            entry.ensure_extension().attachments = attachments;
-            entry.ensure_extension().attached_bytes =
+            entry.ensure_extension().inputs.attachments = attachments;
+            entry.ensure_extension().inputs.attached_bytes =
                 entry.get_attachments().count_bytes() - upload_bytes;
         }
         (self.retry_budget).record_request(entry.get_attachments().count_bytes());
@@ -248,7 +249,7 @@ impl<O: Observer> Forwarder<O> {
     ) {
         let extension = self.pit.get_mut(id).ensure_extension();
         for (digest, content) in uploads {
-            if let btree_map::Entry::Vacant(slot) = extension.uploads.entry(digest) {
+            if let btree_map::Entry::Vacant(slot) = extension.inputs.uploads.entry(digest) {
                 let upload = slot.insert(Upload {
                     content,
                     owner: owner.clone(),

@@ -25,7 +25,7 @@ impl<O: Observer> Forwarder<O> {
         trace: Trace<'_>,
         out: &mut impl Outbox,
     ) {
-        self.pit.get_mut(id).ensure_extension().fetched_result_trace = Some(LocalTrace::new(trace));
+        self.pit.get_mut(id).ensure_extension().result.fetched_trace = Some(LocalTrace::new(trace));
         // The execution has ended, so the transfer gets a whole progress timeout.
         self.record_transfer_progress(now, id);
         let (face, token) = (self.fib.get_hop(hop).face, id.to_token());
@@ -60,7 +60,8 @@ impl<O: Observer> Forwarder<O> {
                         .pit
                         .get_mut(key)
                         .ensure_extension()
-                        .fetched_result_trace
+                        .result
+                        .fetched_trace
                         .clone()
                         .unwrap_or_default();
                     let reply =

@@ -1,15 +1,14 @@
 //! A PIT entry: one identity with its waiters.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use nearfield_wire::{
     Attachments, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest, Time,
     compute_parameters_digest,
 };
 
 use super::face::{Face, Usage};
+use super::inputs::{BlobSearch, InputState};
 use super::next_hop::NextHop;
 use super::scheduling::SchedulingOptions;
 use super::target::Target;
@@ -69,31 +68,37 @@ const _: () = assert!(size_of::<Entry>() <= 144);
 /// State that an entry with one waiter and one next hop does not need.
 #[derive(Debug, Default)]
 pub struct Extension {
-    pub merged_waiters: Vec<Waiter>,
-    /// The earliest deadline among `merged_waiters`.
-    pub earliest_deadline: Option<Time>,
+    pub merged: MergedWaiters,
+    pub inputs: InputState,
+    pub result: PendingResult,
     retries: Option<Box<Retries>>,
-    /// Large parameters and blobs that the router serves for requesters that cannot.
-    pub uploads: BTreeMap<Sha256Digest, Upload>,
-    /// The inputs that travel with each of the entry's Interests.
-    pub attachments: Vec<(Sha256Digest, Bytes)>,
-    /// What the creator is charged for `attachments`: those that are not in `uploads`.
-    pub attached_bytes: usize,
-    /// The encoded references that travel with each of the entry's Interests.
-    pub references: Box<[u8]>,
-    /// No waiter needs the result's bytes.
-    pub omits_content: bool,
-    pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
-    pub relay_ids: Vec<u64>,
-    /// The trace of the large result that is being fetched.
-    pub fetched_result_trace: Option<LocalTrace>,
-    /// Its result may have been deleted, so it is not cached, and no request merges into the entry.
-    pub is_invalidated: bool,
     /// `None` while the first waiter alone determines the scheduling options.
     scheduling_state: Option<SchedulingState>,
-    /// The first waiter's method, once it has left.
+    expired_waiter: ExpiredWaiter,
+}
+
+/// The waiters after the first.
+#[derive(Debug, Default)]
+pub struct MergedWaiters {
+    pub waiters: Vec<Waiter>,
+    pub earliest_deadline: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+pub struct PendingResult {
+    /// The trace of the large result that is being fetched.
+    pub fetched_trace: Option<LocalTrace>,
+    /// It may have been deleted, so it is not cached, and no request merges into the entry.
+    pub is_invalidated: bool,
+    /// No waiter needs the result's bytes.
+    pub omits_content: bool,
+}
+
+/// What the entry's Interests still need from a first waiter whose deadline has passed.
+#[derive(Debug, Default)]
+struct ExpiredWaiter {
     method: Method,
-    /// The digest in the entry's Interests, if the first waiter stated a wrong one and has left.
+    /// Set if it stated a wrong digest.
     stated_digest: Option<Sha256Digest>,
 }
 
@@ -125,35 +130,6 @@ pub struct OutRecord {
     pub is_refused: bool,
 }
 
-#[derive(Debug)]
-pub struct Upload {
-    pub content: Bytes,
-    /// The face that is charged for the bytes.
-    pub owner: Rc<Face>,
-}
-
-impl Upload {
-    pub fn get_usage(&self) -> Usage {
-        Usage {
-            requests: 0,
-            bytes: self.content.len(),
-        }
-    }
-}
-
-/// Which waiters have failed to supply one blob.
-#[derive(Debug, Default)]
-pub struct BlobSearch {
-    /// The stall count of each waiter's link, or [`BlobSearch::EXCLUDED`].
-    pub penalties: BTreeMap<(FaceId, u64), u32>,
-    /// Whether the router has answered that no waiter has the blob.
-    pub is_exhausted: bool,
-}
-
-impl BlobSearch {
-    pub const EXCLUDED: u32 = u32::MAX;
-}
-
 impl Entry {
     #[inline]
     pub fn get_identity(&self) -> IdentityRef<'_> {
@@ -174,7 +150,7 @@ impl Entry {
             _ => self
                 .extension
                 .as_ref()
-                .and_then(|extension| extension.stated_digest)
+                .and_then(|extension| extension.expired_waiter.stated_digest)
                 .unwrap_or_else(|| compute_parameters_digest(&self.params)),
         }
     }
@@ -185,11 +161,11 @@ impl Entry {
         let waiter = self
             .first_waiter
             .take_if(|waiter| waiter.get_expiry() <= now)?;
-        self.ensure_extension().method = waiter.method;
+        self.ensure_extension().expired_waiter.method = waiter.method;
         if let NameDigest::Canonical(digest) = waiter.name_digest
             && digest != self.compute_digest()
         {
-            self.ensure_extension().stated_digest = Some(digest);
+            self.ensure_extension().expired_waiter.stated_digest = Some(digest);
         }
         Some(waiter)
     }
@@ -201,7 +177,7 @@ impl Entry {
             (Some(waiter), _) => waiter.method,
             (None, extension) => extension
                 .as_ref()
-                .map_or(Method::Call, |state| state.method),
+                .map_or(Method::Call, |state| state.expired_waiter.method),
         }
     }
 
@@ -209,7 +185,7 @@ impl Entry {
     pub fn is_invalidated(&self) -> bool {
         self.extension
             .as_ref()
-            .is_some_and(|state| state.is_invalidated)
+            .is_some_and(|state| state.result.is_invalidated)
     }
 
     /// Whether the entry's Interests need an execution slot.
@@ -253,10 +229,9 @@ impl Entry {
         Usage {
             requests: 1,
             bytes: self.params.len()
-                + self
-                    .extension
-                    .as_ref()
-                    .map_or(0, |state| state.attached_bytes + state.references.len()),
+                + self.extension.as_ref().map_or(0, |state| {
+                    state.inputs.attached_bytes + state.inputs.references.len()
+                }),
         }
     }
 
@@ -264,18 +239,18 @@ impl Entry {
     pub fn get_attachments(&self) -> Attachments<'_> {
         let extension = self.extension.as_ref();
         extension
-            .and_then(|state| Attachments::new(&state.attachments))
+            .and_then(|state| Attachments::new(&state.inputs.attachments))
             .unwrap_or_default()
     }
 
     #[inline]
     pub fn get_references(&self) -> &[u8] {
-        (self.extension.as_ref()).map_or(&[], |state| &state.references)
+        (self.extension.as_ref()).map_or(&[], |state| &state.inputs.references)
     }
 
     #[inline]
     pub fn omits_content(&self) -> bool {
-        (self.extension.as_ref()).is_some_and(|state| state.omits_content)
+        (self.extension.as_ref()).is_some_and(|state| state.result.omits_content)
     }
 
     /// Whether `hop` can parse the entry's Interests.
@@ -349,7 +324,7 @@ impl Entry {
     pub fn get_merged_waiters(&self) -> &[Waiter] {
         self.extension
             .as_ref()
-            .map_or(&[], |extension| &extension.merged_waiters)
+            .map_or(&[], |extension| &extension.merged.waiters)
     }
 
     pub fn iter_waiters(&self) -> impl Iterator<Item = &Waiter> {
@@ -360,7 +335,7 @@ impl Entry {
         let merged = self
             .extension
             .iter_mut()
-            .flat_map(|state| &mut state.merged_waiters);
+            .flat_map(|state| &mut state.merged.waiters);
         self.first_waiter.iter_mut().chain(merged)
     }
 
@@ -368,12 +343,12 @@ impl Entry {
         waiter.is_merged = true;
         self.raise_scheduling_options(waiter.get_scheduling_options());
         let extension = self.ensure_extension();
-        extension.earliest_deadline = Some(
+        extension.merged.earliest_deadline = Some(
             waiter
                 .get_expiry()
-                .min(extension.earliest_deadline.unwrap_or(Time::MAX)),
+                .min(extension.merged.earliest_deadline.unwrap_or(Time::MAX)),
         );
-        extension.merged_waiters.push(waiter);
+        extension.merged.waiters.push(waiter);
     }
 
     #[inline]
@@ -385,7 +360,7 @@ impl Entry {
         let merged = self
             .extension
             .as_ref()
-            .and_then(|extension| extension.earliest_deadline);
+            .and_then(|extension| extension.merged.earliest_deadline);
         first.min(merged.unwrap_or(Time::MAX))
     }
 
@@ -394,7 +369,7 @@ impl Entry {
         let search = self
             .extension
             .as_ref()
-            .and_then(|extension| extension.blob_searches.get(digest));
+            .and_then(|extension| extension.inputs.blob_searches.get(digest));
         let get_penalty =
             |link: &(FaceId, u64)| search.and_then(|search| search.penalties.get(link).copied());
         let links = || self.iter_waiters().filter_map(Waiter::get_link);

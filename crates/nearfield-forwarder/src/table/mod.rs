@@ -7,6 +7,7 @@ pub mod content_store;
 pub mod entry;
 pub mod face;
 pub mod fib;
+pub mod inputs;
 mod lists;
 pub mod next_hop;
 pub mod pit;

@@ -1,0 +1,52 @@
+//! The large parameters and blobs of a PIT entry.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use nearfield_wire::{FaceId, Sha256Digest};
+
+use super::face::{Face, Usage};
+
+#[derive(Debug, Default)]
+pub struct InputState {
+    /// Large parameters and blobs that the router serves for requesters that cannot.
+    pub uploads: BTreeMap<Sha256Digest, Upload>,
+    /// The inputs that travel with each of the entry's Interests.
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
+    /// What the creator is charged for `attachments`: those that are not in `uploads`.
+    pub attached_bytes: usize,
+    /// The encoded references that travel with each of the entry's Interests.
+    pub references: Box<[u8]>,
+    pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
+    pub relay_ids: Vec<u64>,
+}
+
+#[derive(Debug)]
+pub struct Upload {
+    pub content: Bytes,
+    /// The face that is charged for the bytes.
+    pub owner: Rc<Face>,
+}
+
+impl Upload {
+    pub fn get_usage(&self) -> Usage {
+        Usage {
+            requests: 0,
+            bytes: self.content.len(),
+        }
+    }
+}
+
+/// Which waiters have failed to supply one blob.
+#[derive(Debug, Default)]
+pub struct BlobSearch {
+    /// The stall count of each waiter's link, or [`BlobSearch::EXCLUDED`].
+    pub penalties: BTreeMap<(FaceId, u64), u32>,
+    /// Whether the router has answered that no waiter has the blob.
+    pub is_exhausted: bool,
+}
+
+impl BlobSearch {
+    pub const EXCLUDED: u32 = u32::MAX;
+}
