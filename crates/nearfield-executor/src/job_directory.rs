@@ -24,7 +24,7 @@ pub(crate) fn compute_directory_key(identity: IdentityRef<'_>) -> Key {
     .compute_key()
 }
 
-/// An entry outlives its job, which costs one question that is answered with `Absent`.
+/// An entry outlives its job, which costs one query that is answered with `Absent`.
 #[derive(Debug, Default)]
 pub(crate) struct JobDirectory {
     /// Each node, and when its registration expires.

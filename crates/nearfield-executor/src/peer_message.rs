@@ -9,7 +9,7 @@ use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
-use crate::queries::{Answer, Findings, JobQuery, Question};
+use crate::queries::{Answer, JobQuery, QueryKind, QueryResult};
 use crate::submissions::SubmissionMessage;
 
 /// A function's version. Its index differs between nodes.
@@ -67,7 +67,7 @@ pub(crate) enum PeerMessage<'a> {
     Query {
         id: u64,
         key: Key,
-        question: Question,
+        kind: QueryKind,
     },
     Answer {
         id: u64,
@@ -79,7 +79,7 @@ pub(crate) enum PeerMessage<'a> {
     },
     JobAnswer {
         id: u64,
-        findings: Findings,
+        query_result: QueryResult,
     },
     /// The sender is no replica of the identity, and has a job of it.
     Registration {

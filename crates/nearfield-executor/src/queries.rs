@@ -1,6 +1,6 @@
 //! Lookups and cancellations that wait for other nodes' answers.
 //!
-//! A question goes to the identity's replicas. Each answers for its own job, and relays the question
+//! A query goes to the identity's replicas. Each answers for its own job, and relays the query
 //! to the nodes that have registered one. See `journal/lookup-and-cancel.md`.
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ pub(crate) const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Question {
+pub(crate) enum QueryKind {
     Lookup,
     /// Precedes a cancellation, names the jobs that it may end, and changes nothing. Several nodes
     /// may have queued the work for different devices, and a refusal by one leaves all alone.
@@ -74,7 +74,7 @@ impl Answer {
 
 /// The answers of one or more nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Findings {
+pub(crate) struct QueryResult {
     pub answer: Answer,
     /// The jobs and submissions that the answers have named.
     pub job_ids: Vec<u64>,
@@ -85,7 +85,7 @@ pub(crate) struct Findings {
     pub other_version: Option<(Answer, Vec<u8>)>,
 }
 
-impl Findings {
+impl QueryResult {
     pub fn merge(&mut self, other: Self) {
         self.job_ids.extend(other.job_ids);
         self.has_silent_node |= other.has_silent_node;
@@ -99,7 +99,7 @@ impl Findings {
     }
 }
 
-impl From<Answer> for Findings {
+impl From<Answer> for QueryResult {
     fn from(answer: Answer) -> Self {
         Self {
             answer,
@@ -109,12 +109,12 @@ impl From<Answer> for Findings {
     }
 }
 
-/// A question about one identity.
+/// A query about one identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobQuery {
     pub key: Key,
     pub directory_key: Key,
-    pub question: Question,
+    pub kind: QueryKind,
     pub includes_other_versions: bool,
     /// The only jobs that a cancellation may end, or `None` for any.
     pub job_ids: Option<Vec<u64>>,
@@ -144,7 +144,7 @@ pub(crate) enum Purpose {
     OrphanSearch(Identity),
     OrphanStop,
     /// Continues a router's lookup or cancellation.
-    Inquiry(Identity, Waiter, Round),
+    Request(Identity, Waiter, Round),
 }
 
 #[derive(Debug)]
@@ -165,7 +165,7 @@ pub(crate) enum Round {
 #[derive(Debug)]
 pub(crate) struct Query {
     pub purpose: Purpose,
-    pub findings: Findings,
+    pub query_result: QueryResult,
     /// The nodes that have not answered, with `None` for this one.
     pending_faces: Vec<Option<FaceId>>,
     deadline: Time,
@@ -190,16 +190,16 @@ impl Queries {
         &mut self,
         now: Time,
         purpose: Purpose,
-        question: Question,
+        kind: QueryKind,
         faces: impl Iterator<Item = FaceId>,
     ) -> u64 {
-        let timeout = match question {
-            Question::Cancel { .. } => CANCEL_TIMEOUT,
+        let timeout = match kind {
+            QueryKind::Cancel { .. } => CANCEL_TIMEOUT,
             _ => LOOKUP_TIMEOUT,
         };
         let query = Query {
             purpose,
-            findings: Findings::default(),
+            query_result: QueryResult::default(),
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + timeout,
         };
@@ -208,20 +208,20 @@ impl Queries {
         self.last_id
     }
 
-    pub fn record_answer(&mut self, id: u64, face: Option<FaceId>, findings: Findings) {
+    pub fn record_answer(&mut self, id: u64, face: Option<FaceId>, query_result: QueryResult) {
         let Some(query) = self.pending.get_mut(&id) else {
             return;
         };
         query.pending_faces.retain(|pending| *pending != face);
-        let is_decided = matches!(findings.answer, Answer::Running { fraction: Some(_) });
-        query.findings.merge(findings);
+        let is_decided = matches!(query_result.answer, Answer::Running { fraction: Some(_) });
+        query.query_result.merge(query_result);
         let has_ended_all = matches!(
             &query.purpose,
-            Purpose::Inquiry(_, _, Round::Completion { suspended_ids, .. })
-                if suspended_ids.iter().all(|id| query.findings.job_ids.contains(id))
+            Purpose::Request(_, _, Round::Completion { suspended_ids, .. })
+                if suspended_ids.iter().all(|id| query.query_result.job_ids.contains(id))
         );
         if has_ended_all {
-            query.findings.answer = Answer::Cancelled;
+            query.query_result.answer = Answer::Cancelled;
         }
         if is_decided || has_ended_all || query.pending_faces.is_empty() {
             self.finished.extend(self.pending.remove(&id));
@@ -230,13 +230,14 @@ impl Queries {
 
     /// Must precede every answer to the query `id`.
     pub fn record_unreachable_node(&mut self, id: u64) {
-        (self.pending.entry(id)).and_modify(|query| query.findings.merge(Answer::Silent.into()));
+        (self.pending.entry(id))
+            .and_modify(|query| query.query_result.merge(Answer::Silent.into()));
     }
 
     /// The router behind `face` has confirmed its cancellation with the PIT token `token`.
     pub fn record_confirmation(&mut self, face: FaceId, token: u64) {
         let confirmed = self.pending.iter().find(|(_, query)| {
-            matches!(&query.purpose, Purpose::Inquiry(_, waiter, Round::Confirmation) if (waiter.face, waiter.token) == (face, token))
+            matches!(&query.purpose, Purpose::Request(_, waiter, Round::Confirmation) if (waiter.face, waiter.token) == (face, token))
         });
         if let Some((id, _)) = confirmed {
             self.record_answer(*id, Some(face), Answer::Queued.into());
@@ -257,7 +258,7 @@ impl Queries {
             .pending
             .extract_if(.., |_, query| query.deadline <= now)
         {
-            query.findings.merge(Answer::Silent.into());
+            query.query_result.merge(Answer::Silent.into());
             self.finished.push(query);
         }
     }

@@ -40,7 +40,7 @@ pub(crate) struct Waiter {
     /// The job's last advance that was reported to this waiter.
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
-    pub has_asked_peers: bool,
+    pub has_queried_peers: bool,
 }
 
 impl Waiter {
@@ -63,7 +63,7 @@ impl Waiter {
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
-            has_asked_peers: false,
+            has_queried_peers: false,
         })
     }
 

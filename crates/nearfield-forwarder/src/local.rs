@@ -57,7 +57,7 @@ pub struct LocalRequest<'a> {
     /// Attached blobs, each with the SHA-256 that the caller has computed from it.
     pub blobs: Vec<(Sha256Digest, Bytes)>,
     pub timeout: Duration,
-    pub wants_progress: bool,
+    pub reports_progress: bool,
     pub options: CallOptions<'a>,
 }
 

@@ -11,9 +11,9 @@ use crate::table::shares::FULL_SHARE;
 /// Next hops that may refuse an entry before its waiters are told.
 const MAX_REFUSALS: usize = 4;
 
-/// What counts against a next hop, most serious first. The default is a replica with no drawback.
+/// What counts against a next hop, most serious first. The default is a replica with no penalty.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Drawbacks {
+struct Penalties {
     health: Health,
     /// A sibling reaches the same nodes, so it helps only if this router's own links have failed.
     is_sibling: bool,
@@ -72,7 +72,7 @@ pub fn select_next_hop(
         let is_replica = replicas.contains(&index);
         let is_avoided = share == 0 || (is_replica && entry.is_replica_suspected());
         let rank = compute_rank(digest, hop, replicas.is_empty() && is_node);
-        let drawbacks = Drawbacks {
+        let penalties = Penalties {
             health: match hop.get_health() {
                 Health::Healthy if is_avoided => Health::Unavailable,
                 health => health,
@@ -83,11 +83,11 @@ pub fn select_next_hop(
             cost,
             is_not_replica: !is_replica,
         };
-        Some((drawbacks, rank, index))
+        Some((penalties, rank, index))
     };
     let best_replica = replicas.iter().copied().filter_map(evaluate_hop).min();
     let best = best_replica
-        .filter(|(drawbacks, ..)| *drawbacks == Drawbacks::default())
+        .filter(|(penalties, ..)| *penalties == Penalties::default())
         .or_else(|| (fib.iter_hops().filter_map(|(index, _)| evaluate_hop(index))).min());
     best.map(|(.., index)| index)
 }

@@ -26,7 +26,7 @@ pub struct ComputeProcess {
     /// The executions that reported progress in this batch, each with the delay to its next step.
     next_steps: Vec<(u64, Duration)>,
     /// The executions that ended in this batch.
-    endings: Vec<(u64, RunningFunction, ExecutionResult)>,
+    execution_results: Vec<(u64, RunningFunction, ExecutionResult)>,
     has_crashed: bool,
     kill_time: Option<Time>,
 }
@@ -38,7 +38,7 @@ impl ComputeProcess {
             node,
             functions: BTreeMap::new(),
             next_steps: Vec::new(),
-            endings: Vec::new(),
+            execution_results: Vec::new(),
             has_crashed: false,
             kill_time: None,
         }
@@ -69,12 +69,12 @@ impl ComputeProcess {
                 executor.handle_execution_progress(now, id, None);
                 self.next_steps.push((id, delay));
             }
-            Step::Finish(ending) => {
-                executor.handle_execution_ended(now, id, ending.clone(), out);
-                self.endings.extend(
+            Step::Finish(execution_result) => {
+                executor.handle_execution_ended(now, id, execution_result.clone(), out);
+                self.execution_results.extend(
                     self.functions
                         .remove(&id)
-                        .map(|function| (id, function, ending)),
+                        .map(|function| (id, function, execution_result)),
                 );
             }
             Step::CrashNode => self.has_crashed = true,
@@ -93,14 +93,14 @@ impl Simulation {
     pub fn process_compute_actions(&mut self, host: HostId) {
         let node = &mut self.get_compute_process_mut(host).node;
         let actions = Vec::from_iter(std::iter::from_fn(|| node.poll_action()));
-        while let Some((id, mut function, ending)) =
-            self.get_compute_process_mut(host).endings.pop()
+        while let Some((id, mut function, execution_result)) =
+            self.get_compute_process_mut(host).execution_results.pop()
         {
-            // A cancellation may precede the ending within one batch.
+            // A cancellation may precede the result within one batch.
             function.is_cancelled |= actions.iter().any(
                 |action| matches!(action, Action::CancelExecution(cancelled) if *cancelled == id),
             );
-            self.record_ending(host, &function, &ending);
+            self.record_execution_result(host, &function, &execution_result);
         }
         if self.get_compute_process_mut(host).has_crashed {
             return self.exit_process(host, "crashed by a request");

@@ -134,11 +134,11 @@ pub fn take_turn(inputs: &mut Vec<Input>) -> Vec<Input> {
             return true;
         };
         let byte_count: &mut usize = byte_counts.entry(face).or_default();
-        let has_room = *byte_count < BYTES_PER_TURN;
+        let has_capacity = *byte_count < BYTES_PER_TURN;
         if let Input::Frames(_, Frames { frames, .. }) = input {
             *byte_count += frames.len();
         }
-        has_room
+        has_capacity
     };
     inputs.extract_if(.., is_read).collect()
 }

@@ -20,7 +20,7 @@ const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What has happened to the executions of one identity.
 #[derive(Default)]
-pub struct Attempts {
+pub struct ExecutionHistory {
     /// The executions that count towards the limit of two.
     pub execution_ids: Vec<u64>,
     pub worker_crash_count: usize,
@@ -70,14 +70,14 @@ impl Simulation {
                 .rng
                 .random_bool(self.scenario.worker_fault_probability)
         {
-            let endings = [
+            let execution_results = [
                 ExecutionResult::Crashed,
                 ExecutionResult::Crashed,
                 ExecutionResult::Transient,
                 ExecutionResult::NotStarted,
             ];
-            let ending = choose_value(&mut self.timeline.rng, &endings);
-            function.fail_with(ending("simulated worker fault".into()));
+            let execution_result = choose_value(&mut self.timeline.rng, &execution_results);
+            function.fail_with(execution_result("simulated worker fault".into()));
         }
         self.get_compute_process_mut(host)
             .functions
@@ -114,14 +114,14 @@ impl Simulation {
     }
 
     /// Notes that no process works on `function` any more.
-    pub fn record_ending(
+    pub fn record_execution_result(
         &mut self,
         host: HostId,
         function: &RunningFunction,
-        ending: &ExecutionResult,
+        execution_result: &ExecutionResult,
     ) {
         let (key, execution_id) = (function.key, function.execution_id);
-        let name = match ending {
+        let name = match execution_result {
             ExecutionResult::Result(_) => "result",
             ExecutionResult::Error(_) => "error",
             ExecutionResult::Transient(_) => "transient error",
@@ -136,7 +136,7 @@ impl Simulation {
             return;
         };
         let attempts = &mut test_request.attempts;
-        match ending {
+        match execution_result {
             // An outcome that wins the race with a cancellation is saved.
             ExecutionResult::Result(_) | ExecutionResult::Error(_) => {}
             _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
@@ -157,7 +157,7 @@ impl Simulation {
             _ => {
                 attempts.execution_ids.retain(|id| *id != execution_id);
                 attempts.was_refused = true;
-                if matches!(ending, ExecutionResult::Transient(_)) {
+                if matches!(execution_result, ExecutionResult::Transient(_)) {
                     // Clocks drift by up to 500 ppm.
                     attempts.retry_time =
                         self.timeline.now + MIN_TRANSIENT_RETRY_DELAY.mul_f64(0.999);

@@ -92,7 +92,7 @@ impl Simulation {
             false,
             None,
         );
-        let index = self.add_subject(request, is_long.into());
+        let index = self.add_test_request(request, is_long.into());
         for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2]) {
             let delay = self.timeline.draw_duration(0.0..=0.2);
             self.schedule_call(
@@ -132,7 +132,13 @@ impl Simulation {
 
     /// Checks the jobs of the latest round.
     fn check_submitted_jobs(&mut self) {
-        for test_request in self.workload.test_requests.iter().rev().take(JOBS_PER_ROUND) {
+        for test_request in self
+            .workload
+            .test_requests
+            .iter()
+            .rev()
+            .take(JOBS_PER_ROUND)
+        {
             let key = test_request.key;
             let mut executions = self.recorder.history.executions.iter().flatten();
             let last_execution =

@@ -9,7 +9,7 @@ use nearfield_wire::{Failure, Identity, IdentityRef, Key, Method, Priority, Role
 use rand::Rng;
 
 use crate::deletions::DeletionRequest;
-use crate::executions::Attempts;
+use crate::executions::ExecutionHistory;
 use crate::function::{FUNCTION_VERSION, draw_request};
 use crate::host::{HostId, Input};
 use crate::pipelines::Stage;
@@ -36,7 +36,7 @@ pub struct TestRequest {
     /// The distinct executions whose outcomes devices have received.
     pub delivered_execution_ids: Vec<u64>,
     pub deletions: Vec<DeletionRequest>,
-    pub attempts: Attempts,
+    pub attempts: ExecutionHistory,
     /// The latest reply to the final call: `Ok` if a retry could not change it.
     pub final_reply: Option<Result<(), Failure>>,
 }
@@ -157,7 +157,7 @@ impl Simulation {
             may_be_cancelled: false,
             delivered_execution_ids: Vec::new(),
             deletions: Vec::new(),
-            attempts: Attempts::default(),
+            attempts: ExecutionHistory::default(),
             final_reply: None,
         });
         index

@@ -77,8 +77,11 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     };
     let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
     let mut runner = Runner::new(options, move |event| {
-        if let Event::Ended { ending, .. } = event {
-            let _ = sender.send((ending, Instant::now()));
+        if let Event::Ended {
+            execution_result, ..
+        } = event
+        {
+            let _ = sender.send((execution_result, Instant::now()));
         }
     })?;
     runner.add_function(0, function)?;
@@ -100,9 +103,9 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
             blobs: blobs.clone(),
         };
         runner.start(0, [execution]);
-        let (ending, end_time) = results.recv().await.context("the runner stopped")?;
-        let ExecutionResult::Result(result) = ending else {
-            bail!("expected a result, got {ending:?}")
+        let (execution_result, end_time) = results.recv().await.context("the runner stopped")?;
+        let ExecutionResult::Result(result) = execution_result else {
+            bail!("expected a result, got {execution_result:?}")
         };
         let mut overhead = end_time - start_time;
         if command.is_empty() {

@@ -9,7 +9,10 @@ pub enum Event {
     /// An execution that waited for its predecessor has its worker now.
     Started { id: u64, function_index: usize },
     /// The last event of each execution. The function has stopped working on it.
-    Ended { id: u64, ending: ExecutionResult },
+    Ended {
+        id: u64,
+        execution_result: ExecutionResult,
+    },
     /// A function's status has changed. The loss of a worker precedes its executions' endings.
     Workers {
         function_index: usize,

@@ -1,4 +1,4 @@
-//! An execution inside the runner: its progress, its cancellation and its one ending.
+//! An execution inside the runner: its progress, its cancellation and its one result.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -90,15 +90,18 @@ impl Run {
         }
     }
 
-    /// Reports `ending`, or `Cancelled` if the node has asked for that.
-    pub fn end(self, ending: ExecutionResult) {
+    /// Reports `execution_result`, or `Cancelled` if the node has asked for that.
+    pub fn end(self, execution_result: ExecutionResult) {
         let Self { id, context, .. } = self;
         let is_cancelled = context.is_cancelled_by_id.borrow_mut().remove(&id) == Some(true);
-        let ending = if is_cancelled {
+        let execution_result = if is_cancelled {
             ExecutionResult::Cancelled
         } else {
-            ending
+            execution_result
         };
-        (context.on_event)(Event::Ended { id, ending });
+        (context.on_event)(Event::Ended {
+            id,
+            execution_result,
+        });
     }
 }

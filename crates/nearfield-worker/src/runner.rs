@@ -271,7 +271,7 @@ impl Runner {
     }
 
     /// Ends an execution as `Cancelled`. Its process is killed within 200 ms, unless it is also
-    /// running an execution that is not cancelled. The ending then follows the function's reply.
+    /// running an execution that is not cancelled. The result then follows the function's reply.
     pub fn cancel(&self, id: u64) {
         if let Some(is_cancelled) = self.context.is_cancelled_by_id.borrow_mut().get_mut(&id) {
             *is_cancelled = true;

@@ -65,10 +65,13 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         loop {
             match events.recv().await.unwrap() {
                 Event::Progress { id: 9, fraction } => fractions.push(fraction),
-                Event::Ended { id: 9, ending } => match ending {
+                Event::Ended {
+                    id: 9,
+                    execution_result,
+                } => match execution_result {
                     ExecutionResult::Result(result) => break (Ok(result), start_time.elapsed()),
                     ExecutionResult::Error(message) => break (Err(message), start_time.elapsed()),
-                    ending => panic!("unexpected {ending:?}"),
+                    execution_result => panic!("unexpected {execution_result:?}"),
                 },
                 Event::Workers { status, .. } => assert!(status.ready > 0),
                 event => panic!("unexpected {event:?}"),

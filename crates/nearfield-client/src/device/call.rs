@@ -27,7 +27,7 @@ pub(super) struct Call {
     /// The edge that was asked last. Earlier ones may still supply the result.
     pub edge: usize,
     /// One bit per edge that owes a reply.
-    pub asked_edges: u64,
+    pub pending_edges: u64,
     pub was_sent: bool,
     /// The attachments of the next Interest. After a failover the inputs are offered.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
@@ -64,7 +64,7 @@ impl Call {
             last_progress: now,
             fraction: None,
             edge: 0,
-            asked_edges: 0,
+            pending_edges: 0,
             was_sent: false,
             attachments,
             has_sent_attachments: false,
@@ -79,8 +79,8 @@ impl Call {
         }
     }
 
-    pub fn is_asked(&self, edge: usize) -> bool {
-        self.asked_edges & (1 << edge) != 0
+    pub fn is_pending_at(&self, edge: usize) -> bool {
+        self.pending_edges & (1 << edge) != 0
     }
 
     pub fn has_offered_inputs(&self, edge: usize) -> bool {
@@ -93,8 +93,8 @@ impl Call {
             .is_some_and(|download| download.edge == edge)
     }
 
-    pub fn forget_edge(&mut self, edge: usize) {
-        self.asked_edges &= !(1 << edge);
+    pub fn remove_edge(&mut self, edge: usize) {
+        self.pending_edges &= !(1 << edge);
         self.offered_edges &= !(1 << edge);
     }
 
@@ -145,7 +145,7 @@ impl Call {
         };
         let (edge, face) = (links.pool.active, connection.face);
         self.edge = edge;
-        if self.is_asked(edge) {
+        if self.is_pending_at(edge) {
             return;
         }
         self.has_uploaded |= self.count_attached_bytes() > 0;
@@ -164,7 +164,7 @@ impl Call {
             0..=MAX_URGENT_BYTES => out.send(face, encode),
             _ => out.send_bulk(face, encode),
         }
-        self.asked_edges |= 1 << edge;
+        self.pending_edges |= 1 << edge;
         self.withhold_inputs();
         if std::mem::replace(&mut self.was_sent, true) {
             events.push_back(Event::Resent { id });

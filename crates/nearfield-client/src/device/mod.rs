@@ -248,7 +248,7 @@ impl Device {
                     self.next_expiry = self.next_expiry.min(call.get_expiry());
                 }
                 if routes.serving_edges & (1 << call.edge) == 0
-                    || !(call.is_asked(call.edge) || call.is_upload_queued)
+                    || !(call.is_pending_at(call.edge) || call.is_upload_queued)
                 {
                     if routes
                         .active_face
@@ -345,7 +345,7 @@ impl Endpoint for Device {
         };
         self.links.pool.connections[edge] = None;
         for (id, call) in &mut self.calls {
-            call.forget_edge(edge);
+            call.remove_edge(edge);
             if call.is_downloading_from(edge) {
                 call.download = None;
                 self.fetcher.cancel(id, &mut send_to(out));

@@ -62,8 +62,9 @@ impl Device {
     /// Returns the call that awaits a reply with `token` from `source`.
     fn match_reply(&mut self, now: Time, source: Source, token: &[u8]) -> Option<u64> {
         let id = decode_token(token)?;
-        let is_awaited =
-            |call: &&Call| call.is_asked(source.edge) && !call.is_downloading_from(source.edge);
+        let is_awaited = |call: &&Call| {
+            call.is_pending_at(source.edge) && !call.is_downloading_from(source.edge)
+        };
         let Some(call) = self.calls.get(&id).filter(is_awaited) else {
             self.events.push_back(Event::ExtraReply { id });
             return None;
@@ -125,7 +126,7 @@ impl Device {
             }
             // The call has left `source`, which is probably about to exit.
             Content::Reference(_) if call.is_downloading_from(call.edge) => {
-                call.forget_edge(source.edge)
+                call.remove_edge(source.edge)
             }
             Content::Reference(reference) => {
                 let download = Box::new(Download {
@@ -134,7 +135,7 @@ impl Device {
                 });
                 // The previous source has replied, so it must be asked again if this one fails.
                 if let Some(previous) = call.download.replace(download) {
-                    call.forget_edge(previous.edge);
+                    call.remove_edge(previous.edge);
                 }
                 let send = &mut send_to(out);
                 self.fetcher.cancel(&id, send);
@@ -177,7 +178,7 @@ impl Device {
             && let Some(call) = self.calls.get_mut(&id)
             && call.has_offered_inputs(edge)
         {
-            call.forget_edge(edge);
+            call.remove_edge(edge);
             if edge == call.edge {
                 call.is_upload_queued = true;
                 self.uploads.push_call(id);
@@ -188,7 +189,7 @@ impl Device {
             && call.last_progress > call.get_submit_time()
             && now + NOTICE_MARGIN < call.last_progress + PROGRESS_TIMEOUT
         {
-            call.forget_edge(edge);
+            call.remove_edge(edge);
             self.routes = None;
         } else {
             self.handle_failure(edge, id, failure, out);
@@ -212,7 +213,7 @@ impl Device {
         if is_serving || !failure.retryable {
             self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
         } else {
-            call.forget_edge(edge);
+            call.remove_edge(edge);
             self.routes = None;
         }
     }

@@ -79,14 +79,14 @@ pub(crate) fn begin_run(driver: &Driver, executions: &[Execution]) {
     (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
 }
 
-/// Returns the ending to record. A failure that a child's unsaved failure may have caused is not
+/// Returns the result to record. A failure that a child's unsaved failure may have caused is not
 /// saved either. A crash counts unless it follows such a failure.
 pub(crate) fn end_execution(
     gateway: &Gateway,
     execution_id: u64,
-    ending: ExecutionResult,
+    execution_result: ExecutionResult,
 ) -> ExecutionResult {
-    match (ending, gateway.end_execution(execution_id)) {
+    match (execution_result, gateway.end_execution(execution_id)) {
         (ExecutionResult::Crashed(message), Some(call)) if !call.has_failed => {
             ExecutionResult::Crashed(message)
         }
@@ -96,7 +96,7 @@ pub(crate) fn end_execution(
                 call.description
             ))
         }
-        (ending, _) => ending,
+        (execution_result, _) => execution_result,
     }
 }
 

@@ -168,7 +168,10 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
         Event::Started { id, function_index } => {
             reactor.with(|driver, now, _| driver.functions.record_start(now, id, function_index))
         }
-        Event::Ended { id, ending } => end_execution(reactor, id, ending),
+        Event::Ended {
+            id,
+            execution_result,
+        } => end_execution(reactor, id, execution_result),
         Event::Workers {
             function_index,
             status,
@@ -184,24 +187,31 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
     }
 }
 
-fn end_execution(reactor: &Reactor<Driver>, id: u64, ending: ExecutionResult) {
+fn end_execution(reactor: &Reactor<Driver>, id: u64, execution_result: ExecutionResult) {
     reactor.with(|driver, now, links| {
-        if ending == ExecutionResult::Cancelled {
+        if execution_result == ExecutionResult::Cancelled {
             for child in driver.gateway.list_awaited_children(id) {
                 nearfield_transport::spawn_task(calls::cancel_child(reactor.clone(), child));
             }
         }
-        let ending = calls::end_execution(&driver.gateway, id, ending);
-        driver.functions.record_end(now, id, &ending);
+        let execution_result = calls::end_execution(&driver.gateway, id, execution_result);
+        driver.functions.record_end(now, id, &execution_result);
         if let Some(executor) = driver.node.get_executor_mut() {
-            executor.handle_execution_ended(now, id, convert_ending(ending), links);
+            executor.handle_execution_ended(
+                now,
+                id,
+                convert_execution_result(execution_result),
+                links,
+            );
         }
     });
 }
 
-fn convert_ending(ending: ExecutionResult) -> nearfield_executor::ExecutionResult {
+fn convert_execution_result(
+    execution_result: ExecutionResult,
+) -> nearfield_executor::ExecutionResult {
     use nearfield_executor::ExecutionResult as Target;
-    match ending {
+    match execution_result {
         ExecutionResult::Result(content) => Target::Result(content),
         ExecutionResult::Error(message) => Target::Error(append_files_hint(message)),
         ExecutionResult::Transient(message) => Target::Transient(message),

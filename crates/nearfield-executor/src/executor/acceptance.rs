@@ -141,7 +141,7 @@ impl<S: Storage> Executor<S> {
     ) -> Result<(), Reply> {
         let identity = self.jobs.get_job(key).identity.as_ref();
         let index = self.find_runnable_function(now, identity);
-        let index = index.map_err(|obstacle| self.describe_obstacle(identity, obstacle))?;
+        let index = index.map_err(|error| self.describe_admission_error(identity, error))?;
         self.engine.cancel_operation(now, key);
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);

@@ -36,7 +36,7 @@ impl Preparation {
 
 /// Why this node cannot run a function, whatever its load.
 #[derive(Clone, Copy)]
-pub(super) enum Obstacle {
+pub(super) enum AdmissionError {
     NotInstalled,
     StartError { function_index: usize },
     Refusal(Refusal),
@@ -76,7 +76,7 @@ impl<S: Storage> Executor<S> {
                 }
             }
             Method::Lookup => self.handle_lookup(now, identity, waiter, out),
-            Method::Cancel => self.start_inquiry(now, identity.to_identity(), waiter, out),
+            Method::Cancel => self.start_request_query(now, identity.to_identity(), waiter, out),
         }
     }
 
@@ -194,11 +194,11 @@ impl<S: Storage> Executor<S> {
         }
         let index = match self.find_runnable_function(now, job.identity.as_ref()) {
             Ok(index) => index,
-            Err(obstacle) => {
-                let reply = self.describe_obstacle(job.identity.as_ref(), obstacle);
+            Err(error) => {
+                let reply = self.describe_admission_error(job.identity.as_ref(), error);
                 let is_final = matches!(
-                    obstacle,
-                    Obstacle::NotInstalled | Obstacle::Refusal(Refusal::Draining)
+                    error,
+                    AdmissionError::NotInstalled | AdmissionError::Refusal(Refusal::Draining)
                 );
                 if is_final || needs_lookup {
                     return self.refuse_job(now, key, work, reply, needs_lookup, out);
@@ -288,14 +288,14 @@ impl<S: Storage> Executor<S> {
         &self,
         now: Time,
         identity: IdentityRef<'_>,
-    ) -> Result<usize, Obstacle> {
+    ) -> Result<usize, AdmissionError> {
         let function_index =
-            (self.catalog.find_installed(identity)).ok_or(Obstacle::NotInstalled)?;
+            (self.catalog.find_installed(identity)).ok_or(AdmissionError::NotInstalled)?;
         if self.catalog.get_start_error(function_index).is_some() {
-            return Err(Obstacle::StartError { function_index });
+            return Err(AdmissionError::StartError { function_index });
         }
-        let obstacle = self.find_refusal(now).map(Obstacle::Refusal);
-        obstacle.map_or(Ok(function_index), Err)
+        let error = self.find_refusal(now).map(AdmissionError::Refusal);
+        error.map_or(Ok(function_index), Err)
     }
 
     /// Returns why this node makes no claim at present, whatever its load.
@@ -311,9 +311,13 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    pub(super) fn describe_obstacle(&self, identity: IdentityRef<'_>, obstacle: Obstacle) -> Reply {
-        match obstacle {
-            Obstacle::NotInstalled => {
+    pub(super) fn describe_admission_error(
+        &self,
+        identity: IdentityRef<'_>,
+        error: AdmissionError,
+    ) -> Reply {
+        match error {
+            AdmissionError::NotInstalled => {
                 let message = format!(
                     "{} does not run version {} of {}",
                     self.replier.node_name,
@@ -322,11 +326,11 @@ impl<S: Storage> Executor<S> {
                 );
                 Reply::new_failure(ErrorCode::UnknownFunction, message)
             }
-            Obstacle::StartError { function_index } => {
+            AdmissionError::StartError { function_index } => {
                 let message = self.catalog.get_start_error(function_index);
                 Reply::new_failure(ErrorCode::Unavailable, message.unwrap_or_default())
             }
-            Obstacle::Refusal(refusal) => refusal.into(),
+            AdmissionError::Refusal(refusal) => refusal.into(),
         }
     }
 }

@@ -12,7 +12,7 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 use super::Executor;
 use crate::Action;
 use crate::job::{Phase, Suspension};
-use crate::queries::{Answer, CANCEL_TIMEOUT, Findings, JobQuery, Question, Requester};
+use crate::queries::{Answer, CANCEL_TIMEOUT, JobQuery, QueryKind, QueryResult, Requester};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
 
@@ -31,16 +31,16 @@ impl<S: Storage> Executor<S> {
         (caller, is_privileged): (u64, bool),
         requester: Requester,
         out: &mut impl Outbox,
-    ) -> Option<Findings> {
-        let is_first_round = matches!(query.question, Question::MayCancel { .. });
-        let mut findings = self.prepare_submissions(now, query, (caller, is_privileged));
+    ) -> Option<QueryResult> {
+        let is_first_round = matches!(query.kind, QueryKind::MayCancel { .. });
+        let mut query_result = self.prepare_submissions(now, query, (caller, is_privileged));
         let job = self.jobs.find_job_mut(query.key);
         let Some(job) = job.filter(|job| query.covers_id(job.id)) else {
             if !is_first_round {
                 self.cancelled_keys.insert(query.key);
                 self.check_callers(now, query.key, out);
             }
-            return Some(findings);
+            return Some(query_result);
         };
         let job_id = job.id;
         let answer = match &mut job.phase {
@@ -62,7 +62,7 @@ impl<S: Storage> Executor<S> {
             // The node that runs the work answers, and tells this one.
             Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
             Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,
-            _ if findings.answer == Answer::Shared => Answer::Shared,
+            _ if query_result.answer == Answer::Shared => Answer::Shared,
             _ if !is_privileged && !job.waiters.is_requested_only_by(caller) => Answer::Shared,
             _ if is_first_round => Answer::Queued,
             _ => {
@@ -70,11 +70,11 @@ impl<S: Storage> Executor<S> {
                 Answer::Cancelled
             }
         };
-        findings.merge(answer.into());
+        query_result.merge(answer.into());
         if is_first_round || answer == Answer::Cancelled {
-            findings.job_ids.push(job_id);
+            query_result.job_ids.push(job_id);
         }
-        Some(findings)
+        Some(query_result)
     }
 
     fn prepare_submissions(
@@ -82,11 +82,11 @@ impl<S: Storage> Executor<S> {
         now: Time,
         query: &JobQuery,
         (caller, is_privileged): (u64, bool),
-    ) -> Findings {
-        let mut findings = Findings::default();
+    ) -> QueryResult {
+        let mut query_result = QueryResult::default();
         let mut ids = self.submissions.list_ids(query.key);
         ids.retain(|id| query.covers_id(*id) && !self.engine.has_local_outcome(query.key));
-        let is_first_round = matches!(query.question, Question::MayCancel { .. });
+        let is_first_round = matches!(query.kind, QueryKind::MayCancel { .. });
         let has_job = (self.jobs.find_job(query.key)).is_some_and(|job| job.waiters.has_call());
         for &id in &ids {
             let submission = self
@@ -104,13 +104,13 @@ impl<S: Storage> Executor<S> {
                 (false, true) => Answer::Queued,
                 (false, false) => Answer::Cancelled,
             };
-            findings.merge(answer.into());
+            query_result.merge(answer.into());
         }
-        Findings {
-            answer: findings.answer,
+        QueryResult {
+            answer: query_result.answer,
             has_submission: !ids.is_empty(),
             job_ids: ids,
-            ..Findings::default()
+            ..QueryResult::default()
         }
     }
 
@@ -121,16 +121,16 @@ impl<S: Storage> Executor<S> {
         key: Key,
         job_ids: &[u64],
         out: &mut impl Outbox,
-    ) -> Findings {
+    ) -> QueryResult {
         self.cancelled_keys.insert(key);
         for id in self.submissions.list_ids(key) {
             if job_ids.contains(&id) {
                 self.end_submission(now, id, out);
             }
         }
-        let mut findings = Findings::default();
-        (findings.job_ids).extend(job_ids.iter().filter(|id| self.submissions.has_ended(**id)));
-        if !findings.job_ids.is_empty()
+        let mut query_result = QueryResult::default();
+        (query_result.job_ids).extend(job_ids.iter().filter(|id| self.submissions.has_ended(**id)));
+        if !query_result.job_ids.is_empty()
             && (self.jobs.find_job(key)).is_some_and(|job| job_ids.contains(&job.id))
         {
             self.abort_submitted_job(now, key, out);
@@ -139,7 +139,7 @@ impl<S: Storage> Executor<S> {
             && job_ids.contains(&job.id)
             && matches!(job.phase, Phase::Suspended(Suspension::Cancellation, _))
         {
-            findings.job_ids.push(job.id);
+            query_result.job_ids.push(job.id);
             // The second round has not checked the caller's right to cancel later calls.
             let suspended_at = job.phase_started_at;
             let is_cancelled = |waiter: &Waiter| waiter.received_at <= suspended_at;
@@ -154,7 +154,7 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.check_callers(now, key, out);
-        findings
+        query_result
     }
 
     /// Suspends a job of work that has been cancelled before, until an edge router confirms one of

@@ -103,10 +103,10 @@ impl<S: Storage> Executor<S> {
                     self.scheduler.suggest_runtime(index, runtime);
                 }
             }
-            PeerMessage::Query { id, key, question } => {
+            PeerMessage::Query { id, key, kind } => {
                 let query = JobQuery {
                     key,
-                    question,
+                    kind,
                     directory_key: key,
                     includes_other_versions: false,
                     job_ids: None,
@@ -118,8 +118,8 @@ impl<S: Storage> Executor<S> {
             PeerMessage::Answer { id, answer } => {
                 self.queries.record_answer(id, Some(face), answer.into())
             }
-            PeerMessage::JobAnswer { id, findings } => {
-                self.queries.record_answer(id, Some(face), findings)
+            PeerMessage::JobAnswer { id, query_result } => {
+                self.queries.record_answer(id, Some(face), query_result)
             }
             PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {

@@ -13,7 +13,7 @@ mod load;
 mod orphans;
 mod phases;
 mod queries;
-mod questions;
+mod query_routing;
 mod queueing;
 mod references;
 mod routers;

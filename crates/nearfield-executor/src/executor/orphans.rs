@@ -6,7 +6,7 @@ use nearfield_wire::{Identity, InterestFlags, Outbox, Time};
 use super::Executor;
 use crate::job::Phase;
 use crate::job_directory::compute_directory_key;
-use crate::queries::{Answer, Findings, JobQuery, Purpose, Question, Requester};
+use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Stops the run of `identity`, wherever it is, if all of its callers have abandoned it.
@@ -23,11 +23,11 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         identity: &Identity,
-        findings: Findings,
+        query_result: QueryResult,
         out: &mut impl Outbox,
     ) {
-        if findings.answer == Answer::Absent && !findings.job_ids.is_empty() {
-            let job_ids = Some(findings.job_ids);
+        if query_result.answer == Answer::Absent && !query_result.job_ids.is_empty() {
+            let job_ids = Some(query_result.job_ids);
             self.send_orphan_query(now, identity, Purpose::OrphanStop, job_ids, out);
         }
     }
@@ -45,7 +45,7 @@ impl<S: Storage> Executor<S> {
         let query = JobQuery {
             key,
             directory_key: compute_directory_key(identity.as_ref()),
-            question: Question::StopOrphan,
+            kind: QueryKind::StopOrphan,
             includes_other_versions: false,
             job_ids,
             includes_directory,
@@ -60,7 +60,7 @@ impl<S: Storage> Executor<S> {
         query: &JobQuery,
         requester: Requester,
         out: &mut impl Outbox,
-    ) -> Option<Findings> {
+    ) -> Option<QueryResult> {
         let job = self.jobs.find_job(query.key);
         // The node that has handed a job off answers for its own callers.
         let has_caller = job.is_some_and(|job| {
@@ -76,9 +76,9 @@ impl<S: Storage> Executor<S> {
             let (caller, is_privileged) = (0, true);
             return self.prepare_cancellation(now, query, (caller, is_privileged), requester, out);
         }
-        Some(Findings {
+        Some(QueryResult {
             job_ids: Vec::from_iter(running.map(|job| job.id)),
-            ..Findings::default()
+            ..QueryResult::default()
         })
     }
 }

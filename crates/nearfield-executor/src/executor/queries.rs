@@ -8,7 +8,7 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::Phase;
-use crate::queries::{Answer, Findings, Purpose, Query, Question, Round};
+use crate::queries::{Answer, Purpose, Query, QueryKind, QueryResult, Round};
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiter;
 
@@ -33,10 +33,10 @@ impl<S: Storage> Executor<S> {
 
     /// Continues the lookups of a job for which the replicas have no outcome.
     pub(super) fn continue_lookups(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        let is_new_lookup = |waiter: &Waiter| !waiter.is_call() && !waiter.has_asked_peers;
+        let is_new_lookup = |waiter: &Waiter| !waiter.is_call() && !waiter.has_queried_peers;
         for waiter in self.jobs.remove_waiters(key, is_new_lookup) {
             let identity = self.jobs.get_job(key).identity.clone();
-            self.start_inquiry(now, identity, waiter, out);
+            self.start_request_query(now, identity, waiter, out);
         }
         let job = self.jobs.get_job(key);
         if job.waiters.has_lookup() && !matches!(job.phase, Phase::Attached(_)) {
@@ -57,7 +57,7 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Asks which nodes have a job for the lookup or the cancellation `waiter`.
-    pub(super) fn start_inquiry(
+    pub(super) fn start_request_query(
         &mut self,
         now: Time,
         identity: Identity,
@@ -68,7 +68,7 @@ impl<S: Storage> Executor<S> {
             let reply = Refusal::TooManyQueries.into();
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
-        self.ask_replicas(now, identity, waiter, Round::Search, out);
+        self.query_replicas(now, identity, waiter, Round::Search, out);
     }
 
     /// A cancellation that was delayed until after its reply would end the work of a later call. So
@@ -82,13 +82,13 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let (face, token) = (waiter.face, waiter.token);
-        let purpose = Purpose::Inquiry(identity, waiter, Round::Confirmation);
-        let id = (self.queries).start_query(now, purpose, Question::Lookup, [face].into_iter());
-        let findings = Findings {
+        let purpose = Purpose::Request(identity, waiter, Round::Confirmation);
+        let id = (self.queries).start_query(now, purpose, QueryKind::Lookup, [face].into_iter());
+        let query_result = QueryResult {
             job_ids,
-            ..Findings::default()
+            ..QueryResult::default()
         };
-        self.queries.record_answer(id, None, findings);
+        self.queries.record_answer(id, None, query_result);
         match self.queries.legacy_faces.contains(&face) {
             true => self.queries.record_confirmation(face, token),
             false => LinkMessage::CheckWaiter(token).send(face, out),
@@ -97,20 +97,22 @@ impl<S: Storage> Executor<S> {
 
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let (mut identity, mut waiter, round) = match query.purpose {
-            Purpose::Relay(requester) => return self.send_answer(requester, query.findings, out),
+            Purpose::Relay(requester) => {
+                return self.send_answer(requester, query.query_result, out);
+            }
             Purpose::OrphanSearch(identity) => {
-                return self.stop_orphan(now, &identity, query.findings, out);
+                return self.stop_orphan(now, &identity, query.query_result, out);
             }
             Purpose::OrphanStop => return,
-            Purpose::Inquiry(identity, waiter, round) => (identity, waiter, round),
+            Purpose::Request(identity, waiter, round) => (identity, waiter, round),
         };
-        let Findings {
+        let QueryResult {
             mut answer,
             job_ids,
             other_version,
             has_silent_node,
             has_submission,
-        } = query.findings;
+        } = query.query_result;
         let is_absent = matches!(answer, Answer::Absent | Answer::Silent);
         match (round, other_version) {
             (Round::Search, Some((state, version))) if is_absent => {
@@ -122,11 +124,11 @@ impl<S: Storage> Executor<S> {
                 answer = state;
                 if waiter.method == Method::Cancel {
                     waiter.flags.remove(InterestFlags::ANY_VERSION);
-                    return self.start_inquiry(now, identity, waiter, out);
+                    return self.start_request_query(now, identity, waiter, out);
                 }
             }
             (Round::Search, _) if is_absent && waiter.method == Method::Lookup => {
-                waiter.has_asked_peers = true;
+                waiter.has_queried_peers = true;
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
             }
             // A silent holder may have a job of its own, which it would start on its return.
@@ -137,7 +139,7 @@ impl<S: Storage> Executor<S> {
                 return self.request_confirmation(now, identity, waiter, job_ids, out);
             }
             (Round::Confirmation, _) if answer == Answer::Queued => {
-                return self.ask_replicas(
+                return self.query_replicas(
                     now,
                     identity,
                     waiter,
@@ -147,18 +149,18 @@ impl<S: Storage> Executor<S> {
             }
             // The named jobs have ended, or have moved to another node.
             (Round::Suspension { .. }, _) if answer == Answer::Absent => {
-                return self.start_inquiry(now, identity, waiter, out);
+                return self.start_request_query(now, identity, waiter, out);
             }
             (Round::Suspension { job_ids: named_ids }, _) if answer == Answer::Cancelled => {
                 let round = Round::Completion {
                     job_ids: named_ids,
                     suspended_ids: job_ids,
                 };
-                return self.ask_replicas(now, identity, waiter, round, out);
+                return self.query_replicas(now, identity, waiter, round, out);
             }
             // Some of the suspended work has resumed, or its node has fallen silent.
             (Round::Completion { .. }, _) if answer != Answer::Cancelled => {
-                return self.start_inquiry(now, identity, waiter, out);
+                return self.start_request_query(now, identity, waiter, out);
             }
             _ => {}
         }
@@ -195,7 +197,7 @@ impl<S: Storage> Executor<S> {
     }
 }
 
-/// Returns whether `answer` to [`Question::MayCancel`] lets the cancellation `waiter` proceed.
+/// Returns whether `answer` to [`QueryKind::MayCancel`] lets the cancellation `waiter` proceed.
 fn is_cancellable(waiter: &Waiter, answer: Answer) -> bool {
     let needs_privilege = matches!(answer, Answer::Shared | Answer::Started);
     waiter.method == Method::Cancel

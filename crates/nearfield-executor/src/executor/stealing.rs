@@ -16,7 +16,7 @@ const MIN_MOVED_WAIT: Duration = Duration::from_millis(10);
 
 /// A job that was handed to this node moves again only after this long, when the run that it was
 /// meant to follow has overrun.
-const MIN_RESIDENCE: Duration = Duration::from_millis(15);
+const MIN_QUEUE_TIME: Duration = Duration::from_millis(15);
 
 /// A job that this node cannot admit waits this long for an offer, before it gets `busy`.
 const OVERFLOW_PERIOD: Duration = Duration::from_millis(20);
@@ -67,7 +67,7 @@ impl<S: Storage> Executor<S> {
             self.hand_off_excess_jobs(now, index, out);
         }
         let can_claim = self.load.reaches_replicas && self.find_refusal(now).is_none();
-        for (index, receiver) in self.work_stealer.iter_owing_receivers() {
+        for (index, receiver) in self.work_stealer.iter_pending_receivers() {
             if !can_claim || !self.catalog.is_runnable(index) {
                 continue;
             }
@@ -134,7 +134,7 @@ impl<S: Storage> Executor<S> {
         let mut keys = self.scheduler.iter_queue(index);
         let movable_key = keys.find(|key| {
             let received_at = self.jobs.get_job(*key).waiters.get_handoff_time();
-            let movable_at = received_at.map_or(now, |time| time + MIN_RESIDENCE);
+            let movable_at = received_at.map_or(now, |time| time + MIN_QUEUE_TIME);
             if movable_at > now {
                 self.next_balancing = self.next_balancing.min(movable_at);
             }

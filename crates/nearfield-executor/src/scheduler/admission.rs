@@ -10,7 +10,7 @@ use super::queue::{Flow, Precedence};
 use super::sharing::{STALL_TIMEOUT, Share};
 
 /// A job counts as starting now if it waits no longer.
-const MAX_IMMINENT_WAIT: Duration = Duration::from_millis(10);
+const MAX_IMMEDIATE_WAIT: Duration = Duration::from_millis(10);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -47,7 +47,7 @@ impl Share<'_> {
         let lead = function.get_claim_lead(self.scheduler.get_claim_lead());
         match self.predict_wait(precedence, position.ahead_count, u32::MAX) {
             Some(Duration::ZERO) => return Admission::Immediate,
-            Some(wait) if wait <= MAX_IMMINENT_WAIT.max(lead) => return Admission::Imminent,
+            Some(wait) if wait <= MAX_IMMEDIATE_WAIT.max(lead) => return Admission::Imminent,
             _ => {}
         }
         // A job behind an overdue run is admitted, since an idle node would take it over.

@@ -63,10 +63,13 @@ impl Scheduler {
         let grant = function.grants.iter().find(|grant| grant.key == key)?;
         let rank = grant.precedence.rank;
         let queue_head = function.queue.get_head();
-        let mut rival_ranks = (function.claims.iter().map(|claim| claim.rank))
+        let mut competing_ranks = (function.claims.iter().map(|claim| claim.rank))
             .chain(queue_head.map(|(ticket, _)| ticket.flow.rank));
         let runs_alone = grant.batch_binding.is_none();
-        if runs_alone || grant.expires_at <= now || rival_ranks.any(|rival| rival > rank) {
+        if runs_alone
+            || grant.expires_at <= now
+            || competing_ranks.any(|competitor| competitor > rank)
+        {
             return None;
         }
         let share = self.get_share(now, function);

@@ -70,7 +70,7 @@ impl WorkStealer {
     }
 
     /// Lists the functions for which this node owes an offer.
-    pub fn iter_owing_receivers(&mut self) -> impl Iterator<Item = (usize, &mut Receiver)> {
+    pub fn iter_pending_receivers(&mut self) -> impl Iterator<Item = (usize, &mut Receiver)> {
         let receivers = self.receivers.iter_mut();
         receivers.filter_map(|(index, state)| state.has_donors().then_some((*index, state)))
     }

@@ -214,13 +214,13 @@ fn job_table_is_bounded_while_the_replicas_are_silent() {
 #[test]
 fn execution_that_cannot_start_is_not_saved_and_uses_no_attempt() {
     let not_started = ExecutionResult::NotStarted("too many open files".into());
-    for (ending, expected_code) in [
+    for (execution_result, expected_code) in [
         (not_started, ErrorCode::Unavailable),
         (ExecutionResult::DiskFull, ErrorCode::Busy),
     ] {
         let mut cluster = Cluster::new();
         let token = cluster.send_interest(0, &create_plain_identity(1));
-        cluster.end_execution(0, &create_plain_identity(1), ending);
+        cluster.end_execution(0, &create_plain_identity(1), execution_result);
         assert_eq!(
             cluster.get_reply(token),
             Some(Reply::Failure(expected_code))

@@ -301,7 +301,7 @@ impl Cluster {
         &mut self,
         node_index: usize,
         identity: &Identity,
-        ending: ExecutionResult,
+        execution_result: ExecutionResult,
     ) {
         let host = &mut self.hosts[node_index];
         let execution = host
@@ -309,7 +309,12 @@ impl Cluster {
             .iter()
             .rfind(|execution| execution.identity == *identity);
         let executor = host.node.get_executor_mut().unwrap();
-        executor.handle_execution_ended(self.now, execution.unwrap().id, ending, &mut host.out);
+        executor.handle_execution_ended(
+            self.now,
+            execution.unwrap().id,
+            execution_result,
+            &mut host.out,
+        );
         self.advance_time(10);
     }
 

@@ -66,8 +66,8 @@ fn request_that_the_other_node_cannot_start_returns_to_its_queue() {
     let mut cluster = Cluster::new();
     let (token, receiver) = hand_off_request(&mut cluster);
     cluster.delivers_executor_messages = false;
-    let ending = ExecutionResult::NotStarted("too many open files".into());
-    cluster.end_execution(receiver, &create_plain_identity(2), ending);
+    let execution_result = ExecutionResult::NotStarted("too many open files".into());
+    cluster.end_execution(receiver, &create_plain_identity(2), execution_result);
     cluster.finish_execution(0, Ok(b"first"));
     assert_eq!(cluster.hosts[0].executions[1].attempt, 1);
     cluster.finish_execution(0, Ok(b"second"));

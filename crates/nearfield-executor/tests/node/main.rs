@@ -5,7 +5,7 @@ mod attachments;
 mod children;
 mod cluster;
 mod deletion;
-mod endings;
+mod execution_results;
 mod handoffs;
 mod host;
 mod lease;

@@ -206,7 +206,7 @@ fn cancellation_that_a_paused_node_reads_late_spares_its_later_job() {
     cluster.advance_time(2500);
     assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
     let later_call = cluster.send_call(1, &create_plain_identity(3), Call::new());
-    // The node reads the call before the questions, which came on another link.
+    // The node reads the call before the queries, which came on another link.
     let mut deliveries = cluster.network.hold_inputs(1);
     deliveries.sort_by_key(|delivery| delivery.sender != ROUTER);
     cluster.network.release_inputs(deliveries);

@@ -29,8 +29,8 @@ fn count_started_executions(cluster: &Cluster) -> u64 {
     executor.get_statistics().counters.executions_started
 }
 
-fn end_execution(cluster: &mut Cluster, number: u32, ending: ExecutionResult) {
-    cluster.end_execution(0, &create_plain_identity(number), ending);
+fn end_execution(cluster: &mut Cluster, number: u32, execution_result: ExecutionResult) {
+    cluster.end_execution(0, &create_plain_identity(number), execution_result);
 }
 
 #[test]

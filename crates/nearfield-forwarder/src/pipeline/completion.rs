@@ -163,8 +163,8 @@ impl<O: Observer> Forwarder<O> {
             is_draining || (delay_ms == Some(CANNOT_SERVE) && entry.may_start_work());
         // With direct links, a short request goes to a zone router only if its nodes cannot serve.
         // The relayed reply has no delay, and is typically about full disks rather than a backlog.
-        let is_detour = next_hop.locality == Locality::Parent && !self.direct_links.is_empty();
-        if !cannot_serve && !is_detour {
+        let is_fallback = next_hop.locality == Locality::Parent && !self.direct_links.is_empty();
+        if !cannot_serve && !is_fallback {
             self.record_busy_reply(now, id, delay_ms);
         }
         self.handle_refusal(now, id, hop, (failure, cannot_serve), out);

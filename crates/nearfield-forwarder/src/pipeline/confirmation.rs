@@ -12,7 +12,7 @@ use crate::table::face::Face;
 use crate::table::next_hop::HopIndex;
 
 impl<O: Observer> Forwarder<O> {
-    /// Answers for a device, or passes the question on to the router that sent the Interest.
+    /// Answers for a device, or passes the query on to the router that sent the Interest.
     pub(super) fn check_waiter(&self, hop: HopIndex, token: u64, out: &mut impl Outbox) {
         let Some(id) = self.find_awaiting_entry(hop, token) else {
             return;

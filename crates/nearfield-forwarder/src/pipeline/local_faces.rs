@@ -83,7 +83,7 @@ impl<O: Observer> Forwarder<O> {
     ) -> Result<(), Refusal> {
         let target = self.authorize_request(now, face, function.as_bytes(), request.options)?;
         let mut flags = InterestFlags::NATIVE;
-        flags.set(InterestFlags::PROGRESS, request.wants_progress);
+        flags.set(InterestFlags::PROGRESS, request.reports_progress);
         let waiter = Waiter::new(
             now,
             face.clone(),

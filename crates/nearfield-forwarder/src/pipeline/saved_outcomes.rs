@@ -22,7 +22,7 @@ impl<O: Observer> Forwarder<O> {
             return false;
         };
         let entry = self.pit.get_mut(id);
-        entry.ensure_retries().has_asked_storage = true;
+        entry.ensure_retries().has_queried_storage = true;
         let digest = entry.compute_digest();
         self.send_interest(now, id, &digest, hop, out);
         true
@@ -33,7 +33,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn is_storage_refusal(&self, id: EntryId, hop: HopIndex) -> bool {
         let entry = self.pit.get(id);
         let route = self.fib.get_route(&entry.target);
-        has_asked_storage(entry)
+        has_queried_storage(entry)
             && self.pit.get_hop(id) == Some(hop)
             && route.is_some_and(|route| route.get_cost(hop).is_none())
     }
@@ -43,7 +43,7 @@ impl<O: Observer> Forwarder<O> {
         let route = self.fib.get_route(&entry.target)?;
         let list_hops = || (self.fib.iter_hops()).filter(|(_, hop)| !hop.silence.is_suspected());
         if list_hops().any(|(index, _)| route.get_cost(index).is_some())
-            || has_asked_storage(entry)
+            || has_queried_storage(entry)
             || entry.get_method() == Method::Cancel
         {
             return None;
@@ -73,8 +73,8 @@ impl<O: Observer> Forwarder<O> {
     }
 }
 
-fn has_asked_storage(entry: &Entry) -> bool {
+fn has_queried_storage(entry: &Entry) -> bool {
     entry
         .get_retries()
-        .is_some_and(|retries| retries.has_asked_storage)
+        .is_some_and(|retries| retries.has_queried_storage)
 }

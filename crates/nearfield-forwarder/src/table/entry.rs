@@ -119,7 +119,7 @@ pub struct Retries {
     /// The entry has used its one move outside the retry budget.
     pub has_moved: bool,
     /// A next hop without a route has been asked for the saved outcome.
-    pub has_asked_storage: bool,
+    pub has_queried_storage: bool,
 }
 
 /// An earlier Interest of an entry.

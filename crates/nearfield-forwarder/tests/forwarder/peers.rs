@@ -258,7 +258,7 @@ impl Network {
                 .map(|blob| (compute_sha256(blob), blob.clone()))
                 .collect(),
             timeout: Duration::from_secs(10),
-            wants_progress: true,
+            reports_progress: true,
             options: Default::default(),
         };
         self.run_handler(edge, |forwarder, now, out| {

@@ -17,7 +17,7 @@ pub(super) struct MovePriority {
 }
 
 /// The load and the peers of every node, as they will be once the pending reconfigurations have opened.
-pub(super) struct Balancer {
+pub(super) struct ShardBalancer {
     zone_indexes: Vec<usize>,
     shard_counts: Vec<usize>,
     /// The other members of each node's copysets, with one entry per shared copyset.
@@ -29,7 +29,7 @@ pub(super) struct Balancer {
     candidates: Vec<BTreeSet<(usize, Incarnation)>>,
 }
 
-impl Balancer {
+impl ShardBalancer {
     pub fn new(context: &Context, map: &ClusterMap) -> Self {
         let nodes = map.get_nodes();
         let zone_indexes = crate::placement::index_zones(nodes);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::balancer::Balancer;
+use super::balancer::ShardBalancer;
 use super::recovery::Context;
 use crate::map::*;
 
@@ -23,7 +23,7 @@ impl Context<'_> {
     }
 }
 
-pub(super) fn finish_drains(context: &Context, balancer: &Balancer, draft: &mut Draft) {
+pub(super) fn finish_drains(context: &Context, balancer: &ShardBalancer, draft: &mut Draft) {
     let Context {
         now, observations, ..
     } = *context;
@@ -47,7 +47,7 @@ fn may_exit(
     context: &Context,
     incarnation: Incarnation,
     keeps_shards: bool,
-    balancer: &Balancer,
+    balancer: &ShardBalancer,
     draft: &Draft,
 ) -> bool {
     let Context {

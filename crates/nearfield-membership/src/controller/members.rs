@@ -1,6 +1,6 @@
 //! Chooses the members of a copyset's next configuration.
 
-use super::balancer::Balancer;
+use super::balancer::ShardBalancer;
 use super::drain::URGENT_REPAIR_DELAY;
 use super::recovery::{Context, RecoveryPlan};
 use crate::map::*;
@@ -10,7 +10,7 @@ pub(super) fn choose_members(
     context: &Context,
     copyset: &Copyset,
     plan: &RecoveryPlan,
-    balancer: &Balancer,
+    balancer: &ShardBalancer,
     map: &ClusterMap,
 ) -> Members {
     let get_successor = |member: &Incarnation| {

@@ -80,7 +80,7 @@ impl Observations {
         let last_heartbeat_at = self
             .get_observation(incarnation)
             .and_then(|node| node.last_heartbeat_at);
-        last_heartbeat_at.is_some_and(|heard_at| now < heard_at + RESPONSE_TIMEOUT)
+        last_heartbeat_at.is_some_and(|received_at| now < received_at + RESPONSE_TIMEOUT)
     }
 
     pub fn get_intent(&self, incarnation: Incarnation) -> Intent {

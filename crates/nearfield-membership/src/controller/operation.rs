@@ -56,7 +56,7 @@ pub enum OperationError {
 impl Operation {
     pub(super) fn validate(&self, map: &ClusterMap) -> Result<(), OperationError> {
         let name = match self {
-            Self::Delete { selector, .. } if !map.has_room_for_deletion(selector) => {
+            Self::Delete { selector, .. } if !map.has_capacity_for_deletion(selector) => {
                 return Err(OperationError::TooManyDeletions);
             }
             Self::Drain { node } | Self::Remove { node, .. } => node,

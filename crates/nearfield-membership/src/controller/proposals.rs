@@ -75,13 +75,13 @@ impl Proposals {
             let is_accepted = match function.find_version(&proposed.version) {
                 _ if proposed.is_package() || proposed.state != VersionState::Published => false,
                 None => {
-                    let is_outvoted = tallies.iter().any(|other| {
+                    let is_minority = tallies.iter().any(|other| {
                         other.node_count > tally.node_count
                             && other.proposal.function == *name
                             && (other.proposal.version.version == proposed.version
                                 || other.proposal.is_default && *is_default)
                     });
-                    has_majority || !is_outvoted && now >= tally.since + COLLECTION_DELAY
+                    has_majority || !is_minority && now >= tally.since + COLLECTION_DELAY
                 }
                 Some(pinned) if pinned.is_package() || pinned.state != proposed.state => false,
                 Some(pinned) if proposed.shortens_retention(pinned) => {

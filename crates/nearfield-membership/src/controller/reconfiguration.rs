@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::balancer::Balancer;
+use super::balancer::ShardBalancer;
 use super::drain::finish_drains;
 use super::members::{choose_members, is_repair_obsolete};
 use super::recovery::{Context, IncompleteMembers, RecoveryPlan, plan_recovery};
@@ -77,7 +77,7 @@ impl Reconfigurator {
         }
 
         // Repairs and drains come first, and get the moves that the throttle allows.
-        let mut balancer = Balancer::new(context, draft);
+        let mut balancer = ShardBalancer::new(context, draft);
         let mut healthy = Vec::new();
         for copyset in idle {
             let Some(plan) = plan_recovery(context, copyset, draft) else {
@@ -221,7 +221,7 @@ impl Reconfigurator {
 /// take the same copysets in every zone, until each node had only two peers.
 fn start_improvements(
     healthy: &[(&Arc<Copyset>, RecoveryPlan)],
-    balancer: &mut Balancer,
+    balancer: &mut ShardBalancer,
     draft: &mut Draft,
 ) {
     let mut queue: BinaryHeap<_> = healthy
@@ -251,7 +251,7 @@ fn start_reconfiguration(
     copyset: &Copyset,
     members: Members,
     plan: RecoveryPlan,
-    balancer: &mut Balancer,
+    balancer: &mut ShardBalancer,
     draft: &mut Draft,
 ) {
     let receivers: Members = members

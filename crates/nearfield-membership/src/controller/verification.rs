@@ -26,10 +26,10 @@ pub enum MapProblem {
         own: MapPosition,
     },
     #[error(
-        "the controllers' map is unconfirmed until {required_count} of the {member_count} compute nodes have connected, and {heard_count} have; start more, or give up lost ones with `nearfield node remove --force`"
+        "the controllers' map is unconfirmed until {required_count} of the {member_count} compute nodes have connected, and {connected_count} have; start more, or give up lost ones with `nearfield node remove --force`"
     )]
     Unconfirmed {
-        heard_count: usize,
+        connected_count: usize,
         required_count: usize,
         member_count: usize,
     },
@@ -121,20 +121,20 @@ impl Verification {
                 .any(|node| node.generation > 0 && self.restarted_nodes.contains(&node.name));
         let majority = member_count / 2 + 1;
         let required_count = majority + usize::from(may_have_stale_disk && majority < member_count);
-        let heard_count = members
+        let connected_count = members
             .filter_map(|node| self.positions.get(&node.name))
             .filter(|position| {
                 position.is_none_or(|position| position.cluster_id == own.cluster_id)
             })
             .count();
-        if heard_count >= required_count {
+        if connected_count >= required_count {
             None
         } else if 2 * foreign.clone().count() > member_count {
             // A `bootstrap` has replaced the lost map while the nodes were down.
             find_lost_map()
         } else {
             Some(MapProblem::Unconfirmed {
-                heard_count,
+                connected_count,
                 required_count,
                 member_count,
             })

@@ -29,7 +29,7 @@ impl ClusterMap {
             .find(|deletion| deletion.number > map_version && deletion.selector.covers(selector))
     }
 
-    pub(crate) fn has_room_for_deletion(&self, selector: &Selector) -> bool {
+    pub(crate) fn has_capacity_for_deletion(&self, selector: &Selector) -> bool {
         self.deletions
             .iter()
             .filter(|deletion| !selector.covers(&deletion.selector))

@@ -40,7 +40,7 @@ impl ClusterMap {
                 names.join(", "),
                 if let [name] = names[..] { name } else { "NODE" },
             );
-            let give_up = format!(
+            let removal_hint = format!(
                 "Start {list}, or give up a disk with `nearfield node remove --force {node}`; results saved only there are then computed again."
             );
             match cause {
@@ -48,22 +48,22 @@ impl ClusterMap {
                     "{shard_count} shards wait for proof that {list} stopped. If this lasts and the machine is off, run `nearfield node confirm-dead {node}`."
                 ),
                 Cause::LostQuorum => format!(
-                    "{shard_count} shards wait for a missing disk, because no running node has shown that it has every delivered result. {give_up}"
+                    "{shard_count} shards wait for a missing disk, because no running node has shown that it has every delivered result. {removal_hint}"
                 ),
                 Cause::UnconfirmedSeal => format!(
-                    "{shard_count} shards cannot finish a move that began before the leading controller started. {give_up}"
+                    "{shard_count} shards cannot finish a move that began before the leading controller started. {removal_hint}"
                 ),
                 Cause::TooFewNodes => format!(
-                    "{shard_count} shards cannot continue without a disk until half of the compute nodes are running. {give_up}"
+                    "{shard_count} shards cannot continue without a disk until half of the compute nodes are running. {removal_hint}"
                 ),
                 Cause::TooFewFormerMembers => format!(
-                    "{shard_count} shards cannot continue without a disk until more of the compute nodes from before the last join or removal are running. {give_up}"
+                    "{shard_count} shards cannot continue without a disk until more of the compute nodes from before the last join or removal are running. {removal_hint}"
                 ),
                 Cause::FirstStart => format!(
-                    "{shard_count} shards wait for the first start of their replicas. {give_up}"
+                    "{shard_count} shards wait for the first start of their replicas. {removal_hint}"
                 ),
                 Cause::MissingDisks => format!(
-                    "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {give_up}"
+                    "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {removal_hint}"
                 ),
             }
         };

@@ -134,7 +134,7 @@ fn a_minority_with_old_maps_does_not_confirm_a_stale_controller() {
     assert_eq!(
         cluster.controller.find_map_problem(),
         Some(MapProblem::Unconfirmed {
-            heard_count: 2,
+            connected_count: 2,
             required_count: 5,
             member_count: 6
         })

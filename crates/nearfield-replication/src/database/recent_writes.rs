@@ -34,14 +34,14 @@ pub(crate) struct RecentWrites {
     /// The change log sequence number of the first write in `previous`.
     first_sequence: u64,
     /// The sync that covers every older write.
-    forgotten_sync: SyncId,
+    evicted_sync: SyncId,
 }
 
 impl RecentWrites {
-    pub fn new(first_sequence: u64, forgotten_sync: SyncId) -> Self {
+    pub fn new(first_sequence: u64, evicted_sync: SyncId) -> Self {
         Self {
             first_sequence,
-            forgotten_sync,
+            evicted_sync,
             ..Self::default()
         }
     }
@@ -71,7 +71,7 @@ impl RecentWrites {
     /// Returns a sync after which the outcome of `key` is durable.
     pub fn get_sync(&self, key: Key) -> SyncId {
         self.find_write(key)
-            .map_or(self.forgotten_sync, |write| write.sync)
+            .map_or(self.evicted_sync, |write| write.sync)
     }
 
     /// Iterates over the writes from `sequence` on, unless that one is forgotten.
@@ -99,9 +99,7 @@ impl RecentWrites {
         std::mem::swap(&mut self.current, &mut self.previous);
         let Interval { writes, indexes } = &mut self.current;
         self.first_sequence += writes.len() as u64;
-        self.forgotten_sync = writes
-            .last()
-            .map_or(self.forgotten_sync, |write| write.sync);
+        self.evicted_sync = writes.last().map_or(self.evicted_sync, |write| write.sync);
         writes.clear();
         indexes.clear();
     }

@@ -133,7 +133,7 @@ impl Process {
     pub fn cancel_claim(&mut self) -> Vec<Envelope> {
         let envelopes =
             self.drive_operation(|operation, context| assert!(operation.cancel(context)));
-        self.forget_operation();
+        self.clear_operation();
         self.has_run = false;
         envelopes
     }
@@ -301,7 +301,7 @@ impl Process {
                 Action::SetTimer(_) => self.status = Status::Waiting,
                 Action::Run { .. } => (self.status, self.has_run) = (Status::Running, true),
                 Action::Conclude(operation_result) => {
-                    self.forget_operation();
+                    self.clear_operation();
                     self.status = match operation_result {
                         OperationResult::Saved { outcome, .. } => {
                             Status::Reported(get_executor(&outcome.record).unwrap())
@@ -317,7 +317,7 @@ impl Process {
     }
 
     /// Drops the state of an operation that has ended, so that it does not tell states apart.
-    pub fn forget_operation(&mut self) {
+    pub fn clear_operation(&mut self) {
         (self.operation, self.round_count, self.status) = (None, 0, Status::Idle);
         self.clock = BallotClock::new(self.topology.local);
     }

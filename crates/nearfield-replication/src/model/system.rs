@@ -351,7 +351,7 @@ impl System {
             Input::Hedge => process.drive_operation(Operation::send_withheld_request),
             Input::Timeout => process.drive_operation(Operation::handle_timeout),
             Input::Crash => {
-                process.forget_operation();
+                process.clear_operation();
                 Vec::new()
             }
             Input::Map(id) => process.install_map(&self.maps[id as usize]),

@@ -80,8 +80,11 @@ impl Operation {
     /// Notes progress from `sender`, and returns whether that is the holder that it is attached to.
     pub fn handle_progress(&mut self, sender: NodeId) -> bool {
         match &mut self.phase {
-            Phase::Attached { holder, has_heard } if holder.owner.node == sender => {
-                *has_heard = true;
+            Phase::Attached {
+                holder,
+                has_response,
+            } if holder.owner.node == sender => {
+                *has_response = true;
                 true
             }
             _ => false,
@@ -120,7 +123,7 @@ impl Operation {
         self.downgrade_to_lookup(context);
         self.phase = Phase::Attached {
             holder,
-            has_heard: false,
+            has_response: false,
         };
         self.retry_count = 0;
         context.actions.push(Action::SetTimer(Timer::Holder));

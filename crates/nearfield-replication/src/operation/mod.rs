@@ -34,7 +34,7 @@ enum Phase {
     Querying(Holders),
     Attached {
         holder: Ballot,
-        has_heard: bool,
+        has_response: bool,
     },
     Running,
     Concluded,

@@ -14,10 +14,11 @@ impl Operation {
         match &mut self.phase {
             Phase::Waiting
             | Phase::Attached {
-                has_heard: false, ..
+                has_response: false,
+                ..
             } => self.start_round(context),
-            Phase::Attached { has_heard, .. } => {
-                *has_heard = false;
+            Phase::Attached { has_response, .. } => {
+                *has_response = false;
                 context.actions.push(Action::SetTimer(Timer::Holder));
             }
             Phase::Querying(holders) => {

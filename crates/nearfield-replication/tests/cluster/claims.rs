@@ -18,7 +18,7 @@ fn expect_reset(cluster: &mut Cluster, request: u32, result: ResetResult) {
         }
     );
     if result == ResetResult::Cleared {
-        cluster.history.forget_request(request);
+        cluster.history.allow_rerun(request);
     }
 }
 
@@ -321,7 +321,7 @@ fn cancelled_claim_uses_no_attempt() {
         );
         let now = cluster.now;
         cluster.get_engine(0).cancel_operation(now, key);
-        cluster.history.forget_request(1);
+        cluster.history.allow_rerun(1);
         cluster.run_for_millis(5);
         cluster.restart_node(0);
         cluster.wait_until_replicated();

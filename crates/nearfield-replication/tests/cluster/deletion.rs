@@ -33,7 +33,7 @@ fn expect_absent(cluster: &mut Cluster, node: usize, requests: Range<u32>) {
                 key: compute_key(request)
             }
         );
-        cluster.history.forget_request(request);
+        cluster.history.allow_rerun(request);
     }
 }
 
@@ -87,7 +87,7 @@ fn rerun_on_a_node_that_has_missed_the_deletion_is_kept() {
     cluster.expect_outcome(Call::Claim, executor, 0);
     cluster.nodes[executor].is_isolated = true;
     delete_outcomes(&mut cluster, select_all());
-    cluster.history.forget_request(0);
+    cluster.history.allow_rerun(0);
     let number = cluster.get_map().get_deletions()[0].number;
     let outcome = cluster.expect_outcome(Call::Claim, executor, 0);
     assert!(cluster.get_engine(executor).get_map_version() < number);
@@ -158,7 +158,7 @@ fn outcome_that_is_deleted_while_its_store_is_delayed_is_not_reported() {
         cluster.network.blocked_links.clear();
         let key = compute_key(0);
         assert_eq!(cluster.finish_call(executor, 0), Event::NotFound { key });
-        cluster.history.forget_request(0);
+        cluster.history.allow_rerun(0);
         let outcome = cluster.expect_outcome(Call::Claim, executor, 0);
         assert_eq!(cluster.expect_outcome(Call::Lookup, 0, 0), outcome);
     }
@@ -192,7 +192,7 @@ fn store_late(mut cluster: Cluster, end_result: impl Fn(&mut Cluster, usize)) ->
     let links = replicas.iter().map(|node| (late_executor, *node));
     cluster.network.blocked_links.extend(links);
     end_result(&mut cluster, late_executor);
-    cluster.history.forget_request(0);
+    cluster.history.allow_rerun(0);
 
     cluster.start_execution(crashing_executor, 0, 60);
     cluster.restart_node(crashing_executor);
@@ -251,6 +251,6 @@ fn deletion_clears_the_attempts_of_crashed_nodes() {
         cluster.expect_failure(node, 1, nearfield_replication::FailureReason::Exhausted);
     }
     delete_outcomes(&mut cluster, select_all());
-    cluster.history.forget_request(1);
+    cluster.history.allow_rerun(1);
     cluster.expect_outcome(Call::Claim, 2, 1);
 }

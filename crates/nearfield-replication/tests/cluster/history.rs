@@ -60,7 +60,7 @@ impl History {
     }
 
     /// Allows `request` to run again, after a reset or an expiry.
-    pub fn forget_request(&mut self, request: u32) {
+    pub fn allow_rerun(&mut self, request: u32) {
         self.executors.remove(&request);
         self.outcomes.remove(&request);
     }

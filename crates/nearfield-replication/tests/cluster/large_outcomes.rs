@@ -89,7 +89,7 @@ fn only_outcomes_with_a_retention_expire() {
             [1, 0, 0]
         );
     }
-    cluster.history.forget_request(1);
+    cluster.history.allow_rerun(1);
     cluster.expect_outcome(Call::Claim, 2, 1);
     assert_eq!(cluster.history.count_executions(1), 1);
 }

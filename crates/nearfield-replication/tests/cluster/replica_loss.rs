@@ -137,7 +137,7 @@ fn identity_in_doubt_runs_again_after_a_forced_removal() {
             .unwrap();
     }
     scenario.cluster.run_for_millis(2000);
-    scenario.cluster.history.forget_request(0);
+    scenario.cluster.history.allow_rerun(0);
     scenario
         .cluster
         .expect_outcome(Call::Claim, scenario.survivor, 0);

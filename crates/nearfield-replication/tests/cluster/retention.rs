@@ -20,7 +20,7 @@ fn replica_that_has_missed_a_short_retention_does_not_answer_alone() {
     cluster.run_for_millis(3000);
     cluster.set_retention(None);
     cluster.run_for_millis(10);
-    cluster.history.forget_request(0);
+    cluster.history.allow_rerun(0);
     let outcome = cluster.expect_outcome(Call::Claim, 0, 0);
 
     cluster.nodes[2].is_isolated = false;

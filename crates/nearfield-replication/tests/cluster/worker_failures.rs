@@ -26,7 +26,7 @@ fn release_claim(cluster: &mut Cluster, node: usize, notice: Notice) {
     let process = cluster.nodes[node].process.as_mut().unwrap();
     process.executions.clear();
     process.requests.clear();
-    cluster.history.forget_request(0);
+    cluster.history.allow_rerun(0);
     cluster
         .get_engine(node)
         .release_claim(now, compute_key(0), notice);
@@ -60,7 +60,7 @@ fn two_worker_crashes_exhaust_an_identity_until_it_is_reset() {
             cluster.run_call(Call::Reset, 1, 0),
             Event::Reset { key, result }
         );
-        cluster.history.forget_request(0);
+        cluster.history.allow_rerun(0);
         cluster.expect_outcome(Call::Claim, 2, 0);
     }
 }
@@ -88,7 +88,7 @@ fn reset_whose_acknowledgements_are_lost_clears_only_once() {
         .network
         .blocked_links
         .extend((0..4).map(|node| (node, operator_node)));
-    cluster.history.forget_request(0);
+    cluster.history.allow_rerun(0);
     cluster.start_execution(executor, 0, 60);
     crash_worker(&mut cluster, executor);
     cluster.network.close_connections(operator_node);

@@ -24,11 +24,11 @@ impl Simulation {
             .collect()
     }
 
-    /// Stops two replicas of `shard` for longer than a lease. They are not `spared_host`, if possible.
-    pub(super) fn inject_two_replica_loss(&mut self, shard: Shard, spared_host: Option<HostId>) {
+    /// Stops two replicas of `shard` for longer than a lease. They are not `excluded_host`, if possible.
+    pub(super) fn inject_two_replica_loss(&mut self, shard: Shard, excluded_host: Option<HostId>) {
         let mut replicas = self.list_replicas(shard);
         replicas.shuffle(&mut self.timeline.rng);
-        replicas.sort_by_key(|&host| Some(host) == spared_host);
+        replicas.sort_by_key(|&host| Some(host) == excluded_host);
         replicas.truncate(2);
         let kind = choose_value(&mut self.timeline.rng, OUTAGE_KINDS);
         let duration = Duration::from_secs(self.timeline.rng.random_range(15..=30));

@@ -35,7 +35,7 @@ pub use relay::{Relay, RelayEvent};
 pub use relocation::relocate_function;
 pub use requirements::{Requirements, find_interpreter, write_lock_file};
 pub use scanner::FileScanner;
-pub use sources::{SourceTree, list_keepers};
+pub use sources::{SourceTree, list_seed_nodes};
 pub use store::PackageStore;
 
 #[derive(Debug, thiserror::Error)]

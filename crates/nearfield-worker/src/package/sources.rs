@@ -3,12 +3,12 @@
 use nearfield_membership::{ClusterMap, Node, REPLICA_COUNT};
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-/// The ancestors that a node asks before it turns to the keepers.
+/// The ancestors that a node asks before it turns to the seed nodes.
 const MAX_ANCESTORS: usize = 2;
 
 /// Lists the active nodes that store `package` whether or not they run it. Rendezvous hashing
 /// replaces a lost one without moving the others. `function deploy` uploads to the first.
-pub fn list_keepers<'a>(map: &'a ClusterMap, package: &Sha256Digest) -> Vec<&'a Node> {
+pub fn list_seed_nodes<'a>(map: &'a ClusterMap, package: &Sha256Digest) -> Vec<&'a Node> {
     let nodes = map.get_nodes().iter().filter(|node| node.is_active());
     let mut nodes = Vec::from_iter(nodes.map(AsRef::<Node>::as_ref));
     nodes.sort_by_cached_key(|node| compute_sha256(&[package, node.name.as_bytes()].concat()));
@@ -23,7 +23,7 @@ pub fn list_keepers<'a>(map: &'a ClusterMap, package: &Sha256Digest) -> Vec<&'a 
 #[derive(Clone, Debug)]
 pub struct SourceTree {
     own_name: String,
-    keepers: Vec<String>,
+    seed_nodes: Vec<String>,
     /// In the same order on every node.
     members: Vec<String>,
 }
@@ -35,22 +35,22 @@ impl SourceTree {
         own_name: &str,
         runs_package: impl Fn(&str) -> bool,
     ) -> Self {
-        let keepers = Vec::from_iter(
-            list_keepers(map, package)
+        let seed_nodes = Vec::from_iter(
+            list_seed_nodes(map, package)
                 .iter()
                 .map(|node| node.name.clone()),
         );
         let members = (map.get_nodes().iter())
             .filter(|node| {
-                node.is_active() && (keepers.contains(&node.name) || runs_package(&node.name))
+                node.is_active() && (seed_nodes.contains(&node.name) || runs_package(&node.name))
             })
-            // The first keeper uploads to the root of every tree.
-            .filter(|node| keepers.first() != Some(&node.name))
+            // The first seed node uploads to the root of every tree.
+            .filter(|node| seed_nodes.first() != Some(&node.name))
             .map(|node| node.name.clone())
             .collect();
         Self {
             own_name: own_name.into(),
-            keepers,
+            seed_nodes,
             members,
         }
     }
@@ -65,11 +65,11 @@ impl SourceTree {
         let ancestors =
             std::iter::successors(own_position, |position| Some(position.checked_sub(1)? / 2));
         let ancestors = ancestors.skip(1).take(MAX_ANCESTORS).map(get_member);
-        // After a failure the package may be anywhere, such as on the keepers of an earlier map.
+        // After a failure the package may be anywhere, such as on the seed nodes of an earlier map.
         let others = (0..member_count)
             .filter(|_| round > 0)
             .map(|offset| get_member(round + offset));
-        (others.chain(ancestors).chain(&self.keepers))
+        (others.chain(ancestors).chain(&self.seed_nodes))
             .filter(|name| **name != self.own_name)
             .map(String::as_str)
             .collect()
@@ -98,7 +98,7 @@ mod tests {
         let mut upload_counts = BTreeMap::<String, usize>::new();
         for name in names
             .iter()
-            .filter(|name| **name != list_keepers(&map, &package)[0].name)
+            .filter(|name| **name != list_seed_nodes(&map, &package)[0].name)
         {
             let tree = SourceTree::new(&map, &package, name, |_| true);
             for chunk in &chunks {

@@ -70,11 +70,11 @@ impl PendingBatch {
         on_reply: impl Fn(Run, ExecutionResult),
     ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
-            let (run, ending) = self.read_reply(reader).await?;
+            let (run, execution_result) = self.read_reply(reader).await?;
             if self.runs.borrow().is_empty() {
-                return Ok((run, ending));
+                return Ok((run, execution_result));
             }
-            on_reply(run, ending);
+            on_reply(run, execution_result);
             // Replies that arrive together need no reports between them.
             if !reader.has_buffered_input() {
                 self.report_progress();
@@ -101,8 +101,9 @@ impl PendingBatch {
                     self.find_run(id)?;
                     if length > MAX_BLOB_BYTES && self.has_batch_mates {
                         reader.skip_result(length).await?;
-                        let ending = ExecutionResult::Error(describe_oversized_result(length));
-                        return Ok((self.take_run(id)?, ending));
+                        let execution_result =
+                            ExecutionResult::Error(describe_oversized_result(length));
+                        return Ok((self.take_run(id)?, execution_result));
                     }
                     let result = reader.read_result(length).await?;
                     return Ok((self.take_run(id)?, ExecutionResult::Result(result)));
@@ -113,11 +114,11 @@ impl PendingBatch {
                     transient,
                 } => {
                     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
-                    let ending = match transient {
+                    let execution_result = match transient {
                         true => ExecutionResult::Transient(message),
                         false => ExecutionResult::Error(message),
                     };
-                    return Ok((self.take_run(id)?, ending));
+                    return Ok((self.take_run(id)?, execution_result));
                 }
                 WorkerMessage::Ready { .. } => {
                     return Err(ProtocolError::Violation(

@@ -53,11 +53,11 @@ impl PoolHealth {
         self.histories[index] = History::default();
     }
 
-    pub fn record_ending(&mut self, index: usize, ending: &ExecutionResult) {
+    pub fn record_result(&mut self, index: usize, execution_result: &ExecutionResult) {
         let history = &mut self.histories[index];
         history.total_weight = history.total_weight * DECAY + 1.0;
         history.error_weight *= DECAY;
-        if let ExecutionResult::Result(_) = ending {
+        if let ExecutionResult::Result(_) = execution_result {
             history.consecutive_errors = 0;
             if history.unconfirmed_count == 1 {
                 (self.next_replacement_time, self.cooldown) = (Time::ZERO, MIN_COOLDOWN);
@@ -67,7 +67,8 @@ impl PoolHealth {
             history.error_weight += 1.0;
             history.unconfirmed_count = 0;
             // An outage of a database fails every request on every worker.
-            history.consecutive_errors += u32::from(matches!(ending, ExecutionResult::Error(_)));
+            history.consecutive_errors +=
+                u32::from(matches!(execution_result, ExecutionResult::Error(_)));
         }
     }
 
@@ -119,7 +120,7 @@ mod tests {
         let mut generations = vec![0; worker_count];
         let is_followed_by_replacement = |request_index: &usize| {
             let index = request_index % worker_count;
-            health.record_ending(index, &choose_ending(index, generations[index]));
+            health.record_result(index, &choose_ending(index, generations[index]));
             let now = Time::ZERO + Duration::from_millis(10 * *request_index as u64);
             let is_replaced = health.decide_replacement(index, now);
             generations[index] += u32::from(is_replaced);

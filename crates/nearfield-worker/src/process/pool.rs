@@ -15,7 +15,7 @@ use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
 use super::launch::build_command;
 use super::successor::{Successor, SuccessorSlot};
-use super::worker::{BatchEnd, Worker, describe_ending};
+use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::runner::FunctionContext;
@@ -153,8 +153,11 @@ impl WorkerPool {
             true => self.set_state(index, WorkerState::Restarting),
             false => self.set_state(index, WorkerState::Starting),
         };
-        let record_ending =
-            |ending: &ExecutionResult| self.health.borrow_mut().record_ending(index, ending);
+        let record_result = |execution_result: &ExecutionResult| {
+            self.health
+                .borrow_mut()
+                .record_result(index, execution_result)
+        };
         self.accepts_batches.set(worker.accepts_batches);
         self.set_state(index, WorkerState::Idle);
         let slot = &self.successor_slots[index];
@@ -180,18 +183,18 @@ impl WorkerPool {
                 continue;
             };
             let is_queue_empty = self.queue.borrow().is_empty();
-            let on_reply = |run: Run, ending| {
-                record_ending(&ending);
-                run.end(ending)
+            let on_reply = |run: Run, execution_result| {
+                record_result(&execution_result);
+                run.end(execution_result)
             };
             match worker
                 .run_batch(batch, slot, is_queue_empty, on_reply)
                 .await
             {
-                BatchEnd::Answered(run, ending) => {
+                BatchEnd::Answered(run, execution_result) => {
                     // A condemned worker's last request says nothing about its replacement.
                     if !is_unhealthy {
-                        record_ending(&ending);
+                        record_result(&execution_result);
                         is_unhealthy =
                             (self.health.borrow_mut()).decide_replacement(index, read_clock());
                     }
@@ -205,11 +208,11 @@ impl WorkerPool {
                         if slot.is_empty() {
                             self.states.borrow_mut()[index] = WorkerState::Idle;
                         }
-                        run.end(ending);
+                        run.end(execution_result);
                         continue;
                     }
                     leave_service();
-                    run.end(ending);
+                    run.end(execution_result);
                     worker.retire().await;
                     if is_unhealthy {
                         (self.function).update_counters(|counters| counters.unhealthy_workers += 1);
@@ -217,10 +220,11 @@ impl WorkerPool {
                     }
                     break "it reached max_requests_per_worker".into();
                 }
-                BatchEnd::Interrupted(runs, ending) => {
+                BatchEnd::Interrupted(runs, execution_result) => {
                     leave_service();
-                    runs.into_iter().for_each(|run| run.end(ending.clone()));
-                    break describe_ending(ending);
+                    runs.into_iter()
+                        .for_each(|run| run.end(execution_result.clone()));
+                    break describe_execution_result(execution_result);
                 }
                 BatchEnd::Unread(runs, reason) => {
                     leave_service();

@@ -125,7 +125,7 @@ impl Program {
         let outcome = tokio::select! {
             biased;
             outcome = self.exchange_data(&mut process, input, run) => outcome,
-            ending = watch_process(config, reaper_pid, &assignment) => Ok(ending),
+            execution_result = watch_process(config, reaper_pid, &assignment) => Ok(execution_result),
         };
         process.kill_and_wait().await;
         outcome

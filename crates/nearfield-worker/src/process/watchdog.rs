@@ -24,7 +24,7 @@ pub(super) trait Assignment {
     fn is_unread(&self) -> bool;
 }
 
-/// Returns the ending that applies once the caller has killed the process.
+/// Returns the result that applies once the caller has killed the process.
 ///
 /// It counts ticks instead of reading the clock. A pause of the whole node then costs one tick, and
 /// does not turn a healthy execution into a saved timeout.

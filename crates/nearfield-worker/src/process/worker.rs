@@ -223,23 +223,23 @@ impl Worker {
         let outcome = tokio::select! {
             biased;
             outcome = exchange => Ok(outcome),
-            ending = watch_process(config, self.process.reaper_pid, &batch) => Err(ending),
+            execution_result = watch_process(config, self.process.reaper_pid, &batch) => Err(execution_result),
         };
         if !matches!(outcome, Ok(Ok(_))) {
             slot.withdraw_successor(&batch.writer);
         }
-        let ending = match outcome {
-            Ok(Ok((run, ending))) => {
+        let execution_result = match outcome {
+            Ok(Ok((run, execution_result))) => {
                 slot.predecessor_id.take();
-                return BatchEnd::Answered(run, ending);
+                return BatchEnd::Answered(run, execution_result);
             }
             Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
                 ExecutionResult::Error(self.stop_after_error(error).await)
             }
             Ok(Err(error)) => ExecutionResult::Crashed(self.stop_after_error(error).await),
-            Err(ending) => {
+            Err(execution_result) => {
                 self.kill_and_wait().await;
-                ending
+                execution_result
             }
         };
         slot.predecessor_id.take();
@@ -251,20 +251,21 @@ impl Worker {
             ));
         }
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
-        match ending {
-            ending if runs.len() == batch_size && batch.writer.is_unread() => {
+        match execution_result {
+            execution_result if runs.len() == batch_size && batch.writer.is_unread() => {
                 self.request_count -= batch_size as u64;
-                BatchEnd::Unread(runs, describe_ending(ending))
+                BatchEnd::Unread(runs, describe_execution_result(execution_result))
             }
             // The fault may be a batch mate's. A second attempt runs alone.
             ExecutionResult::Error(message) if batch_size > 1 => {
                 BatchEnd::Interrupted(runs, ExecutionResult::Crashed(message))
             }
             // The worker read the request between the watchdog's check and its death.
-            ending @ ExecutionResult::NotStarted(_) => {
-                BatchEnd::Interrupted(runs, ExecutionResult::Crashed(describe_ending(ending)))
-            }
-            ending => BatchEnd::Interrupted(runs, ending),
+            execution_result @ ExecutionResult::NotStarted(_) => BatchEnd::Interrupted(
+                runs,
+                ExecutionResult::Crashed(describe_execution_result(execution_result)),
+            ),
+            execution_result => BatchEnd::Interrupted(runs, execution_result),
         }
     }
 
@@ -310,8 +311,8 @@ impl Worker {
     }
 }
 
-pub(super) fn describe_ending(ending: ExecutionResult) -> String {
-    match ending {
+pub(super) fn describe_execution_result(execution_result: ExecutionResult) -> String {
+    match execution_result {
         ExecutionResult::Error(message)
         | ExecutionResult::Transient(message)
         | ExecutionResult::Crashed(message) => message,

@@ -50,7 +50,7 @@ pub fn is_process_alive(pid_path: &Path) -> bool {
 pub struct TestRunner {
     pub fractions: Vec<Option<f32>>,
     pub status: WorkerStatus,
-    /// The result of each execution that has ended, or its error after the kind of its ending.
+    /// The result of each execution that has ended, or its error after the kind of its result.
     pub results: BTreeMap<u64, Result<String, String>>,
     execution_count: u64,
     pub runner: Runner,
@@ -182,8 +182,15 @@ impl TestRunner {
             match self.runtime.block_on(event).ok().flatten() {
                 Some(Event::Progress { fraction, .. }) => self.fractions.push(fraction),
                 Some(Event::Workers { status, .. }) => self.status = status,
-                Some(Event::Ended { id, ending }) => {
-                    assert!(self.results.insert(id, format_ending(ending)).is_none())
+                Some(Event::Ended {
+                    id,
+                    execution_result,
+                }) => {
+                    assert!(
+                        self.results
+                            .insert(id, format_execution_result(execution_result))
+                            .is_none()
+                    )
                 }
                 Some(Event::Started { .. }) | None => {}
             }
@@ -191,8 +198,8 @@ impl TestRunner {
     }
 }
 
-fn format_ending(ending: ExecutionResult) -> Result<String, String> {
-    match ending {
+fn format_execution_result(execution_result: ExecutionResult) -> Result<String, String> {
+    match execution_result {
         ExecutionResult::Result(bytes) => Ok(String::from_utf8(bytes.into()).unwrap()),
         ExecutionResult::Error(message) => Err(format!("error: {message}")),
         ExecutionResult::Transient(message) => Err(format!("transient: {message}")),

@@ -51,7 +51,7 @@ impl ControllerClient {
 
     /// Creates the cluster unless it exists. It waits for the controllers to start.
     pub async fn bootstrap_cluster(&self) -> anyhow::Result<BootstrapResponse> {
-        self.ask_leader(async |controller| {
+        self.query_leader(async |controller| {
             self.admin.post_json(controller, BOOTSTRAP_PATH, &()).await
         })
         .await
@@ -61,7 +61,7 @@ impl ControllerClient {
     pub async fn recover_cluster(&self, offline_nodes: &[String]) -> anyhow::Result<ClusterMap> {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Some(progress) = self
-            .ask_leader::<Option<String>>(async |controller| {
+            .query_leader::<Option<String>>(async |controller| {
                 self.admin
                     .post_json(controller, RECOVER_PATH, &offline_nodes)
                     .await
@@ -90,7 +90,7 @@ impl ControllerClient {
 
     /// Returns the latest committed map.
     pub async fn read_map(&self) -> anyhow::Result<ClusterMap> {
-        self.ask_leader(async |controller| self.admin.get_json(controller, MAP_PATH).await)
+        self.query_leader(async |controller| self.admin.get_json(controller, MAP_PATH).await)
             .await
     }
 
@@ -108,7 +108,7 @@ impl ControllerClient {
 
     /// Submits `operation` once, and leaves it time to commit.
     pub(super) async fn submit_operation(&self, operation: &Operation) -> anyhow::Result<()> {
-        self.ask_leader::<()>(async |controller| {
+        self.query_leader::<()>(async |controller| {
             self.admin
                 .post_json(controller, OPERATIONS_PATH, operation)
                 .await
@@ -123,7 +123,7 @@ impl ControllerClient {
         let controllers = self.config.list_nodes(Role::Controller);
         let mut names = Vec::from_iter(controllers.map(|node| node.name.clone()));
         names.sort_unstable();
-        self.ask_leader::<()>(async |controller| {
+        self.query_leader::<()>(async |controller| {
             self.admin
                 .clone()
                 .with_timeout(LEADER_TIMEOUT)
@@ -154,7 +154,7 @@ impl ControllerClient {
         sleep(POLL_INTERVAL).await;
     }
 
-    async fn ask_leader<T>(
+    async fn query_leader<T>(
         &self,
         send_request: impl AsyncFn(&NodeConfig) -> Result<T, AdminError>,
     ) -> anyhow::Result<T> {

@@ -18,7 +18,7 @@ use crate::monitor::search::{MAP_VERSION_PATH, SearchKind, TargetArguments, sear
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
 /// With `--yes` nobody reads the count first, so a large store is counted for this long only.
-const UNATTENDED_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
+const NONINTERACTIVE_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -62,7 +62,9 @@ impl Arguments {
             .map(|age| now.saturating_sub(age).as_secs());
         selector.includes_undated = self.include_undated;
 
-        let deadline = self.yes.then(|| Instant::now() + UNATTENDED_COUNT_TIMEOUT);
+        let deadline = self
+            .yes
+            .then(|| Instant::now() + NONINTERACTIVE_COUNT_TIMEOUT);
         let mut counts = client.count_outcomes(&selector, deadline).await;
         if counts.undated > 0 && selector.saved_before.is_some() && !self.include_undated {
             eprintln!(

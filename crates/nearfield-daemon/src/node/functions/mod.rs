@@ -47,7 +47,7 @@ pub(crate) struct FunctionHost {
 }
 
 /// An installation that the map asks for. Dropping it drains the version's workers.
-struct Desired {
+struct ActiveInstallation {
     assignment: Assignment,
     _stop: oneshot::Sender<()>,
 }
@@ -91,7 +91,8 @@ impl FunctionHost {
                 // An edit must not stop the workers of a version that matched when they started.
                 for (known, scanned) in declarations.iter_mut().zip(self.scan_declarations().await)
                 {
-                    let is_running = |desired: &Desired| desired.assignment.is_from(known);
+                    let is_running =
+                        |installation: &ActiveInstallation| installation.assignment.is_from(known);
                     if !installations.values().any(is_running) {
                         *known = scanned;
                     }
@@ -129,13 +130,13 @@ impl FunctionHost {
         self: &Rc<Self>,
         map: &ClusterMap,
         declarations: &[LocalDeclaration],
-        installations: &mut BTreeMap<u64, Desired>,
+        installations: &mut BTreeMap<u64, ActiveInstallation>,
     ) -> bool {
         let plan = plan_functions(map, &self.context.node, declarations);
         for assignment in &plan.assignments {
             if installations
                 .values()
-                .all(|desired| desired.assignment != *assignment)
+                .all(|installation| installation.assignment != *assignment)
             {
                 let (stop, stopped) = oneshot::channel();
                 let id = self
@@ -147,7 +148,7 @@ impl FunctionHost {
                 );
                 installations.insert(
                     id,
-                    Desired {
+                    ActiveInstallation {
                         assignment: assignment.clone(),
                         _stop: stop,
                     },
@@ -155,12 +156,12 @@ impl FunctionHost {
             }
         }
         // After a change of settings, the old workers serve until the new ones do.
-        installations.retain(|id, desired| {
-            plan.assignments.contains(&desired.assignment)
+        installations.retain(|id, installation| {
+            plan.assignments.contains(&installation.assignment)
                 || plan
                     .assignments
                     .iter()
-                    .any(|other| other.is_same_version(&desired.assignment))
+                    .any(|other| other.is_same_version(&installation.assignment))
                     && self
                         .reactor
                         .inspect(|driver| driver.functions.is_newest_offer(*id))

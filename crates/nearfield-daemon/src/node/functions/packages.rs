@@ -14,7 +14,7 @@ use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_transport::{Task, spawn_scoped_task};
 use nearfield_wire::Sha256Digest;
 use nearfield_worker::package::{
-    Package, PackageStore, SourceTree, format_short_digest, list_keepers,
+    Package, PackageStore, SourceTree, format_short_digest, list_seed_nodes,
 };
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -58,7 +58,7 @@ pub(super) fn iter_live_versions(map: &ClusterMap) -> impl Iterator<Item = &Func
 }
 
 impl FunctionHost {
-    /// Holds the packages in `digests` and those of which this node is a keeper, and no others.
+    /// Holds the packages in `digests` and those of which this node is a seed node, and no others.
     pub(super) fn hold_packages(
         self: &Rc<Self>,
         map: &ClusterMap,
@@ -69,8 +69,8 @@ impl FunctionHost {
             packages
                 .filter_map(|version| version.files_digest)
                 .filter(|digest| {
-                    (list_keepers(map, digest).iter())
-                        .any(|keeper| keeper.name == self.context.node.name)
+                    (list_seed_nodes(map, digest).iter())
+                        .any(|seed_node| seed_node.name == self.context.node.name)
                 }),
         );
         let mut held = self.packages.held.borrow_mut();

@@ -18,10 +18,13 @@ pub(super) async fn run_sandboxed_command(
 ) -> anyhow::Result<Bytes> {
     // A runner empties its scratch directory, which this one does not use.
     options.scratch_directory.push("unused");
-    let (sender, mut endings) = mpsc::channel(1);
+    let (sender, mut execution_results) = mpsc::channel(1);
     let mut runner = Runner::new(options, move |event| {
-        if let Event::Ended { ending, .. } = event {
-            let _ = sender.try_send(ending);
+        if let Event::Ended {
+            execution_result, ..
+        } = event
+        {
+            let _ = sender.try_send(execution_result);
         }
     })?;
     runner.add_function(0, config)?;
@@ -32,20 +35,20 @@ pub(super) async fn run_sandboxed_command(
         blobs: Vec::new(),
     };
     runner.start(0, [execution]);
-    let ending = tokio::select! {
-        ending = endings.recv() => ending.expect("the runner has the sender"),
+    let execution_result = tokio::select! {
+        execution_result = execution_results.recv() => execution_result.expect("the runner has the sender"),
         error = abort => {
             runner.cancel(0);
-            endings.recv().await;
+            execution_results.recv().await;
             return Err(error);
         }
     };
-    match ending {
+    match execution_result {
         ExecutionResult::Result(output) => Ok(output),
         ExecutionResult::Error(message)
         | ExecutionResult::Transient(message)
         | ExecutionResult::Crashed(message)
         | ExecutionResult::NotStarted(StartError::Other(message)) => Err(anyhow!(message)),
-        ending => bail!("the command ended as {ending:?}"),
+        execution_result => bail!("the command ended as {execution_result:?}"),
     }
 }

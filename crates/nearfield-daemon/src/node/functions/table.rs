@@ -69,10 +69,10 @@ impl FunctionTable {
         self.executions.insert(execution_id, (function_index, now));
     }
 
-    pub fn record_end(&mut self, now: Time, execution_id: u64, ending: &ExecutionResult) {
+    pub fn record_end(&mut self, now: Time, execution_id: u64, execution_result: &ExecutionResult) {
         if let Some((index, started_at)) = self.executions.remove(&execution_id)
             && !matches!(
-                ending,
+                execution_result,
                 ExecutionResult::NotStarted(_) | ExecutionResult::Cancelled
             )
             && let Some(entry) = self
@@ -81,7 +81,7 @@ impl FunctionTable {
                 .find(|entry| entry.function_index == Some(index))
         {
             entry.status.runtime.record_latency(now - started_at);
-            if matches!(ending, ExecutionResult::Result(_)) {
+            if matches!(execution_result, ExecutionResult::Result(_)) {
                 entry.last_success = Some(now);
             } else {
                 entry.status.failed_executions += 1;

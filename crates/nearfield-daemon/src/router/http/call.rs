@@ -239,7 +239,7 @@ async fn start_call(
         params: params.as_params(),
         blobs,
         timeout: deadline - read_clock(),
-        wants_progress: is_streamed,
+        reports_progress: is_streamed,
         options,
     };
     Ok(Call::start(&router.reactor, peer, request))

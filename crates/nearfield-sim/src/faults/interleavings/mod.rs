@@ -62,7 +62,7 @@ impl Simulation {
                 simulation.start_identities(index, count, kind, Duration::ZERO);
             });
         } else {
-            self.disturb_identities();
+            self.perturb_identities();
             let max_count = self.get_interleavings_mut().max_identities_per_round;
             let count = self.timeline.rng.random_range(1..=max_count);
             let delay = self.timeline.draw_duration(0.0..=0.4);
@@ -78,7 +78,7 @@ impl Simulation {
     }
 
     /// Calls recent identities again, and changes some of their filters.
-    fn disturb_identities(&mut self) {
+    fn perturb_identities(&mut self) {
         let &mut Interleavings {
             shard,
             max_identities_per_round,

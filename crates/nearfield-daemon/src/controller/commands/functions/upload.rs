@@ -1,4 +1,4 @@
-//! Sends a package to the first of its keepers that takes it. The other nodes pull it from there.
+//! Sends a package to the first of its seed nodes that takes it. The other nodes pull it from there.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use hyper::Method;
 use nearfield_membership::ClusterMap;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Sha256Digest};
-use nearfield_worker::package::{ChunkLocation, Manifest, format_short_digest, list_keepers};
+use nearfield_worker::package::{ChunkLocation, Manifest, format_short_digest, list_seed_nodes};
 
 use super::ControllerClient;
 use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, PACKAGES_PATH};
@@ -30,11 +30,11 @@ impl ControllerClient {
             return Ok(());
         };
         let mut errors = Vec::new();
-        for keeper in list_keepers(map, &digest) {
+        for seed_node in list_seed_nodes(map, &digest) {
             let upload = async {
                 let node = self
                     .config
-                    .find_node(&keeper.name)
+                    .find_node(&seed_node.name)
                     .context("it is not in the cluster file")?;
                 // A silent node costs the short timeout of this request, and not `UPLOAD_TIMEOUT`.
                 self.admin
@@ -44,7 +44,7 @@ impl ControllerClient {
             };
             match upload.await {
                 Ok(()) => return Ok(()),
-                Err(error) => errors.push(format!("{}: {error:#}", keeper.name)),
+                Err(error) => errors.push(format!("{}: {error:#}", seed_node.name)),
             }
         }
         bail!(

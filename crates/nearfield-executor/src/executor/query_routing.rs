@@ -1,4 +1,4 @@
-//! Takes a question to the nodes that may have a job of an identity, and answers for this node's.
+//! Takes a query to the nodes that may have a job of an identity, and answers for this node's.
 
 use nearfield_replication::Storage;
 use nearfield_wire::{
@@ -9,7 +9,7 @@ use super::Executor;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, Findings, JobQuery, Purpose, Question, Requester, Round};
+use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester, Round};
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
@@ -34,7 +34,7 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Asks this node and the replicas of `identity`. While some node keeps no directory, it asks all.
-    pub(super) fn ask_replicas(
+    pub(super) fn query_replicas(
         &mut self,
         now: Time,
         identity: Identity,
@@ -43,32 +43,32 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let (key, caller) = (identity.compute_key(), waiter.caller);
-        let (question, job_ids) = match &round {
+        let (kind, job_ids) = match &round {
             Round::Suspension { job_ids } => {
                 let is_privileged = waiter.may_cancel_running();
                 (
-                    Question::Cancel {
+                    QueryKind::Cancel {
                         caller,
                         is_privileged,
                     },
                     Some(job_ids.clone()),
                 )
             }
-            Round::Completion { job_ids, .. } => (Question::EndSuspended, Some(job_ids.clone())),
-            _ if waiter.method == Method::Cancel => (Question::MayCancel { caller }, None),
-            _ => (Question::Lookup, None),
+            Round::Completion { job_ids, .. } => (QueryKind::EndSuspended, Some(job_ids.clone())),
+            _ if waiter.method == Method::Cancel => (QueryKind::MayCancel { caller }, None),
+            _ => (QueryKind::Lookup, None),
         };
         let (faces, includes_directory) = self.list_query_faces(key);
         let query = JobQuery {
             key,
             directory_key: compute_directory_key(identity.as_ref()),
-            question,
+            kind,
             includes_other_versions: job_ids.is_none()
                 && waiter.flags.contains(InterestFlags::ANY_VERSION),
             job_ids,
             includes_directory,
         };
-        let purpose = Purpose::Inquiry(identity, waiter, round);
+        let purpose = Purpose::Request(identity, waiter, round);
         self.spread_query(now, purpose, query, faces, out);
     }
 
@@ -114,7 +114,7 @@ impl<S: Storage> Executor<S> {
         replica_faces: Vec<Option<FaceId>>,
         out: &mut impl Outbox,
     ) {
-        let JobQuery { key, question, .. } = query;
+        let JobQuery { key, kind, .. } = query;
         let registered = (self.directory.iter_nodes(now, query.directory_key))
             .filter(|_| query.includes_directory);
         let mut faces = Vec::from_iter(registered.map(|node| self.engine.find_face(node)));
@@ -125,16 +125,15 @@ impl<S: Storage> Executor<S> {
         faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
-        if matches!(question, Question::EndSuspended) {
+        if matches!(kind, QueryKind::EndSuspended) {
             faces.retain(|face| face.is_none_or(|face| !self.queries.legacy_faces.contains(&face)));
         }
-        let id =
-            (self.queries).start_query(now, purpose, question, faces.iter().flatten().copied());
+        let id = (self.queries).start_query(now, purpose, kind, faces.iter().flatten().copied());
         for &face in faces.iter().flatten() {
             let includes_directory =
                 query.includes_directory && replica_faces.contains(&Some(face));
             let message = match self.queries.legacy_faces.contains(&face) {
-                true => PeerMessage::Query { id, key, question },
+                true => PeerMessage::Query { id, key, kind },
                 false => PeerMessage::JobQuery {
                     id,
                     query: JobQuery {
@@ -152,48 +151,48 @@ impl<S: Storage> Executor<S> {
             face: None,
             query_id: id,
         };
-        self.answer_question(now, &query, requester, out);
+        self.answer_query(now, &query, requester, out);
     }
 
     /// The answer to the cancellation of a running job follows the end of its execution.
-    fn answer_question(
+    fn answer_query(
         &mut self,
         now: Time,
         query: &JobQuery,
         requester: Requester,
         out: &mut impl Outbox,
     ) {
-        let findings = match query.question {
-            Question::Lookup => Some(self.find_local_state(query.key).into()),
-            Question::MayCancel { caller } => {
+        let query_result = match query.kind {
+            QueryKind::Lookup => Some(self.find_local_state(query.key).into()),
+            QueryKind::MayCancel { caller } => {
                 self.prepare_cancellation(now, query, (caller, false), requester, out)
             }
-            Question::Cancel {
+            QueryKind::Cancel {
                 caller,
                 is_privileged,
             } => self.prepare_cancellation(now, query, (caller, is_privileged), requester, out),
-            Question::StopOrphan => self.answer_orphan_query(now, query, requester, out),
-            Question::EndSuspended => {
+            QueryKind::StopOrphan => self.answer_orphan_query(now, query, requester, out),
+            QueryKind::EndSuspended => {
                 let job_ids = query.job_ids.as_deref().unwrap_or_default();
                 Some(self.complete_cancellation(now, query.key, job_ids, out))
             }
         };
         // A node of release 0.4.0 names no jobs, and has no third round.
-        if matches!(query.question, Question::Cancel { .. })
+        if matches!(query.kind, QueryKind::Cancel { .. })
             && query.job_ids.is_none()
-            && findings
+            && query_result
                 .as_ref()
-                .is_none_or(|findings| findings.answer == Answer::Cancelled)
+                .is_none_or(|query_result| query_result.answer == Answer::Cancelled)
         {
             let mut job_ids = self.submissions.list_ids(query.key);
             job_ids.extend(self.jobs.find_job(query.key).map(|job| job.id));
             self.complete_cancellation(now, query.key, &job_ids, out);
         }
-        if let Some(mut findings) = findings {
+        if let Some(mut query_result) = query_result {
             if query.includes_other_versions {
-                self.search_other_versions(query, &mut findings);
+                self.search_other_versions(query, &mut query_result);
             }
-            self.send_answer(requester, findings, out);
+            self.send_answer(requester, query_result, out);
         }
     }
 
@@ -211,7 +210,7 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Takes time in proportion to the number of jobs, since an index would cost every call.
-    fn search_other_versions(&self, query: &JobQuery, findings: &mut Findings) {
+    fn search_other_versions(&self, query: &JobQuery, query_result: &mut QueryResult) {
         let jobs = self.jobs.iter_jobs().map(|(key, job)| (key, &job.identity));
         let submissions = (self.submissions.iter_submissions())
             .map(|submission| (submission.key, &submission.description.identity));
@@ -222,9 +221,9 @@ impl<S: Storage> Executor<S> {
                 && let answer = self.find_local_state(key)
                 && answer != Answer::Absent
             {
-                findings.merge(Findings {
+                query_result.merge(QueryResult {
                     other_version: Some((answer, identity.as_ref().version.into())),
-                    ..Findings::default()
+                    ..QueryResult::default()
                 });
             }
         }
@@ -233,16 +232,16 @@ impl<S: Storage> Executor<S> {
     pub(super) fn send_answer(
         &mut self,
         requester: Requester,
-        findings: Findings,
+        query_result: QueryResult,
         out: &mut impl Outbox,
     ) {
-        let (id, answer) = (requester.query_id, findings.answer);
+        let (id, answer) = (requester.query_id, query_result.answer);
         match requester.face {
             Some(face) if self.queries.legacy_faces.contains(&face) => {
                 PeerMessage::Answer { id, answer }.send(face, out)
             }
-            Some(face) => PeerMessage::JobAnswer { id, findings }.send(face, out),
-            None => self.queries.record_answer(id, None, findings),
+            Some(face) => PeerMessage::JobAnswer { id, query_result }.send(face, out),
+            None => self.queries.record_answer(id, None, query_result),
         }
     }
 }
