@@ -37,6 +37,7 @@ mod rerun_gate;
 mod scheduler;
 mod settings;
 mod statistics;
+mod submission_message;
 mod submissions;
 mod task;
 mod waiters;
@@ -46,8 +47,8 @@ pub use action::{Action, Execution, ExecutionResult, ExitReason};
 pub use catalog::propose_versions;
 pub use executor::Executor;
 pub use inputs::FIRST_INPUT_TRANSFER_ID;
-pub use node::{ComputeConfig, ComputeNode};
-pub use settings::ComputeSettings;
+pub use node::ComputeNode;
+pub use settings::{ComputeConfig, ComputeSettings};
 pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
 pub use task::{Task, TaskOutput};
 

@@ -4,11 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{
-    Agent, AgentAction, AgentConfig, HostLockId, Launch, NodeDescriptor, VersionProposal,
-};
+use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
 use nearfield_replication::{Engine, OpenError, Storage, read_disk_label, read_stored_map};
-use nearfield_wire::transfer::WorkSpawner;
 use nearfield_wire::{
     Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
 };
@@ -16,24 +13,8 @@ use nearfield_wire::{
 use crate::catalog::{Catalog, propose_versions};
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
-use crate::{Action, ComputeSettings, Executor, ExitReason};
-
-#[derive(Clone, Debug)]
-pub struct ComputeConfig {
-    pub descriptor: NodeDescriptor,
-    /// The names of the controllers. The driver dials them, and the zone routers of the node's zone.
-    pub controllers: Vec<String>,
-    pub launch: Launch,
-    /// The node's locks from earlier boots of this host.
-    pub dead_host_locks: Vec<HostLockId>,
-    pub settings: ComputeSettings,
-    /// Versions without files, which the node installs at once in this order, and proposes. A driver
-    /// adds others with [`ComputeNode::install_version`].
-    pub functions: Vec<FunctionConfig>,
-    pub seed: u64,
-    /// Without it, the node assembles and hashes large content itself.
-    pub work_spawner: Option<WorkSpawner>,
-}
+use crate::settings::ComputeConfig;
+use crate::{Action, Executor, ExitReason};
 
 /// The parts of the executor that exist before the node has an incarnation.
 struct Startup<S> {

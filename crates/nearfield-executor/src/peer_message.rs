@@ -10,7 +10,7 @@ use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
 use crate::queries::{Answer, JobQuery, QueryKind, QueryResult};
-use crate::submissions::SubmissionMessage;
+use crate::submission_message::SubmissionMessage;
 
 /// A function's version. Its index differs between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,5 +108,11 @@ impl<'a> PeerMessage<'a> {
 
     pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
         out.send_message(face, Channel::Executor, self);
+    }
+}
+
+impl SubmissionMessage {
+    pub fn send(self, id: u64, face: FaceId, out: &mut impl Outbox) {
+        PeerMessage::Submission(id, self).send(face, out);
     }
 }

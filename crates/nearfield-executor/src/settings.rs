@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use nearfield_membership::function::FunctionConfig;
+use nearfield_membership::{HostLockId, Launch, NodeDescriptor};
 use nearfield_wire::config::{InvalidKey, require};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::transfer::WorkSpawner;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,4 +90,21 @@ impl ComputeSettings {
             )
         })
     }
+}
+
+#[derive(Clone, Debug)]
+pub struct ComputeConfig {
+    pub descriptor: NodeDescriptor,
+    /// The names of the controllers. The driver dials them, and the zone routers of the node's zone.
+    pub controllers: Vec<String>,
+    pub launch: Launch,
+    /// The node's locks from earlier boots of this host.
+    pub dead_host_locks: Vec<HostLockId>,
+    pub settings: ComputeSettings,
+    /// Versions without files, which the node installs at once in this order, and proposes. A driver
+    /// adds others with [`ComputeNode::install_version`].
+    pub functions: Vec<FunctionConfig>,
+    pub seed: u64,
+    /// Without it, the node assembles and hashes large content itself.
+    pub work_spawner: Option<WorkSpawner>,
 }

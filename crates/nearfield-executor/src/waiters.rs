@@ -10,7 +10,7 @@ use nearfield_wire::{
 use smallvec::SmallVec;
 
 use crate::scheduler::{DEFAULT_RANK, Flow, Rank, SchedulingOptions};
-use crate::submissions::Description;
+use crate::submission_message::Description;
 
 /// The flags that an [`InterestUpdate`] replaces.
 const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH

@@ -9,7 +9,8 @@ use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
 use crate::reply::{Refusal, Reply};
-use crate::submissions::{ACKNOWLEDGEMENT_TIMEOUT, CopyState, Description};
+use crate::submission_message::{CopyState, Description};
+use crate::submissions::ACKNOWLEDGEMENT_TIMEOUT;
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {

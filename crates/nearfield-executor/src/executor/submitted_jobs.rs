@@ -11,7 +11,8 @@ use super::admission::Preparation;
 use crate::job::{Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
-use crate::submissions::{ANNOUNCEMENT_INTERVAL, CopyState, Submission, SubmissionMessage};
+use crate::submission_message::{CopyState, SubmissionMessage};
+use crate::submissions::{ANNOUNCEMENT_INTERVAL, Submission};
 
 /// A draining node waits at most this long for the replicas to fetch its copies.
 pub(super) const COPY_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);

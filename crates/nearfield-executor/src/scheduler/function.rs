@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::queue::{FairQueue, Precedence, Rank};
 use super::runtime::{Runtime, RuntimeEstimator};
-use super::successors::Successor;
 use super::{MAX_GRANT_WAIT, RunId};
 
 /// A run that has lasted this much longer than predicted is no longer about to end.
@@ -302,4 +301,10 @@ impl FunctionState {
             )
         })
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Successor {
+    pub id: RunId,
+    pub key: Key,
 }

@@ -7,17 +7,11 @@ use std::time::Duration;
 
 use nearfield_wire::{Key, Time};
 
-use super::function::{FunctionState, Grant, Run};
+use super::function::{FunctionState, Grant, Run, Successor};
 use super::{RunId, Scheduler};
 
 /// A longer run loses under 1% to the gap, and its end is harder to predict.
 const MAX_PREDECESSOR_RUNTIME: Duration = Duration::from_millis(25);
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Successor {
-    id: RunId,
-    key: Key,
-}
 
 /// A job that has become a successor. The caller removes its grant.
 pub(crate) struct Succession {

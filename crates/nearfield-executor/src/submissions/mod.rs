@@ -13,11 +13,9 @@ use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
-pub(crate) use self::submission::{
-    ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Announcement, CopyState, Description,
-    Submission, SubmissionMessage,
-};
+pub(crate) use self::submission::{ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Submission};
 use crate::recent_set::RecentSet;
+use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
 /// Transfers of copies have at least this identifier, and those of a job's inputs a lower one.
 pub(crate) const FIRST_COPY_TRANSFER_ID: u64 = 1 << 56;

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{FaceId, Identity, Key, Outbox, Priority, Sha256Digest, Time};
-use serde::{Deserialize, Serialize};
+use nearfield_wire::{FaceId, Key, Outbox, Sha256Digest, Time};
 use smallvec::SmallVec;
 
-use crate::peer_message::PeerMessage;
+use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
 pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,55 +24,6 @@ const _: () = assert!(
     TAKEOVER_DELAY.as_millis()
         >= ACKNOWLEDGEMENT_TIMEOUT.as_millis() + ANNOUNCEMENT_INTERVAL.as_millis()
 );
-
-/// A submitted request, without the content of its inputs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Description {
-    pub identity: Identity,
-    /// The blobs in order, and then the parameters if the identity has only a reference to them.
-    pub digests: Vec<Sha256Digest>,
-    /// The total length of the content of `digests`.
-    pub byte_count: u64,
-    pub priority: Priority,
-    pub caller: u64,
-    pub depth: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum CopyState {
-    Missing,
-    /// The node is draining, or has no memory for the copy.
-    Refused,
-    Fetching,
-    Complete,
-}
-
-/// Requires [`Capabilities::SUBMISSIONS`](nearfield_wire::Capabilities::SUBMISSIONS).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SubmissionMessage {
-    /// The sender has a complete copy.
-    Announcement(Announcement),
-    /// The state of the sender's copy, after the announcement with `sent_at_ns`.
-    Acknowledgement { sent_at_ns: u64, state: CopyState },
-    /// The request has an outcome, was cancelled, or can never run.
-    End,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Announcement {
-    /// On the sender's clock.
-    pub sent_at_ns: u64,
-    pub has_job: bool,
-    pub is_shared: bool,
-    /// Omitted once the receiver is known to have it.
-    pub description: Option<Box<Description>>,
-}
-
-impl SubmissionMessage {
-    pub fn send(self, id: u64, face: FaceId, out: &mut impl Outbox) {
-        PeerMessage::Submission(id, self).send(face, out);
-    }
-}
 
 /// Another node that has a copy, or should have one. A restarted node has a new face.
 #[derive(Debug)]

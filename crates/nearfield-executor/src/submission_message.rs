@@ -1,0 +1,47 @@
+//! The messages with which the holders of a submitted request keep their copies.
+
+use nearfield_wire::{Identity, Priority, Sha256Digest};
+use serde::{Deserialize, Serialize};
+
+/// A submitted request, without the content of its inputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub identity: Identity,
+    /// The blobs in order, and then the parameters if the identity has only a reference to them.
+    pub digests: Vec<Sha256Digest>,
+    /// The total length of the content of `digests`.
+    pub byte_count: u64,
+    pub priority: Priority,
+    pub caller: u64,
+    pub depth: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CopyState {
+    Missing,
+    /// The node is draining, or has no memory for the copy.
+    Refused,
+    Fetching,
+    Complete,
+}
+
+/// Requires [`Capabilities::SUBMISSIONS`](nearfield_wire::Capabilities::SUBMISSIONS).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SubmissionMessage {
+    /// The sender has a complete copy.
+    Announcement(Announcement),
+    /// The state of the sender's copy, after the announcement with `sent_at_ns`.
+    Acknowledgement { sent_at_ns: u64, state: CopyState },
+    /// The request has an outcome, was cancelled, or can never run.
+    End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    /// On the sender's clock.
+    pub sent_at_ns: u64,
+    pub has_job: bool,
+    pub is_shared: bool,
+    /// Omitted once the receiver is known to have it.
+    pub description: Option<Box<Description>>,
+}
