@@ -6,7 +6,7 @@ use nearfield_wire::{InterestFlags, Role, Sha256Digest, Time, get_shard};
 use crate::table::entry::{Entry, Scope};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Health, HopIndex, Locality, NextHop};
-use crate::table::shares::FULL_SHARE;
+use crate::table::route::FULL_SHARE;
 
 /// Next hops that may refuse an entry before its waiters are told.
 const MAX_REFUSALS: usize = 4;

@@ -12,9 +12,9 @@ use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use super::Forwarder;
 use crate::Observer;
+use crate::table::entry_id::EntryId;
 use crate::table::inputs::BlobSearch;
 use crate::table::next_hop::HopIndex;
-use crate::table::pit::EntryId;
 
 /// Separates relay identifiers from those of the router's own result fetches, which count from 1.
 const RELAY_ID_FLAG: u64 = 1 << 62;

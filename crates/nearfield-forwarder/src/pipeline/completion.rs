@@ -14,8 +14,8 @@ use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
-use crate::table::pit::EntryId;
 
 /// A next hop's progress timeout is relayed if this router's own is at most this far away. Both count
 /// from the same report, and differ only by its transit time.

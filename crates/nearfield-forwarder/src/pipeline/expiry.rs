@@ -9,8 +9,8 @@ use super::shedding::get_overdue_time;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::entry::WAITER_USAGE;
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::Locality;
-use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
 use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
 

@@ -7,8 +7,8 @@ use super::forwarding::Cause;
 use super::refusal::refuse_unknown_function;
 use crate::Observer;
 use crate::replier::Reply;
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
-use crate::table::pit::EntryId;
 
 impl<O: Observer> Forwarder<O> {
     /// Moves the entries of a closed next hop. One without an alternative waits for a route until

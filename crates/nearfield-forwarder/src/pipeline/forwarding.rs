@@ -10,8 +10,8 @@ use crate::Observer;
 use crate::replier::Reply;
 use crate::strategy::{get_replica_hint, select_next_hop};
 use crate::table::entry::{OutRecord, Scope};
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
-use crate::table::pit::EntryId;
 use crate::table::waiter::Waiter;
 
 /// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which

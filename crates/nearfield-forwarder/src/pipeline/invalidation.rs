@@ -9,8 +9,8 @@ use nearfield_wire::{FunctionName, Time, Trace};
 use super::Forwarder;
 use crate::Observer;
 use crate::table::content_store::ContentStore;
+use crate::table::entry_id::EntryId;
 use crate::table::fib::Fib;
-use crate::table::pit::EntryId;
 use crate::table::target::Target;
 
 impl<O: Observer> Forwarder<O> {

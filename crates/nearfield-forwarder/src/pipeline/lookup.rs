@@ -16,9 +16,9 @@ use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, WAITER_USAGE, WindowState};
+use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
 use crate::table::inputs::Upload;
-use crate::table::pit::EntryId;
 use crate::table::waiter::{MAX_WAITERS, Waiter};
 
 /// What a request brings besides its identity.

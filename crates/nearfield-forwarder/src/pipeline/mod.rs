@@ -41,10 +41,11 @@ use crate::params::PreparedFrame;
 use crate::replier::Replier;
 use crate::table::blob_store::BlobStore;
 use crate::table::content_store::ContentStore;
+use crate::table::entry_id::EntryId;
 use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
-use crate::table::pit::{EntryId, Pit};
+use crate::table::pit::Pit;
 use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
 use crate::{ForwarderConfig, Observer, Statistics};
 

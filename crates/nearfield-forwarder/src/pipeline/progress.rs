@@ -6,8 +6,8 @@ use nearfield_wire::link::{LinkMessage, ProgressReport};
 use nearfield_wire::{InterestFlags, Outbox, Time};
 
 use super::Forwarder;
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::HopIndex;
-use crate::table::pit::EntryId;
 use crate::{LocalEvent, Observer};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 2048;

@@ -10,8 +10,8 @@ use nearfield_wire::{BlobReference, ErrorCode, Outbox, Time, Trace};
 use super::Forwarder;
 use crate::replier::Reply;
 use crate::table::content_store::ResultContent;
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::HopIndex;
-use crate::table::pit::EntryId;
 use crate::{LocalTrace, Observer};
 
 impl<O: Observer> Forwarder<O> {

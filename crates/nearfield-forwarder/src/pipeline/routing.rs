@@ -6,8 +6,8 @@ use nearfield_wire::{ErrorCode, Outbox, Role, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::Reply;
+use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
-use crate::table::pit::EntryId;
 use crate::timing::{DRAIN_PERIOD, ROUTE_TIMEOUT};
 
 /// What the router last announced.

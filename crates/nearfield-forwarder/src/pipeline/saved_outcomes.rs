@@ -5,8 +5,8 @@ use nearfield_wire::{Method, Outbox, Role, Time, get_shard};
 use super::Forwarder;
 use crate::Observer;
 use crate::table::entry::{Entry, Scope};
+use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{Health, HopIndex, Locality};
-use crate::table::pit::EntryId;
 
 impl<O: Observer> Forwarder<O> {
     /// Sends the entry's Interest, once, to a next hop that knows the function but does not run it.

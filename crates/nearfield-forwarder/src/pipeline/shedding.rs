@@ -9,7 +9,7 @@ use super::Forwarder;
 use crate::Observer;
 use crate::replier::Reply;
 use crate::table::entry::{Entry, WindowState};
-use crate::table::pit::EntryId;
+use crate::table::entry_id::EntryId;
 use crate::table::target::Target;
 use crate::table::waiter::Waiter;
 use crate::table::window::{OVERDUE_AGE, TARGET_DELAY, Window};

@@ -7,8 +7,8 @@ use nearfield_wire::{InterestFlags, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
+use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
-use crate::table::pit::EntryId;
 use crate::table::scheduling::SCHEDULING_FLAGS;
 use crate::table::waiter::Waiter;
 

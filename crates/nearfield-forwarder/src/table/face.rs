@@ -8,8 +8,8 @@ use hashbrown::HashMap;
 use nearfield_wire::{FaceId, Peer, Role, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
 
+use super::entry_id::EntryId;
 use super::next_hop::HopIndex;
-use super::pit::EntryId;
 use crate::LocalFace;
 
 /// A face whose request index has grown beyond this returns the memory when the index empties.

@@ -12,8 +12,7 @@ use smallvec::SmallVec;
 use super::bound_targets::BoundTargets;
 use super::next_hop::{HopIndex, Locality, NextHop};
 pub use super::route::Route;
-use super::route::{FunctionEntry, find_cost};
-use super::shares::{FULL_SHARE, find_share};
+use super::route::{FULL_SHARE, FunctionEntry, find_cost, find_share};
 use super::target::Target;
 use super::window::Window;
 

@@ -1,9 +1,8 @@
 //! A neighbour that Interests can be forwarded to: its announcement, load and liveness.
 
-use nearfield_wire::link::{Announcement, ZoneLoad};
+use nearfield_wire::link::{Announcement, FunctionLoad, ZoneLoad};
 use nearfield_wire::{Capabilities, FaceId, Peer, SilenceDetector, Time, compute_sha256};
 
-use super::shares::NodeLoad;
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
 /// The position of a next hop in the FIB. It is reused after the hop's face closes.
@@ -83,4 +82,12 @@ impl NextHop {
             (false, false) => Health::Healthy,
         }
     }
+}
+
+/// What a zone router knows about one version on one compute node.
+#[derive(Debug)]
+pub struct NodeLoad {
+    pub(super) report: FunctionLoad,
+    /// From 0 to 1.
+    pub(super) share: f32,
 }

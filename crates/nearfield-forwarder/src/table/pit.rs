@@ -4,6 +4,7 @@ use hashbrown::HashTable;
 use nearfield_wire::{IdentityRef, Method, Time};
 
 use super::entry::{Entry, Scope};
+use super::entry_id::EntryId;
 use super::lists::Lists;
 use super::next_hop::HopIndex;
 use super::prefetch::prefetch_value;
@@ -12,20 +13,6 @@ use super::timer_wheel::TimerWheel;
 
 /// A table that has grown beyond this many slots returns its memory when it empties.
 const RETAINED_SLOT_COUNT: usize = 1 << 16;
-
-/// Names one entry. It is also the PIT token of the entry's Interests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EntryId {
-    index: u32,
-    /// Distinguishes the entry from earlier ones in the same slot.
-    generation: u32,
-}
-
-impl EntryId {
-    pub fn to_token(self) -> u64 {
-        u64::from(self.generation) << 32 | u64::from(self.index)
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Pit {

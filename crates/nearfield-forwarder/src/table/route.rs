@@ -3,14 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_wire::Time;
 use nearfield_wire::binding::is_in_share;
-use nearfield_wire::link::{FunctionClass, FunctionRoute};
+use nearfield_wire::link::{FunctionClass, FunctionRoute, FunctionShares, ZoneLoad};
+use nearfield_wire::{FunctionName, Time};
 
-use super::next_hop::HopIndex;
-use super::shares::FULL_SHARE;
+use super::next_hop::{HopIndex, Locality, NextHop};
 use super::target::Target;
 use super::window::Window;
+
+pub const FULL_SHARE: u8 = u8::MAX;
 
 /// The next hops of one version of a function.
 #[derive(Debug)]
@@ -179,4 +180,32 @@ impl FunctionEntry {
         route.retention = self.description.retention;
         route.target.clone()
     }
+}
+
+/// Returns the share of one version's identities that `hop` takes. `own_zone` describes this
+/// router's zone.
+pub fn find_share(own_zone: &ZoneLoad, hop: &NextHop, key: (&FunctionName, &str)) -> u8 {
+    let find_function = |zone| find_function_shares(zone, key);
+    match (hop.locality, &hop.zone_load) {
+        (Locality::Direct, _) => find_function(own_zone)
+            .and_then(|function| {
+                function
+                    .shares
+                    .iter()
+                    .find(|(hash, _)| *hash == hop.name_hash)
+            })
+            .map_or(FULL_SHARE, |(_, share)| *share),
+        // A parent forwards to other zones.
+        (Locality::Parent, _) | (_, None) => FULL_SHARE,
+        (_, Some(zone)) if find_function(zone).is_some_and(|function| !function.is_served) => 0,
+        (_, Some(zone)) if !zone.can_serve => 1,
+        _ => FULL_SHARE,
+    }
+}
+
+fn find_function_shares<'a>(
+    zone: &'a ZoneLoad,
+    key: (&FunctionName, &str),
+) -> Option<&'a FunctionShares> {
+    (zone.functions.iter()).find(|shares| (&shares.function, shares.version.as_str()) == key)
 }

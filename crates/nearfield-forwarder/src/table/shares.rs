@@ -10,9 +10,8 @@ use nearfield_wire::link::{
 };
 
 use super::fib::Fib;
-use super::next_hop::{Health, Locality, NextHop};
-
-pub const FULL_SHARE: u8 = u8::MAX;
+use super::next_hop::{Health, Locality, NextHop, NodeLoad};
+use super::route::FULL_SHARE;
 
 /// A node's share falls while its delay exceeds one and a half times the usual one, plus this.
 const DELAY_TOLERANCE_MS: u64 = 10;
@@ -21,14 +20,6 @@ const DELAY_TOLERANCE_MS: u64 = 10;
 const FALL_DURATION: Duration = Duration::from_secs(1);
 /// How long it takes to rise, also on a node that has just become able to serve.
 const RISE_DURATION: Duration = Duration::from_secs(2);
-
-/// What a zone router knows about one version on one compute node.
-#[derive(Debug)]
-pub struct NodeLoad {
-    report: FunctionLoad,
-    /// From 0 to 1.
-    share: f32,
-}
 
 /// Replaces the loads of `hop`, and returns whether it can serve other versions than before.
 pub fn record_load_report(hop: &mut NextHop, report: LoadReport) -> bool {
@@ -163,32 +154,4 @@ pub fn summarize_zone_load(zone_load: &ZoneLoad) -> ZoneLoad {
         !function.shares.is_empty()
     });
     summary
-}
-
-/// Returns the share of one version's identities that `hop` takes. `own_zone` describes this
-/// router's zone.
-pub fn find_share(own_zone: &ZoneLoad, hop: &NextHop, key: (&FunctionName, &str)) -> u8 {
-    let find_function = |zone| find_function_shares(zone, key);
-    match (hop.locality, &hop.zone_load) {
-        (Locality::Direct, _) => find_function(own_zone)
-            .and_then(|function| {
-                function
-                    .shares
-                    .iter()
-                    .find(|(hash, _)| *hash == hop.name_hash)
-            })
-            .map_or(FULL_SHARE, |(_, share)| *share),
-        // A parent forwards to other zones.
-        (Locality::Parent, _) | (_, None) => FULL_SHARE,
-        (_, Some(zone)) if find_function(zone).is_some_and(|function| !function.is_served) => 0,
-        (_, Some(zone)) if !zone.can_serve => 1,
-        _ => FULL_SHARE,
-    }
-}
-
-fn find_function_shares<'a>(
-    zone: &'a ZoneLoad,
-    key: (&FunctionName, &str),
-) -> Option<&'a FunctionShares> {
-    (zone.functions.iter()).find(|shares| (&shares.function, shares.version.as_str()) == key)
 }

@@ -7,8 +7,8 @@ use nearfield_wire::limits::MAX_TOKEN_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time, Traceparent};
 
+use super::entry_id::EntryId;
 use super::face::Face;
-use super::pit::EntryId;
 use super::scheduling::{SCHEDULING_FLAGS, SchedulingOptions};
 use crate::timing::get_deadline_margin;
 
