@@ -70,3 +70,18 @@ impl BallotClock {
         self.counter = self.counter.max(ballot.counter);
     }
 }
+
+/// A claim that a quorum has granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct HeldClaim {
+    pub ballot: Ballot,
+    pub attempt: u8,
+}
+
+/// What a live executor tells the new members in a recovery without a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reassertion {
+    pub claim: HeldClaim,
+    /// The lost replicas may have saved the outcome, and a reader may have reported it.
+    pub has_sent_store: bool,
+}

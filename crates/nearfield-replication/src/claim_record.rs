@@ -4,7 +4,7 @@ use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::message::{HeldClaim, Reassertion};
+use crate::ballot::{HeldClaim, Reassertion};
 use crate::rule::Rule;
 use crate::{Ballot, MAX_ATTEMPTS};
 

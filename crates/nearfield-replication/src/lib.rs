@@ -10,11 +10,13 @@
 #![deny(clippy::disallowed_methods)]
 
 mod ballot;
+mod claim_record;
 mod database;
 mod engine;
 mod event;
 mod lifetimes;
 mod limits;
+mod listing;
 mod map_index;
 mod message;
 #[cfg(feature = "simulation")]

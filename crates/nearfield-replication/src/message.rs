@@ -11,9 +11,10 @@ use nearfield_wire::{Key, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::database::LogPosition;
+use crate::ballot::Reassertion;
+use crate::claim_record::ClaimRecord;
+use crate::listing::{Listing, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
-use crate::replica::ClaimRecord;
 use crate::topology::VoterSet;
 use crate::{Ballot, Notice};
 
@@ -293,14 +294,6 @@ pub(crate) enum ListRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Listing {
-    pub entries: Vec<(Key, Ballot)>,
-    /// For changes, where the listing ends. For outcomes, the end of the change log.
-    pub position: LogPosition,
-    pub is_complete: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum StepMessage {
     /// Asks a source for its state, once its own map shows the seal.
     FetchSnapshot,
@@ -314,21 +307,6 @@ pub(crate) enum StepMessage {
     /// Asks an observer about the gaps of an incarnation of the sender in these shards.
     QueryGaps(Incarnation, Range<Shard>),
     GapHistory(GapHistory),
-}
-
-/// A claim that a quorum has granted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct HeldClaim {
-    pub ballot: Ballot,
-    pub attempt: u8,
-}
-
-/// What a live executor tells the new members in a recovery without a quorum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reassertion {
-    pub claim: HeldClaim,
-    /// The lost replicas may have saved the outcome, and a reader may have reported it.
-    pub has_sent_store: bool,
 }
 
 pub(crate) type ShardSet = RangeSet<Shard>;
@@ -368,17 +346,11 @@ impl Message {
     }
 }
 
-impl Listing {
-    /// Returns the key at which an incomplete listing of outcomes continues.
-    pub fn get_resume_key(&self) -> Option<Key> {
-        self.entries
-            .last()
-            .filter(|_| !self.is_complete)
-            .map(|(key, _)| *key)
-    }
-}
-
 /// Formats the payload of a message on the Replica channel, for traces.
 pub fn describe_message(payload: &[u8]) -> String {
     format!("{:?}", decode_message::<(u32, Message)>(payload))
+}
+
+pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
+    shards.gaps(range).next().is_none()
 }

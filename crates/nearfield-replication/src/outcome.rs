@@ -8,8 +8,8 @@ use nearfield_wire::Identity;
 use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
+use crate::ballot::HeldClaim;
 use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
-use crate::message::HeldClaim;
 use crate::rule::Rule;
 
 /// What an execution produced.

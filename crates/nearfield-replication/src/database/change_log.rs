@@ -9,26 +9,10 @@ use super::{Database, MetadataTag, StorageResult};
 use crate::limits::{
     CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_LISTING_SCAN,
 };
-use crate::message::Listing;
+use crate::listing::{Listing, LogPosition};
 use crate::{Ballot, Storage, Table};
 
 const CHECKPOINT_KEY: [u8; 1] = [MetadataTag::ChangeLogCheckpoint as u8];
-
-/// A position in one node's change log.
-///
-/// A crash or an old disk makes the node reuse sequence numbers, so a position names the generation
-/// that issued it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct LogPosition {
-    pub generation: u32,
-    pub sequence: u64,
-}
-
-impl LogPosition {
-    pub fn has_reached(self, target: Self) -> bool {
-        self.generation == target.generation && self.sequence >= target.sequence
-    }
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Change {

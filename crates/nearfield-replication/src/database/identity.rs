@@ -3,7 +3,8 @@
 use nearfield_membership::{ClusterId, ClusterMap, DiskLabel, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, LogPosition, MetadataTag, RecentWrites, read_value};
+use super::{Database, MetadataTag, RecentWrites, read_value};
+use crate::listing::LogPosition;
 use crate::{Storage, StorageError, SyncId, Table};
 
 /// Version 2 adds variants of the outcome header, so it reads version 1 unchanged.

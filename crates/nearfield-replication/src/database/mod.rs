@@ -11,7 +11,6 @@ mod stored_map;
 
 use std::ops::ControlFlow;
 
-pub(crate) use change_log::LogPosition;
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::{get_first_key, get_next_key};

@@ -3,7 +3,7 @@
 use nearfield_wire::{Key, Shard};
 
 use super::{Database, StorageResult};
-use crate::message::Listing;
+use crate::listing::Listing;
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{Storage, Table};
 

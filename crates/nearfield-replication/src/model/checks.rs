@@ -5,7 +5,8 @@ use nearfield_membership::REPLICA_COUNT;
 
 use super::maps::get_copyset;
 use super::process::{Status, get_executor};
-use super::system::{Budget, State, Step, System};
+use super::scenarios::{Budget, Step};
+use super::system::{State, System};
 use crate::MAX_ATTEMPTS;
 
 /// The timeouts per coordinator within which a cluster without further faults must finish.

@@ -9,11 +9,12 @@ use nearfield_membership::{ClusterMap, ConfigurationNumber, NodeId};
 
 use super::maps::{IDENTITY, KEY, get_incarnation};
 use crate::ballot::BallotClock;
+use crate::claim_record::ClaimRecord;
 use crate::database::Database;
 use crate::message::{ClaimMessage, HolderStatus};
 use crate::operation::{Action, Context, Operation, OperationKind, OperationResult, Timer};
 use crate::outcome::{Body, OutcomeRecord, Stamp};
-use crate::replica::{ClaimRecord, Replica};
+use crate::replica::Replica;
 use crate::topology::Topology;
 use crate::{FailureReason, MemoryStorage, OutcomeKind, SyncId};
 

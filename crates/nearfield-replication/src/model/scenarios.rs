@@ -3,10 +3,8 @@
 use std::ops::Range;
 
 use super::maps::{Decision, FIRST_COORDINATOR};
-use super::search::explore_scenario;
-use super::system::{Budget, Step};
+use crate::Ballot;
 use crate::operation::OperationKind;
-use crate::rule::{REMOVED_RULE, Rule};
 
 #[derive(Clone, Copy)]
 pub enum Prefix {
@@ -97,26 +95,46 @@ impl Scenario {
         self.prefix.extend(steps.iter().copied().map(Prefix::Step));
         self
     }
-
-    /// Expects no violation, and then one with each rule removed in turn.
-    #[track_caller]
-    pub fn check(self, rules: &[Rule]) {
-        let name = std::thread::current().name().unwrap_or_default().to_owned();
-        match explore_scenario(self.clone()) {
-            Ok(state_count) => println!("{name}: {state_count} states"),
-            Err(counterexample) => panic!("{counterexample:#?}"),
-        }
-        for &rule in rules {
-            REMOVED_RULE.set(Some(rule));
-            let Err(counterexample) = explore_scenario(self.clone()) else {
-                panic!("the check passes without {rule:?}");
-            };
-            REMOVED_RULE.set(None);
-            println!(
-                "{name}: without {rule:?}, {:?} after {} steps",
-                counterexample.violation,
-                counterexample.steps.len()
-            );
-        }
-    }
 }
+
+/// How many more faults of each kind may occur.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub timeouts: u8,
+    pub lost_replies: u8,
+    pub crashes: u8,
+    /// Copies of an outcome by background repair.
+    pub copies: u8,
+    pub worker_crashes: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Start(usize),
+    Deliver(Id),
+    DeliverAndLoseReply(Id),
+    FinishExecution(usize),
+    CrashWorker(usize),
+    /// A granted claim is given up before its execution starts. Only prefixes use it.
+    Cancel(usize),
+    /// A round or a run has lasted long enough to ask the omitted replica.
+    Hedge(usize),
+    EndBackoff(usize),
+    Timeout(usize),
+    Crash(usize),
+    InstallMap(usize),
+    Copy {
+        source: usize,
+        receiver: usize,
+    },
+    Merge {
+        source: usize,
+        receiver: usize,
+    },
+    /// A replica learns from the holder that it has left its claim.
+    ReleaseGrant(usize, Ballot),
+    /// The controllers commit the scenario's next decision.
+    Decide,
+}
+
+pub type Id = u32;

@@ -7,8 +7,9 @@ use hashbrown::{DefaultHashBuilder, HashSet};
 
 use super::checks::Violation;
 use super::maps::FIRST_COORDINATOR;
-use super::scenarios::{Prefix, Scenario};
-use super::system::{State, Step, System};
+use super::scenarios::{Prefix, Scenario, Step};
+use super::system::{State, System};
+use crate::rule::{REMOVED_RULE, Rule};
 
 #[derive(Debug)]
 pub struct Counterexample {
@@ -118,4 +119,28 @@ fn describe_path(
         }
     };
     step_indexes.into_iter().rev().map(describe_step).collect()
+}
+
+impl Scenario {
+    /// Expects no violation, and then one with each rule removed in turn.
+    #[track_caller]
+    pub fn check(self, rules: &[Rule]) {
+        let name = std::thread::current().name().unwrap_or_default().to_owned();
+        match explore_scenario(self.clone()) {
+            Ok(state_count) => println!("{name}: {state_count} states"),
+            Err(counterexample) => panic!("{counterexample:#?}"),
+        }
+        for &rule in rules {
+            REMOVED_RULE.set(Some(rule));
+            let Err(counterexample) = explore_scenario(self.clone()) else {
+                panic!("the check passes without {rule:?}");
+            };
+            REMOVED_RULE.set(None);
+            println!(
+                "{name}: without {rule:?}, {:?} after {} steps",
+                counterexample.violation,
+                counterexample.steps.len()
+            );
+        }
+    }
 }

@@ -2,7 +2,8 @@
 
 use super::maps::*;
 use super::process::Status;
-use super::system::{State, Step, System};
+use super::scenarios::Step;
+use super::system::{State, System};
 use crate::message::{ClaimMessage, Request};
 use crate::topology::has_enough_sources;
 

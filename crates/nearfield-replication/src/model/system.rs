@@ -12,52 +12,10 @@ use smallvec::SmallVec;
 
 use super::maps::*;
 use super::process::{Envelope, Process};
-use super::scenarios::Scenario;
+use super::scenarios::{Budget, Id, Scenario, Step};
 use crate::Ballot;
 use crate::message::ClaimMessage;
 use crate::operation::Operation;
-
-type Id = u32;
-
-/// How many more faults of each kind may occur.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Budget {
-    pub timeouts: u8,
-    pub lost_replies: u8,
-    pub crashes: u8,
-    /// Copies of an outcome by background repair.
-    pub copies: u8,
-    pub worker_crashes: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    Start(usize),
-    Deliver(Id),
-    DeliverAndLoseReply(Id),
-    FinishExecution(usize),
-    CrashWorker(usize),
-    /// A granted claim is given up before its execution starts. Only prefixes use it.
-    Cancel(usize),
-    /// A round or a run has lasted long enough to ask the omitted replica.
-    Hedge(usize),
-    EndBackoff(usize),
-    Timeout(usize),
-    Crash(usize),
-    InstallMap(usize),
-    Copy {
-        source: usize,
-        receiver: usize,
-    },
-    Merge {
-        source: usize,
-        receiver: usize,
-    },
-    /// A replica learns from the holder that it has left its claim.
-    ReleaseGrant(usize, Ballot),
-    /// The controllers commit the scenario's next decision.
-    Decide,
-}
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct State {

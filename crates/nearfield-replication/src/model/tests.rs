@@ -3,8 +3,7 @@
 use nearfield_membership::Recovery;
 
 use super::maps::{Decision, FIRST_COORDINATOR};
-use super::scenarios::{Prefix, Scenario};
-use super::system::{Budget, Step};
+use super::scenarios::{Budget, Prefix, Scenario, Step};
 use crate::operation::OperationKind;
 use crate::rule::Rule;
 

@@ -9,7 +9,8 @@ use super::round::{Decision, Round};
 use super::{
     Action, Context, LocatedOutcome, Operation, OperationKind, OperationResult, Phase, Timer,
 };
-use crate::message::{ClaimMessage, HeldClaim, Request, Vote};
+use crate::ballot::HeldClaim;
+use crate::message::{ClaimMessage, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};

@@ -19,7 +19,8 @@ pub(crate) use round::LocatedOutcome;
 use round::{Holders, Round};
 use smallvec::SmallVec;
 
-use crate::message::{ClaimMessage, HeldClaim, Reassertion, Reply, Request, Vote};
+use crate::ballot::{HeldClaim, Reassertion};
+use crate::message::{ClaimMessage, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::topology::VoterSet;

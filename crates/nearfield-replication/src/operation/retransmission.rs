@@ -3,7 +3,8 @@
 use nearfield_membership::{NodeId, QUORUM};
 
 use super::{Action, Context, Operation, Phase, Timer};
-use crate::message::{ClaimMessage, HeldClaim, Request};
+use crate::ballot::HeldClaim;
+use crate::message::{ClaimMessage, Request};
 
 /// After this many timeouts, a claim without a quorum frees its slot, and a store whose segments
 /// come from another node looks for a new source.

@@ -1,6 +1,5 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
-mod record;
 mod removal;
 mod sweep;
 mod voting;
@@ -11,11 +10,12 @@ use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
-pub(crate) use record::ClaimRecord;
 
-use crate::database::{Database, LogPosition, StorageResult};
+use crate::claim_record::ClaimRecord;
+use crate::database::{Database, StorageResult};
 use crate::lifetimes::Lifetimes;
 use crate::limits::STALE_RECORD_INTERVALS;
+use crate::listing::LogPosition;
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
 use crate::{Ballot, KeyMap, OutcomeKind, Storage, SyncId, Table};

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use nearfield_wire::{Key, Shard};
 
-use super::{ClaimRecord, Replica};
+use super::Replica;
 use crate::Storage;
+use crate::claim_record::ClaimRecord;
 use crate::database::StorageResult;
 use crate::limits::DELETE_BATCH_SIZE;
 use crate::outcome::OutcomeRecord;

@@ -7,8 +7,9 @@ use nearfield_membership::ClusterMap;
 use nearfield_wire::Key;
 
 use super::{Entry, Expiries, Replica};
+use crate::ballot::HeldClaim;
 use crate::database::StorageResult;
-use crate::message::{HeldClaim, Reply, Request, Vote};
+use crate::message::{Reply, Request, Vote};
 use crate::rule::Rule;
 use crate::topology::{Topology, VoterSet};
 use crate::{Ballot, Storage, SyncId};

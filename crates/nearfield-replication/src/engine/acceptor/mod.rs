@@ -12,11 +12,10 @@ use self::notices::TransientErrors;
 use super::coordinator::LocalAnswer;
 use super::gaps::Reports;
 use super::shared::Shared;
+use crate::ballot::Reassertion;
 use crate::database::{Database, StorageResult};
 use crate::limits::{MAX_SYNC_DELAY, TIMER_GRANULARITY};
-use crate::message::{
-    ClaimMessage, Gap, GapMessage, Message, Reassertion, Reply, Request, StepMessage, Vote,
-};
+use crate::message::{ClaimMessage, Gap, GapMessage, Message, Reply, Request, StepMessage, Vote};
 use crate::operation::LocatedOutcome;
 use crate::replica::Replica;
 use crate::rule::Rule;

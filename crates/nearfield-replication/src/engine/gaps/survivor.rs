@@ -11,9 +11,8 @@ use nearfield_wire::{Shard, Time};
 
 use super::observers::Observers;
 use super::polls::Polls;
-use crate::engine::repair::covers_range;
 use crate::limits::GAP_REPORT_VALIDITY;
-use crate::message::GapHistory;
+use crate::message::{GapHistory, covers_range};
 use crate::rule::Rule;
 
 #[derive(Debug)]

@@ -4,19 +4,7 @@ use nearfield_membership::QUORUM;
 
 use super::node::Input;
 use super::scenario::NodeSet;
-use super::system::{ABSENT_NODE, PlannerInput, State, System};
-
-#[derive(Clone, Copy, Debug)]
-pub struct FinalFault {
-    /// The other nodes stop for good.
-    pub remaining_nodes: NodeSet,
-    /// Whether every remaining node restarts, and not only `stale_node`.
-    pub restarts_all: bool,
-    /// This node's disk returns to its state at the start of the search.
-    pub stale_node: Option<usize>,
-    /// The controllers restart with this version of the map.
-    pub map_version: Option<u64>,
-}
+use super::system::{ABSENT_NODE, FinalFault, PlannerInput, State, System};
 
 impl System {
     /// Leaves out the faults after which fewer than two nodes lack the outcome, and the maps that are

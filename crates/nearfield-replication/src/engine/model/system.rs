@@ -14,10 +14,9 @@ use nearfield_membership::{
 };
 use nearfield_wire::{Shard, Time};
 
-use super::faults::FinalFault;
 use super::node::{Input, Node, Process, create_descriptor};
 use super::scenario::{MAX_NODE_COUNT, NodeSet, Partition, Scenario};
-use super::votes::Save;
+use crate::message::Gap;
 
 /// The shard of the outcome.
 pub const SHARD: Shard = 0;
@@ -239,4 +238,24 @@ impl System {
             .map(|id| (id, self.histories[id as usize].0.get_version()))
             .take_while(move |(_, version)| *version >= first_version)
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FinalFault {
+    /// The other nodes stop for good.
+    pub remaining_nodes: NodeSet,
+    /// Whether every remaining node restarts, and not only `stale_node`.
+    pub restarts_all: bool,
+    /// This node's disk returns to its state at the start of the search.
+    pub stale_node: Option<usize>,
+    /// The controllers restart with this version of the map.
+    pub map_version: Option<u64>,
+}
+
+/// A coordinator reports an outcome.
+#[derive(Clone, Copy, Debug)]
+pub struct Save {
+    pub replicas: NodeSet,
+    /// The gap of the third replica, with the observers that record it.
+    pub report: Option<(Gap, NodeSet)>,
 }

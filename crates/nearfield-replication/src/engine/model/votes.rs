@@ -4,7 +4,7 @@ use nearfield_membership::{Incarnation, Members, REPLICA_COUNT};
 
 use super::node::{Input, Process};
 use super::scenario::NodeSet;
-use super::system::{SHARD, State, System};
+use super::system::{SHARD, Save, State, System};
 use crate::engine::gaps::Permits;
 use crate::engine::links::Links;
 use crate::message::Gap;
@@ -12,14 +12,6 @@ use crate::topology::{Topology, VoterSet};
 
 /// The number of a coordinator's first gap report.
 const REPORT_NUMBER: u64 = 1;
-
-/// A coordinator reports an outcome.
-#[derive(Clone, Copy, Debug)]
-pub struct Save {
-    replicas: NodeSet,
-    /// The gap of the third replica, with the observers that record it.
-    report: Option<(Gap, NodeSet)>,
-}
 
 impl System {
     /// Returns replicas that would grant a claim although the outcome has been reported.

@@ -7,7 +7,6 @@ mod removal;
 use nearfield_membership::{ClusterMap, Incarnation, NodeId};
 
 use self::catch_up::CatchUp;
-pub(super) use self::catch_up::covers_range;
 use self::reconfiguration::Steps;
 use self::removal::Removal;
 use super::coordinator::Coordinator;

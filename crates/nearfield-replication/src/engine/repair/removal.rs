@@ -5,11 +5,11 @@ use std::ops::Range;
 use nearfield_membership::Copyset;
 use nearfield_wire::{Key, Shard, Time};
 
-use super::{Context, Repair, covers_range};
+use super::{Context, Repair};
 use crate::Storage;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::SHARD_REMOVAL_DELAY;
-use crate::message::ShardSet;
+use crate::message::{ShardSet, covers_range};
 
 #[derive(Default)]
 pub(super) struct Removal {

@@ -12,13 +12,13 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use nearfield_membership::{Incarnation, NodeId};
 use nearfield_wire::{Key, Shard, Time};
-pub(in crate::engine) use source::covers_range;
 use source::{Cursors, Source};
 
 use super::{Context, Repair};
 use crate::database::{MetadataTag, StorageResult};
 use crate::limits::{FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL};
-use crate::message::{CatchUpMessage, ListRequest, Listing, Message, ShardSet};
+use crate::listing::Listing;
+use crate::message::{CatchUpMessage, ListRequest, Message, ShardSet};
 use crate::{Ballot, Storage, Table};
 
 /// Indexes into `Peer::pulls`. A long scan must not delay the polls of the change log.

@@ -6,8 +6,9 @@ use nearfield_membership::Incarnation;
 use nearfield_wire::{Key, Shard};
 use rangemap::RangeMap;
 
-use crate::database::{LogPosition, get_first_key};
-use crate::message::{ListRequest, Listing, ShardSet};
+use crate::database::get_first_key;
+use crate::listing::{Listing, LogPosition};
+use crate::message::{ListRequest, ShardSet, covers_range};
 
 /// For each shard, a position in the peer's change log. This disk has every outcome that the peer
 /// had written by then, or one with a higher ballot.
@@ -168,8 +169,4 @@ impl Source {
             })
         })
     }
-}
-
-pub(in crate::engine) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
-    shards.gaps(range).next().is_none()
 }

@@ -14,9 +14,11 @@ use nearfield_membership::{
 use nearfield_wire::{Key, Time};
 
 use super::{Context, Repair};
-use crate::database::{LogPosition, StorageResult};
+use crate::ballot::Reassertion;
+use crate::database::StorageResult;
 use crate::engine::gaps::SurvivorCheck;
-use crate::message::{Message, Reassertion, StepMessage};
+use crate::listing::LogPosition;
+use crate::message::{Message, StepMessage};
 use crate::topology::has_enough_sources;
 use crate::{Event, Storage, SyncId};
 
