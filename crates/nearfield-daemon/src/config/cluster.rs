@@ -12,7 +12,8 @@ use nearfield_wire::Role;
 use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ConfigError, ControlSettings, RouterSettings, functions_file, load_document};
+use super::functions_file::load_functions_file;
+use crate::config::{ConfigError, ControlSettings, RouterSettings, load_document};
 
 /// The version of the cluster file format.
 pub const CONFIG_VERSION: u32 = 1;
@@ -84,7 +85,7 @@ impl ClusterConfig {
         for path in paths.into_iter().flatten() {
             *path = directory.join(&path).components().collect();
         }
-        config.functions = functions_file::load_cluster_functions(&config)?;
+        config.functions = load_cluster_functions(&config)?;
         Ok(config)
     }
 
@@ -193,4 +194,24 @@ impl ClusterConfig {
         }
         Ok(())
     }
+}
+
+/// Returns the stand-ins and the declared functions. A declaration replaces a stand-in of its name.
+pub(crate) fn load_cluster_functions(
+    config: &ClusterConfig,
+) -> Result<Vec<FunctionConfig>, ConfigError> {
+    let declared_functions = match &config.functions_file {
+        Some(path) => load_functions_file(path, &config.nodes)?,
+        None => Vec::new(),
+    };
+    let mut functions: Vec<_> = (config.stand_ins.iter())
+        .flat_map(StandInSettings::list_functions)
+        .filter(|stand_in| {
+            declared_functions
+                .iter()
+                .all(|function| function.name != stand_in.name)
+        })
+        .collect();
+    functions.extend(declared_functions);
+    Ok(functions)
 }

@@ -14,9 +14,10 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
 
+use super::rpc_server::serve_rpc;
 use crate::config::ClusterConfig;
 use crate::controller::process::Process;
-use crate::controller::raft::{Network, Raft, RpcRequest, RpcResponse, serve_rpc};
+use crate::controller::raft::{Network, Raft, RpcRequest, RpcResponse};
 use crate::monitor::serve_node_endpoint;
 use crate::monitor::status::{ControllerStatus, NodeStatus, RoleStatus};
 

@@ -6,10 +6,11 @@
 
 mod api;
 mod commands;
-mod endpoint;
 mod group;
 mod process;
 mod raft;
+mod rpc_server;
+mod run;
 
 pub use api::BootstrapResponse;
 pub use commands::{

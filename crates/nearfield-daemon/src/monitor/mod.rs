@@ -7,7 +7,6 @@ mod commands;
 mod dashboard;
 mod endpoints;
 pub mod functions;
-mod health;
 mod history;
 pub mod inspection;
 mod interval;

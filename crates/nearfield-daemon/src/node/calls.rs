@@ -5,16 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
-use nearfield_executor::Execution;
 use nearfield_transport::security::CredentialsDirectory;
 use nearfield_transport::{DeviceCredentials, LoopbackTls, Reactor};
+use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig};
-use nearfield_wire::{Lineage, Role};
 use nearfield_worker::ExecutionResult;
-use nearfield_worker::gateway::{ChildRequest, Edges, Gateway, ParentRun};
+use nearfield_worker::gateway::{ChildRequest, Edges, Gateway};
 
-use crate::node::driver::Driver;
-use crate::node::process::update_executor;
+use crate::node::driver::{Driver, update_executor};
 use crate::process::NodeContext;
 
 /// A node uses at most this many edge routers.
@@ -61,22 +59,6 @@ pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway
         .with_context(|| format!("cannot write {}", authority_path.display()))?;
     let authority_path = std::path::absolute(authority_path)?;
     Ok(Gateway::new(edges, Some((tls, authority_path))))
-}
-
-/// `executions` are one batch, and so have one function and one binding.
-pub(crate) fn begin_run(driver: &Driver, executions: &[Execution]) {
-    let Some(executor) = driver.node.get_executor() else {
-        return;
-    };
-    let lineages = executions.iter().map(|execution| execution.lineage);
-    let run = ParentRun::new(
-        executor.get_installed(executions[0].function_index),
-        executions[0].identity.as_ref().version,
-        lineages.reduce(Lineage::merge).unwrap_or_default(),
-        executor.get_routes(),
-        (executions.iter()).flat_map(|execution| execution.blobs.iter().cloned()),
-    );
-    (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
 }
 
 /// Returns the result to record. A failure that a child's unsaved failure may have caused is not

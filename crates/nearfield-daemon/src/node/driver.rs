@@ -4,20 +4,21 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use nearfield_executor::{Action, ComputeNode, ExitReason, TaskOutput};
+use nearfield_executor::{Action, ComputeNode, Executor, ExitReason, TaskOutput};
 use nearfield_replication::{ResetResult, StorageError};
 use nearfield_store::DiskStorage;
-use nearfield_transport::{offload_work, spawn_task};
-use nearfield_wire::{Endpoint, FaceId, Failure, Key, Outbox, Peer, Time};
-use nearfield_worker::gateway::Gateway;
+use nearfield_transport::{Links, Reactor, offload_work, spawn_task};
+use nearfield_wire::{Endpoint, FaceId, Failure, Key, Lineage, Outbox, Peer, Time};
+use nearfield_worker::gateway::{Gateway, ParentRun};
 use nearfield_worker::{Execution, Runner};
 use tokio::sync::oneshot;
 
+use super::function_table::FunctionTable;
+use super::package_relay::PackageRelay;
 use crate::monitor::functions::FunctionsStatus;
-use crate::node::calls;
 use crate::node::disk_growth::DiskGrowth;
-use crate::node::functions::{FunctionTable, PackageRelay, demand_workers};
 use crate::node::kill_timer::KillTimer;
 use crate::node::store::{SyncStatus, quarantine_store};
 use crate::node::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
@@ -52,7 +53,7 @@ impl Driver {
     fn perform_action(&mut self, now: Time, action: Action) {
         match action {
             Action::StartExecution(execution) => {
-                calls::begin_run(self, std::slice::from_ref(&execution));
+                begin_run(self, std::slice::from_ref(&execution));
                 let (index, predecessor) = (execution.function_index, execution.predecessor);
                 demand_workers(self, now, index);
                 let execution = record_start(&mut self.functions, now, execution);
@@ -62,7 +63,7 @@ impl Driver {
                 }
             }
             Action::StartBatch(executions) => {
-                calls::begin_run(self, &executions);
+                begin_run(self, &executions);
                 let index = executions[0].function_index;
                 demand_workers(self, now, index);
                 let record_start = |execution| record_start(&mut self.functions, now, execution);
@@ -171,3 +172,49 @@ impl Endpoint for Driver {
             .min()
     }
 }
+
+/// Calls `update` unless the node is unregistered or has exited.
+pub(crate) fn update_executor(
+    reactor: &Reactor<Driver>,
+    update: impl FnOnce(&mut Executor<DiskStorage>, Time, &mut Links),
+) {
+    reactor.with(|driver, now, links| {
+        driver
+            .node
+            .get_executor_mut()
+            .map(|executor| update(executor, now, links))
+    });
+}
+
+/// `executions` are one batch, and so have one function and one binding.
+fn begin_run(driver: &Driver, executions: &[nearfield_executor::Execution]) {
+    let Some(executor) = driver.node.get_executor() else {
+        return;
+    };
+    let lineages = executions.iter().map(|execution| execution.lineage);
+    let run = ParentRun::new(
+        executor.get_installed(executions[0].function_index),
+        executions[0].identity.as_ref().version,
+        lineages.reduce(Lineage::merge).unwrap_or_default(),
+        executor.get_routes(),
+        (executions.iter()).flat_map(|execution| execution.blobs.iter().cloned()),
+    );
+    (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
+}
+
+/// Must precede every execution, which then waits in the runner for a stopped version's workers.
+pub(crate) fn demand_workers(driver: &mut Driver, now: Time, function_index: usize) {
+    let mut entries = driver.functions.entries.values_mut();
+    let Some(entry) = entries.find(|entry| entry.function_index == Some(function_index)) else {
+        return;
+    };
+    entry.demanded_until = Some(now + IDLE_TIMEOUT);
+    if std::mem::take(&mut entry.status.is_stopped) {
+        let config = entry.config.clone();
+        (driver.runner.add_function(function_index, config)).expect("only a stand-in can fail");
+    }
+}
+
+/// How long a version that is not one of the [`WarmVersions`](super::warm_versions::WarmVersions)
+/// keeps its workers after a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -14,7 +14,7 @@ use nearfield_worker::package::{Assignment, Package};
 use nearfield_worker::{ExecutionResult, Runner};
 use tokio::sync::Notify;
 
-use super::append_files_hint;
+use super::hints::append_files_hint;
 use super::warm_versions::WarmVersions;
 use crate::monitor::functions::{FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus};
 

@@ -10,13 +10,17 @@ mod controller_links;
 mod disk_growth;
 mod driver;
 mod function_host;
+mod function_table;
 mod functions;
+mod hints;
 mod kill_timer;
+mod package_relay;
 mod process;
 mod status;
 mod store;
 mod supervisor;
 mod systemd;
+mod warm_versions;
 
 use std::process::ExitCode;
 

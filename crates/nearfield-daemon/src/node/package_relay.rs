@@ -1,19 +1,16 @@
 //! Connects the [`Relay`] of package chunks to the links between compute nodes.
 
 use std::collections::{BTreeMap, HashMap};
-use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_executor::FIRST_INPUT_TRANSFER_ID;
 use nearfield_membership::Node;
-use nearfield_transport::{create_work_spawner, spawn_task};
+use nearfield_transport::create_work_spawner;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::transfer::{FetchError, send_to};
 use nearfield_wire::{Channel, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
 use nearfield_worker::package::{Relay, RelayEvent};
 use tokio::sync::oneshot;
-
-use super::FunctionHost;
 
 /// How many of a chunk's best sources are dialed if they have no link.
 const MAX_DIALED_SOURCES: usize = 3;
@@ -22,8 +19,8 @@ type FetchResult = Result<Bytes, FetchError>;
 
 pub(crate) struct PackageRelay {
     relay: Relay,
-    /// Set before any frame arrives.
-    pub(super) host: Option<Rc<FunctionHost>>,
+    /// Starts to read a chunk from the disk. Set before any frame arrives.
+    pub(super) on_read_chunk: Option<Box<dyn Fn(Sha256Digest)>>,
     /// The name of the compute node behind each face.
     peers: BTreeMap<FaceId, String>,
     waiters: HashMap<Sha256Digest, Vec<oneshot::Sender<FetchResult>>>,
@@ -33,7 +30,7 @@ impl PackageRelay {
     pub fn new() -> Self {
         Self {
             relay: Relay::new(Some(create_work_spawner())),
-            host: None,
+            on_read_chunk: None,
             peers: BTreeMap::new(),
             waiters: HashMap::new(),
         }
@@ -82,12 +79,7 @@ impl PackageRelay {
         while let Some(event) = self.relay.poll_event(now, &mut send_to(out)) {
             match event {
                 RelayEvent::ReadChunk(digest) => {
-                    spawn_task(
-                        self.host
-                            .clone()
-                            .expect("the host has started")
-                            .read_chunk(digest),
-                    );
+                    (self.on_read_chunk.as_ref().expect("the host has started"))(digest)
                 }
                 RelayEvent::Fetched(digest, result) => {
                     for waiter in self.waiters.remove(&digest).unwrap_or_default() {

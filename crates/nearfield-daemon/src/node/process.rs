@@ -7,19 +7,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use nearfield_executor::{ComputeConfig, ComputeNode, ComputeSettings, Executor};
+use nearfield_executor::{ComputeConfig, ComputeNode, ComputeSettings};
 use nearfield_membership::{HostLockId, Launch, NodeDescriptor};
-use nearfield_store::DiskStorage;
-use nearfield_transport::{Links, Reactor, create_work_spawner, http, spawn_task};
-use nearfield_wire::{Outbox, Role, Time};
+use nearfield_transport::{Reactor, create_work_spawner, http, spawn_task};
+use nearfield_wire::{Outbox, Role};
 use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
 
+use super::function_table::FunctionTable;
+use super::hints::append_files_hint;
+use super::package_relay::PackageRelay;
 use crate::node::administration::handle_request;
 use crate::node::calls;
 use crate::node::controller_links::maintain_controller_links;
-use crate::node::driver::{Driver, exit_process};
+use crate::node::driver::{Driver, exit_process, update_executor};
 use crate::node::function_host::create_runner_options;
-use crate::node::functions::{FunctionHost, FunctionTable, PackageRelay, append_files_hint};
+use crate::node::functions::FunctionHost;
 use crate::node::kill_timer::KillTimer;
 use crate::node::store::{SyncStatus, open_store};
 use crate::node::systemd::extend_stop_timeout;
@@ -143,19 +145,6 @@ fn create_config(
         seed: rand::random(),
         work_spawner: Some(create_work_spawner()),
     }
-}
-
-/// Calls `update` unless the node is unregistered or has exited.
-pub(crate) fn update_executor(
-    reactor: &Reactor<Driver>,
-    update: impl FnOnce(&mut Executor<DiskStorage>, Time, &mut Links),
-) {
-    reactor.with(|driver, now, links| {
-        driver
-            .node
-            .get_executor_mut()
-            .map(|executor| update(executor, now, links))
-    });
 }
 
 fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {

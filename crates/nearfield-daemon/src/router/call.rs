@@ -1,40 +1,15 @@
 //! An asynchronous request on a local face of the forwarder.
 
 use std::future::poll_fn;
-use std::task::{Poll, Waker};
+use std::task::Poll;
 
 use nearfield_forwarder::{LocalEvent, LocalFace, LocalRequest};
 use nearfield_transport::Reactor;
 use nearfield_wire::{Failure, Peer};
-use slotmap::{DefaultKey, Key, KeyData, SlotMap};
+use slotmap::{DefaultKey, Key};
 
+use super::call_table::CallState;
 use crate::router::endpoint::RouterEndpoint;
-
-/// The pending calls, by request token.
-#[derive(Default)]
-pub(crate) struct CallTable(SlotMap<DefaultKey, CallState>);
-
-#[derive(Default)]
-struct CallState {
-    /// The newest unread event. A slow reader skips progress, and no event follows the reply.
-    event: Option<LocalEvent>,
-    waker: Option<Waker>,
-}
-
-impl CallTable {
-    pub fn deliver_event(&mut self, event: LocalEvent) {
-        let (LocalEvent::Progress { token, .. }
-        | LocalEvent::Reply { token, .. }
-        | LocalEvent::Status { token, .. }) = event;
-        let Some(state) = self.0.get_mut(KeyData::from_ffi(token).into()) else {
-            return;
-        };
-        state.event = Some(event);
-        if let Some(waker) = state.waker.take() {
-            waker.wake();
-        }
-    }
-}
 
 /// Dropping a call discards its reply. Work that has started continues.
 pub(crate) struct Call {

@@ -1,21 +1,26 @@
 //! Wraps the forwarder to wake the HTTP calls that it has events for.
 
 use std::collections::HashMap;
-use std::rc::Weak;
 
 use nearfield_forwarder::Forwarder;
-use nearfield_transport::spawn_task;
-use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Role, Time};
+use nearfield_transport::MAX_EVENT_LOOP_BYTES;
+use nearfield_wire::{Endpoint, FaceId, Outbox, Packet, Peer, Role, Time};
 
-use crate::router::call::CallTable;
-use crate::router::large_frames::{forward_large_frame, is_large_packet};
-use crate::router::process::Router;
+use super::call_table::CallTable;
 use crate::router::recorder::ReplyRecorder;
+
+pub(crate) struct LargeFrame {
+    pub received_at: Time,
+    pub face: FaceId,
+    pub device: String,
+    pub frame: Vec<u8>,
+}
 
 pub(crate) struct RouterEndpoint {
     pub forwarder: Forwarder<ReplyRecorder>,
     pub calls: CallTable,
-    pub router: Weak<Router>,
+    /// Takes over the devices' packets whose parameters are too large for the event loop.
+    pub on_large_frame: Option<Box<dyn Fn(LargeFrame)>>,
     device_names: HashMap<FaceId, String>,
     is_shut_down: bool,
 }
@@ -25,7 +30,7 @@ impl RouterEndpoint {
         Self {
             forwarder,
             calls: CallTable::default(),
-            router: Weak::new(),
+            on_large_frame: None,
             device_names: HashMap::new(),
             is_shut_down: false,
         }
@@ -45,11 +50,15 @@ impl RouterEndpoint {
         out: &mut impl Outbox,
     ) {
         if is_large_packet(frame.as_ref())
-            && let Some((router, device)) = self.router.upgrade().zip(self.device_names.get(&face))
+            && let Some(on_large_frame) = &self.on_large_frame
+            && let Some(device) = self.device_names.get(&face)
         {
-            let received_at = now - out.get_input_delay();
-            let task = forward_large_frame(router, received_at, face, device.clone(), frame.into());
-            spawn_task(task);
+            on_large_frame(LargeFrame {
+                received_at: now - out.get_input_delay(),
+                face,
+                device: device.clone(),
+                frame: frame.into(),
+            });
         } else {
             self.forwarder.handle_frame(now, face, frame.as_ref(), out);
         }
@@ -101,4 +110,11 @@ impl Endpoint for RouterEndpoint {
     fn poll_timeout(&self) -> Option<Time> {
         self.forwarder.poll_timeout()
     }
+}
+
+/// Attachments are only copied, so they do not count.
+#[inline]
+fn is_large_packet(frame: &[u8]) -> bool {
+    frame.len() > MAX_EVENT_LOOP_BYTES
+        && matches!(Packet::parse(frame), Ok(Packet::Interest(interest)) if interest.params.len() > MAX_EVENT_LOOP_BYTES)
 }

@@ -3,25 +3,26 @@
 use std::rc::Rc;
 
 use nearfield_forwarder::PreparedFrame;
-use nearfield_transport::{MAX_EVENT_LOOP_BYTES, offload_work};
-use nearfield_wire::{FaceId, Packet, Time};
+use nearfield_transport::{offload_work, spawn_task};
 
+use crate::router::endpoint::LargeFrame;
 use crate::router::process::Router;
 
-/// Attachments are only copied, so they do not count.
-#[inline]
-pub(crate) fn is_large_packet(frame: &[u8]) -> bool {
-    frame.len() > MAX_EVENT_LOOP_BYTES
-        && matches!(Packet::parse(frame), Ok(Packet::Interest(interest)) if interest.params.len() > MAX_EVENT_LOOP_BYTES)
+pub(crate) fn accept_large_frames(router: &Rc<Router>) {
+    let handler_router = router.clone();
+    let on_large_frame = Box::new(move |frame| {
+        spawn_task(forward_large_frame(handler_router.clone(), frame));
+    });
+    (router.reactor).with(|endpoint, _, _| endpoint.on_large_frame = Some(on_large_frame));
 }
 
-pub(crate) async fn forward_large_frame(
-    router: Rc<Router>,
-    received_at: Time,
-    face: FaceId,
-    device: String,
-    frame: Vec<u8>,
-) {
+async fn forward_large_frame(router: Rc<Router>, large_frame: LargeFrame) {
+    let LargeFrame {
+        received_at,
+        face,
+        device,
+        frame,
+    } = large_frame;
     let _drain_guard = router.drain_guard.clone();
     let byte_count = frame.len();
     let prepare_frame = move || PreparedFrame::new(received_at, frame);

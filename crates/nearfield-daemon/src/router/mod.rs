@@ -4,6 +4,8 @@
 //! Every forwarding decision belongs to `nearfield-forwarder`. This module only translates.
 
 mod call;
+mod call_table;
+mod downloads;
 mod endpoint;
 mod http;
 mod large_frames;
@@ -11,6 +13,7 @@ mod process;
 mod recorder;
 mod request_log;
 mod traffic;
+mod upload_budget;
 
 use std::process::ExitCode;
 
@@ -34,6 +37,7 @@ impl Command {
             async |context| {
                 let termination = context.watch_termination()?;
                 let router = Router::start(context)?;
+                large_frames::accept_large_frames(&router);
                 http::serve(&router)?;
                 let node = &router.context.node;
                 tracing::info!(node = node.name, role = %node.role, ndn_address = node.ndn_address, http_address = node.http_address, "router started");

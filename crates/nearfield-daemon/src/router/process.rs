@@ -11,11 +11,12 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Outbox, Role, Traceparent};
 use tokio::time::sleep;
 
+use super::downloads::DownloadTable;
+use super::upload_budget::UploadBudget;
 use crate::config::ClusterConfig;
 use crate::monitor::status::{NodeStatus, RoleStatus, RouterCounters, RouterStatus};
 use crate::process::NodeContext;
 use crate::router::endpoint::RouterEndpoint;
-use crate::router::http::{DownloadTable, UploadBudget};
 use crate::router::recorder::ReplyRecorder;
 use crate::router::request_log::RequestLogs;
 
@@ -68,9 +69,6 @@ impl Router {
             drain_start_time: Cell::new(None),
             context,
         });
-        router
-            .reactor
-            .with(|endpoint, _, _| endpoint.router = Rc::downgrade(&router));
         let observer = router.clone();
         router
             .context

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use nearfield_membership::function::{FunctionConfig, FunctionKind, StandInSettings};
-use nearfield_wire::config::{InvalidKey, require};
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use serde::Deserialize;
 
-use super::{ClusterConfig, ConfigError, load_document};
+use super::{ConfigError, load_document};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,11 +16,11 @@ struct FunctionsFile {
 }
 
 impl FunctionsFile {
-    fn validate(&self, cluster: &ClusterConfig) -> Result<(), InvalidKey> {
+    fn validate(&self, nodes: &[NodeConfig]) -> Result<(), InvalidKey> {
         for (index, function) in self.functions.iter().enumerate() {
             let table = format!("function[{index}]");
             function
-                .validate(&cluster.nodes)
+                .validate(nodes)
                 .map_err(|error| error.prefix_key(&table))?;
             let FunctionConfig { name, version, .. } = function;
             require(
@@ -41,9 +41,9 @@ impl FunctionsFile {
 /// Reads and validates a functions file. `path` must be absolute.
 pub fn load_functions_file(
     path: &Path,
-    cluster: &ClusterConfig,
+    nodes: &[NodeConfig],
 ) -> Result<Vec<FunctionConfig>, ConfigError> {
-    let mut file = load_document(path, |file: &FunctionsFile| file.validate(cluster))?;
+    let mut file = load_document(path, |file: &FunctionsFile| file.validate(nodes))?;
     for function in &mut file.functions {
         function.directory = path
             .with_file_name(&function.directory)
@@ -54,26 +54,6 @@ pub fn load_functions_file(
         }
     }
     Ok(file.functions)
-}
-
-/// Returns the stand-ins and the declared functions. A declaration replaces a stand-in of its name.
-pub(crate) fn load_cluster_functions(
-    config: &ClusterConfig,
-) -> Result<Vec<FunctionConfig>, ConfigError> {
-    let declared_functions = match &config.functions_file {
-        Some(path) => load_functions_file(path, config)?,
-        None => Vec::new(),
-    };
-    let mut functions: Vec<_> = (config.stand_ins.iter())
-        .flat_map(StandInSettings::list_functions)
-        .filter(|stand_in| {
-            declared_functions
-                .iter()
-                .all(|function| function.name != stand_in.name)
-        })
-        .collect();
-    functions.extend(declared_functions);
-    Ok(functions)
 }
 
 #[cfg(test)]

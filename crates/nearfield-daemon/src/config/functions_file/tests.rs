@@ -1,6 +1,9 @@
 use nearfield_membership::function::OCR_STAND_IN_NAME;
 
+use nearfield_membership::function::StandInSettings;
+
 use super::*;
+use crate::config::cluster::{ClusterConfig, load_cluster_functions};
 
 const DECLARATION: &str = r#"[[function]]
 name = "/port/stack-plan"

@@ -20,8 +20,8 @@ pub use self::functions::{Catalog, PackageDownloader};
 pub use self::restore_log::{
     DatedDeletion, LogEntry, RestoreLog, decode_checksummed_line, encode_checksummed_line,
 };
+use super::run::run_controller;
 use crate::config::{ClusterArguments, NodeArguments};
-use crate::controller::process::run_controller;
 use crate::process::run_node;
 
 #[derive(clap::Subcommand)]

@@ -6,7 +6,7 @@ use nearfield_membership::{Command, ReplicatedLog};
 use nearfield_wire::{Channel, FaceId, Outbox, PacketError, decode_message};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::controller::raft::{Rpc, RpcRequest, RpcResponse};
+use super::rpc::{Rpc, RpcRequest, RpcResponse};
 
 pub type ControllerEndpoint = nearfield_membership::ControllerEndpoint<RaftAdapter>;
 

@@ -1,9 +1,11 @@
 //! The replicated log: openraft with Nearfield's storage, network and state machine.
 
 mod catch_up;
+mod endpoint;
 mod format_1;
 mod log_store;
 mod network;
+mod rpc;
 mod state_file;
 mod state_machine;
 
@@ -13,7 +15,9 @@ use nearfield_membership::{ClusterMap, Command};
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 
 pub use self::catch_up::catch_up_with_peers;
-pub use self::network::{Network, Rpc, RpcRequest, RpcResponse, serve_rpc};
+pub use self::endpoint::{ControllerEndpoint, Job, RaftAdapter};
+pub use self::network::Network;
+pub use self::rpc::{Rpc, RpcRequest, RpcResponse};
 pub use self::state_file::StateFile;
 pub use self::state_machine::StateMachine;
 
@@ -28,7 +32,7 @@ pub type LogId = openraft::alias::LogIdOf<Types>;
 type Entry = openraft::alias::EntryOf<Types>;
 type SnapshotMeta = openraft::alias::SnapshotMetaOf<Types>;
 type SnapshotData = Option<Arc<ClusterMap>>;
-type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotData>;
+pub type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotData>;
 
 pub fn create_config() -> Config {
     Config {

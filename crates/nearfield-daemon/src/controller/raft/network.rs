@@ -10,75 +10,11 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use serde::{Deserialize, Serialize};
 
-use super::state_file::RaftState;
-use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
-use crate::controller::endpoint::ControllerEndpoint;
-use crate::controller::group::change_voters;
-use crate::controller::process::Process;
+use super::rpc::{RpcRequest, RpcResponse};
+use super::{ControllerEndpoint, Snapshot, SnapshotData, Types, Vote};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Serialize, Deserialize)]
-pub enum Rpc {
-    Request(u64, RpcRequest),
-    /// `None` if Raft is not running on the callee.
-    Response(u64, Option<RpcResponse>),
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum RpcRequest {
-    ReadState,
-    ReadAddress,
-    /// Forwards an operator's request to the leader.
-    ChangeVoters(BTreeSet<String>),
-    Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    InstallSnapshot(Vote, SnapshotMeta, SnapshotData),
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum RpcResponse {
-    State(Box<RaftState>),
-    Address(String),
-    VotersChanged(Result<(), String>),
-    Appended(Option<LogId>),
-    AppendConflict(LogId),
-    HigherVote(Vote),
-    Vote(VoteResponse<Types>),
-    InstallSnapshot(SnapshotResponse<Types>),
-}
-
-/// Answers a peer's request. Until this controller has caught up, it only shows its state.
-pub async fn serve_rpc(request: RpcRequest, process: &Process) -> Option<RpcResponse> {
-    let (file, raft) = (&process.file, process.raft.get());
-    Some(match request {
-        RpcRequest::ReadState => RpcResponse::State(Box::new(file.get_state().clone())),
-        RpcRequest::ReadAddress => {
-            raft.map(|_| RpcResponse::Address(process.context.node.ndn_address.clone()))?
-        }
-        RpcRequest::ChangeVoters(names) => {
-            let raft = raft.filter(|raft| raft.is_leader())?;
-            let outcome = change_voters(process, raft, names).await;
-            RpcResponse::VotersChanged(outcome.map_err(|error| error.to_string()))
-        }
-        RpcRequest::Append(request) => match raft?.append_entries(request).await.ok()? {
-            Ok(matched) => RpcResponse::Appended(matched),
-            Err(AppendError::Conflict { log_id, .. }) => RpcResponse::AppendConflict(log_id),
-            Err(AppendError::HigherVote(vote)) => RpcResponse::HigherVote(vote),
-        },
-        RpcRequest::PreVote(request) => RpcResponse::Vote(raft?.pre_vote(request).await.ok()?),
-        RpcRequest::Vote(request) => RpcResponse::Vote(raft?.vote(request).await.ok()?),
-        RpcRequest::InstallSnapshot(vote, meta, snapshot) => RpcResponse::InstallSnapshot(
-            raft?
-                .install_full_snapshot(vote, Snapshot { meta, snapshot })
-                .await
-                .ok()?,
-        ),
-    })
-}
 
 #[derive(Clone)]
 pub struct Network(pub Reactor<ControllerEndpoint>);

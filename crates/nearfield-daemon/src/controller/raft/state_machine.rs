@@ -10,8 +10,7 @@ use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 
-use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, StateFile, Types};
-use crate::controller::endpoint::ControllerEndpoint;
+use super::{ControllerEndpoint, LogId, Snapshot, SnapshotData, SnapshotMeta, StateFile, Types};
 
 pub struct StateMachine {
     reactor: Reactor<ControllerEndpoint>,

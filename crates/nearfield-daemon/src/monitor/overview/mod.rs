@@ -1,5 +1,7 @@
 //! Combines the nodes' statuses into one view, for `nearfield status` and the dashboard.
 
+mod health;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -8,7 +10,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{NO_ROUTE_REASON, Role};
 use serde::Serialize;
 
-use crate::monitor::health::{find_degradation, list_failing_versions, list_outages};
+use self::health::{find_degradation, list_failing_versions, list_outages};
 use crate::monitor::requests::{RequestRecord, read_unix_ms};
 use crate::monitor::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
 use crate::monitor::versions::{VersionSummary, summarize_versions};

@@ -1,17 +1,13 @@
 //! Keeps the functions that this node runs equal to those that the cluster map gives it.
 
 mod download;
-mod hints;
 mod installation;
 mod packages;
-mod relay;
 mod requirements;
 mod sandboxed_command;
 mod standby;
 mod storage;
-mod table;
 mod upload;
-mod warm_versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -26,11 +22,8 @@ use nearfield_worker::package::{
 use tokio::sync::oneshot;
 
 pub(crate) use self::download::handle_download;
-pub(crate) use self::hints::append_files_hint;
 use self::packages::Packages;
-pub(crate) use self::relay::PackageRelay;
-pub(crate) use self::standby::{demand_workers, handle_start_request};
-pub(crate) use self::table::FunctionTable;
+pub(crate) use self::standby::handle_start_request;
 pub(crate) use self::upload::handle_upload;
 use crate::node::driver::Driver;
 use crate::process::NodeContext;
@@ -66,7 +59,11 @@ impl FunctionHost {
             context,
             reactor,
         });
-        (host.reactor).with(|driver, _, _| driver.packages.host = Some(host.clone()));
+        let reader = host.clone();
+        let on_read_chunk = Box::new(move |digest| {
+            spawn_task(reader.clone().read_chunk(digest));
+        });
+        (host.reactor).with(|driver, _, _| driver.packages.on_read_chunk = Some(on_read_chunk));
         spawn_task(host.clone().follow_map());
         spawn_task(host.clone().clean_up_packages());
         host

@@ -9,11 +9,8 @@ use nearfield_wire::{Failure, Time};
 use tokio::time::sleep;
 
 use super::FunctionHost;
-use crate::node::driver::Driver;
+use crate::node::driver::{Driver, demand_workers};
 
-/// How long a version that is not one of the [`WarmVersions`](super::warm_versions::WarmVersions)
-/// keeps its workers after a request.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl FunctionHost {
@@ -42,19 +39,6 @@ pub(crate) async fn handle_start_request(
         }
     });
     Ok(create_json_response(StatusCode::OK, &()))
-}
-
-/// Must precede every execution, which then waits in the runner for a stopped version's workers.
-pub(crate) fn demand_workers(driver: &mut Driver, now: Time, function_index: usize) {
-    let mut entries = driver.functions.entries.values_mut();
-    let Some(entry) = entries.find(|entry| entry.function_index == Some(function_index)) else {
-        return;
-    };
-    entry.demanded_until = Some(now + IDLE_TIMEOUT);
-    if std::mem::take(&mut entry.status.is_stopped) {
-        let config = entry.config.clone();
-        (driver.runner.add_function(function_index, config)).expect("only a stand-in can fail");
-    }
 }
 
 pub(super) fn update_workers(driver: &mut Driver, now: Time, id: u64) {

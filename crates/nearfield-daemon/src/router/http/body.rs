@@ -7,7 +7,7 @@ use nearfield_transport::grow_buffer;
 use nearfield_transport::http::check_size;
 use nearfield_wire::{ErrorCode, Failure};
 
-use super::budget::Reservation;
+use crate::router::upload_budget::Reservation;
 
 /// Refuses a `Content-Length` above the limits before anything is read.
 pub(super) async fn read_body(

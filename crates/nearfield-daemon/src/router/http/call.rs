@@ -8,22 +8,20 @@ use hyper::HeaderMap;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
-use nearfield_forwarder::{
-    CallOptions, LocalEvent, LocalRequest, LocalResult, get_deadline_margin,
-};
+use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, get_deadline_margin};
 use nearfield_transport::http::{
     Request, Response, create_failure_response, discard_body, find_traceparent,
 };
 use nearfield_transport::{LastArrival, read_clock};
 use nearfield_wire::limits::{DEFAULT_DEADLINE, is_stale};
-use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority, Reference, Traceparent};
+use nearfield_wire::{ErrorCode, Failure, Lineage, Method, Peer, Priority, Reference};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, timeout};
 
-use super::downloads::Download;
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
+use super::exchange::Exchange;
 use super::input::{Input, read_input};
 use super::response::{create_result_response, create_status_response};
 use super::{parse_call_path, parse_query};
@@ -90,40 +88,6 @@ fn parse_option<T: std::str::FromStr>(
         })
     };
     text.as_deref().map(parse_text).transpose()
-}
-
-/// One HTTP request for a function.
-pub(super) struct Exchange {
-    router: Rc<Router>,
-    device: String,
-    pub function: String,
-    traceparent: Option<Traceparent>,
-}
-
-impl Exchange {
-    pub fn start_download(&self, result: &mut LocalResult) -> Result<Download, Failure> {
-        let Router {
-            downloads,
-            drain_guard,
-            ..
-        } = &*self.router;
-        downloads
-            .start_download(
-                std::time::Instant::now(),
-                &self.device,
-                result,
-                drain_guard.clone(),
-            )
-            .map_err(|failure| self.record_refusal(failure))
-    }
-
-    /// Counts and logs a failure that the forwarder has not seen.
-    fn record_refusal(&self, failure: Failure) -> Failure {
-        let failure = failure.with_node(&self.router.context.node.name);
-        self.router
-            .record_early_refusal(&self.device, &self.function, self.traceparent, &failure);
-        failure
-    }
 }
 
 pub(super) async fn serve_call(router: Rc<Router>, request: Request, peer: &Peer) -> Response {

@@ -16,9 +16,9 @@ use nearfield_transport::offload_if_large;
 use nearfield_wire::Failure;
 use serde_json::json;
 
-use super::call::Exchange;
-use super::downloads::Download;
+use super::exchange::Exchange;
 use crate::router::call::Call;
+use crate::router::downloads::Download;
 
 pub(super) const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
@@ -120,9 +120,9 @@ fn encode_result(
 
 #[cfg(test)]
 mod tests {
-    use super::super::downloads::DownloadTable;
-    use super::super::downloads::tests::create_result;
     use super::*;
+    use crate::router::downloads::DownloadTable;
+    use crate::router::downloads::tests::create_result;
 
     fn encode_and_parse(content: Vec<u8>) -> serde_json::Value {
         let is_text = str::from_utf8(&content).is_ok();

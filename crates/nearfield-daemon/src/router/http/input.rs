@@ -12,7 +12,7 @@ use nearfield_wire::limits::MAX_PARAMS_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 
 use super::body::read_body;
-use super::budget::Reservation;
+use crate::router::upload_budget::Reservation;
 
 /// Hashing is at least this many times faster than converting parameters.
 const HASH_SPEEDUP: usize = 4;

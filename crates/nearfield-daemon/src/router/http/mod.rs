@@ -1,18 +1,15 @@
 //! A router's HTTP routes. `nearfield_transport::http` has already checked the origin and the credential.
 
 mod body;
-mod budget;
 mod call;
-mod downloads;
 mod event_stream;
+mod exchange;
 mod input;
 mod response;
 mod websocket;
 
 use std::rc::Rc;
 
-pub(crate) use budget::UploadBudget;
-pub(crate) use downloads::DownloadTable;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
 use nearfield_transport::http::{

@@ -16,7 +16,7 @@ use nearfield_wire::link::RequestState;
 use nearfield_wire::{ErrorCode, Failure, Stage};
 use serde::Serialize;
 
-use super::downloads::Download;
+use crate::router::downloads::Download;
 
 const RESULT_TYPE: &str = "application/octet-stream";
 /// A response above this size can outlast its first write.

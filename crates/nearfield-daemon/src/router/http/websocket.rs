@@ -26,8 +26,8 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_util::io::InspectReader;
 
-use super::budget::Reservation;
 use crate::router::process::Router;
+use crate::router::upload_budget::Reservation;
 
 const PIPE_BYTES: usize = 128 << 10;
 const READ_BUFFER_BYTES: usize = 16 << 10;

@@ -145,7 +145,7 @@ fn is_stored_by_quorum(
 impl ControllerClient {
     /// Deploys every version in the functions file at `path`, or none of them. Returns a summary.
     pub async fn deploy_functions(&self, path: &Path, activate: bool) -> anyhow::Result<String> {
-        let configs = load_functions_file(&std::path::absolute(path)?, &self.config)?;
+        let configs = load_functions_file(&std::path::absolute(path)?, &self.config.nodes)?;
         ensure!(
             !configs.is_empty(),
             "{} has no [[function]] table",
