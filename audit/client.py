@@ -79,9 +79,10 @@ class Client:
             edge = edges[attempt % len(edges)]
             call = Call(key, request.function, digest, edge, deadline, **options)
             call.streamed = call.method == "call" and call.content and self._random.random() < 0.5
-            if request.blobs and attempt == 0 and self._random.random() < BLOB_DEFECT_SHARE:
+            has_upload = bool(request.blobs) and call.method in ("call", "submit")
+            if has_upload and attempt == 0 and self._random.random() < BLOB_DEFECT_SHARE:
                 call.blob_defect = self._random.choice(list(BLOB_DEFECTS))
-            await self._perform_call(request, call)
+            await self._perform_call(request if has_upload else replace(request, blobs=()), call)
             call.ended_at = call.ended_at or self.clock.get_time()
             # A lag that has just ended is measured only when its timer has run.
             await asyncio.sleep(0.001)

@@ -11,6 +11,8 @@ BATCH_FUNCTION = "/audit/batch"
 LONG_FUNCTION = "/audit/plan"
 # Has one worker on each node, so that a few requests fill its queues.
 SERIAL_FUNCTION = "/audit/serial"
+# Its requests are submitted, and nobody waits for them.
+JOB_FUNCTION = "/audit/job"
 # Its outcomes are deleted and reset under load.
 VOLATILE_FUNCTION = "/audit/volatile"
 # Is not in the cluster's functions file, but deployed under load.
@@ -42,9 +44,9 @@ def declare_worker(
     return declaration | {"command": [*command, *arguments]} | keys
 
 
-def declare_program(name: str, **keys: object) -> Declaration:
+def declare_program(name: str, *arguments: str, **keys: object) -> Declaration:
     declaration = {"name": name, "version": "1", "kind": "program", **SEARCH_PATH}
-    return declaration | {"command": [*PYTHON_COMMAND, "audit.program"]} | keys
+    return declaration | {"command": [*PYTHON_COMMAND, "audit.program", *arguments]} | keys
 
 
 def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:
@@ -58,6 +60,7 @@ def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:
         declare_worker(history, BATCH_FUNCTION, blobs=["chunks"], max_batch_size=8),
         declare_worker(history, LONG_FUNCTION, concurrency=concurrency, **long_keys),
         declare_worker(history, SERIAL_FUNCTION),
+        declare_worker(history, JOB_FUNCTION, blobs=["chunks"], **long_keys),
         declare_worker(history, VOLATILE_FUNCTION, max_requests_per_worker=50),
         declare_program(PROGRAM_FUNCTION, max_runtime=f"{PROGRAM_MAX_RUNTIME}s"),
         declare_program(EXPIRING_FUNCTION, retention=f"{RETENTION}s"),

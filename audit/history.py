@@ -73,7 +73,8 @@ class History:
     def calls_by_key(self) -> dict[str, list[Call]]:
         """Omits lookups and cancellations, as does `calls_by_request`."""
         calls = sorted(self.calls, key=lambda call: call.sent_at)
-        return group_items((call for call in calls if call.method == "call"), lambda call: call.key)
+        calls = [call for call in calls if call.method in ("call", "submit")]
+        return group_items(calls, lambda call: call.key)
 
     @cached_property
     def calls_by_request(self) -> dict[str, list[Call]]:

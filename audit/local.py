@@ -20,7 +20,8 @@ from audit.replay import run_replay
 from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 
-# `deployment` is absent, because it runs once in a cluster's life.
+# `deployment` is absent, because it runs once in a cluster's life, and `submission`, because it
+# requires that at most one replica of a request crashes.
 RANDOM_SCENARIOS = [
     "overload",
     "cancellation",
@@ -28,6 +29,8 @@ RANDOM_SCENARIOS = [
     "batch-crashes",
     "worker-faults",
     "pipeline",
+    "reference-deletion",
+    "rollback",
 ]
 
 
@@ -81,7 +84,7 @@ class LocalAudit:
                 cluster.mark_phase("no fault", version, healthy=True)
                 time.sleep(2.5)
         cluster.mark_phase("planned restart", healthy=True)
-        with self._run_scenarios(4, "deletion"):
+        with self._run_scenarios(4, "deletion", "submission"):
             cluster.restart_gracefully("compute-3")
 
     def _run_fault_phases(self) -> None:
@@ -107,7 +110,7 @@ class LocalAudit:
             cluster.inject_fault("resume", "compute-1")
 
         cluster.mark_phase("old, corrupt and empty disk", available_after=0)
-        with self._run_scenarios(6, "deletion", "pipeline"):
+        with self._run_scenarios(6, "deletion", "pipeline", "submission"):
             self._replace_disks("compute-2")
 
         cluster.mark_phase("router kills", stopped_edges=[self._target.edges[1]])

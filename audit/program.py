@@ -1,9 +1,28 @@
-"""The audited program: every execution has a different outcome, and none is recorded."""
+"""The audited program: every execution has a different outcome, and none is recorded.
+
+`python3 -m audit.program [VERSION]` appends VERSION to its output, and then its callee's outputs.
+"""
 
 import json
+import os
 import secrets
 import sys
 import time
+
+
+def call_function(function: str, params: object) -> str:
+    # The executions without a callee start faster without TLS.
+    import ssl
+    from http.client import HTTPSConnection
+
+    context = ssl.create_default_context(cafile=os.environ["NEARFIELD_CA_FILE"])
+    connection = HTTPSConnection(os.environ["NEARFIELD_HTTP_EDGES"], context=context)
+    headers = {"Authorization": f"Bearer {os.environ['NEARFIELD_TOKEN']}"}
+    connection.request("POST", f"/v1/call{function}", json.dumps(params), headers)
+    response = connection.getresponse()
+    if response.status != 200:
+        sys.exit(f"{function} returned status {response.status}")
+    return response.read().decode().strip()
 
 
 def execute_request() -> None:
@@ -14,6 +33,9 @@ def execute_request() -> None:
         sys.exit(params["exit_code"])
     if params.get("error"):
         sys.exit(label)
+    label += "".join(f"version={version};" for version in sys.argv[1:])
+    for callee_params in params.get("callee_params", []):
+        label += call_function(params["callee"], callee_params)
     print(label)
 
 

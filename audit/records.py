@@ -22,7 +22,7 @@ class Call:
     deadline: float
     streamed: bool = False
     replayed: bool = False
-    method: str = "call"  # Or "lookup" or "cancel".
+    method: str = "call"  # Or "submit", "lookup" or "cancel".
     version: str = ""  # The version that the caller named, if any.
     detached: bool = False
     content: bool = True  # Otherwise the reply is a reference.

@@ -8,6 +8,7 @@ from audit.functions import (
     BATCH_FUNCTION,
     DEPLOYED_FUNCTION,
     IMAGE_FUNCTION,
+    JOB_FUNCTION,
     LONG_FUNCTION,
     PARENT_FUNCTION,
     SERIAL_FUNCTION,
@@ -85,6 +86,8 @@ def build_request(key: str) -> Request:
     if kind == "second-stage":
         # NAME is the SHA-256 of the first stage's result, and ARGUMENT is its reference.
         return Request(IMAGE_FUNCTION, {"run_ms": 20, "chunks": [name]}, reference=argument)
+    if kind == "job":
+        return build_blob_request(JOB_FUNCTION, generate_bytes(name, int(argument)), run_ms=400)
     if kind == "bulk-blob":
         return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, int(argument)))
     if kind in ("bulk-result", "bulk-plan"):

@@ -11,6 +11,7 @@ from audit.checks import (
     queueing,
     recovery,
     storage,
+    submissions,
 )
 from audit.checks.verdict import Verdict
 from audit.history import History
@@ -26,6 +27,7 @@ CHECKS: dict[str, Check] = {
     "2c no request stays blocked": storage.check_termination,
     "2d cancelled only by right": queueing.check_cancellation_right,
     "2e detached work is kept": queueing.check_detached_work,
+    "2f submitted work finishes": submissions.check_submission_finishes,
     "3a one outcome": storage.check_stable_outcome,
     "3b no run after a reply": storage.check_no_run_after_save,
     "3c no outcome lost": storage.check_replay,
@@ -39,6 +41,7 @@ CHECKS: dict[str, Check] = {
     "4f second attempts run alone": execution.check_rerun_is_alone,
     "4g no run without a caller": queueing.check_run_has_caller,
     "4h cancelled work ends": queueing.check_cancellation_effect,
+    "4i no run of a cancelled submission": submissions.check_submission_stays_cancelled,
     "5a pending while progressing": progress.check_pending_while_progressing,
     "5b notice after 3 s of silence": progress.check_silence_limit,
     "5c notice after a 3 s stall": progress.check_stall_notice,

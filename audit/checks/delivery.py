@@ -27,6 +27,7 @@ DOCUMENTED_REPLIES = {
 }
 METHOD_REPLIES = {
     "call": {},
+    "submit": {"queued": (202, False), "running": (202, False)},
     "lookup": {"queued": (202, False), "running": (202, False), "not-found": (404, False)},
     "cancel": {"cancelled": (200, False), "forbidden": (403, False), "not-found": (404, False)},
 }

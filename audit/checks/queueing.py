@@ -19,7 +19,7 @@ def check_run_has_caller(history: History) -> Iterator[Verdict]:
         calls = history.calls_by_request.get(start.get_request(), [])
         callers = [call for call in calls if call.sent_at < start.time + CLOCK_TOLERANCE]
         violation = "" if callers else "no call had requested it"
-        if callers and not any(call.detached for call in callers):
+        if callers and not any(call.detached or call.method == "submit" for call in callers):
             left_at = max(call.ended_at for call in callers)
             if start.time > left_at + DEPARTURE_DELAY and history.is_healthy(
                 callers[-1].sent_at, start.time

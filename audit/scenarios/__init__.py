@@ -2,11 +2,13 @@
 
 import asyncio
 
+from audit.scenarios.composition import ReferenceDeletionScenario, RollbackScenario
 from audit.scenarios.deletion import DeletionScenario
 from audit.scenarios.deployment import DeploymentScenario
 from audit.scenarios.pipeline import PipelineScenario
 from audit.scenarios.queueing import CancellationScenario, OverloadScenario
 from audit.scenarios.scenario import Scenario, ScenarioOptions
+from audit.scenarios.submission import SubmissionScenario
 from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
 
 SCENARIOS: dict[str, type[Scenario]] = {
@@ -17,6 +19,9 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "batch-crashes": BatchCrashScenario,
     "worker-faults": WorkerFaultScenario,
     "pipeline": PipelineScenario,
+    "submission": SubmissionScenario,
+    "reference-deletion": ReferenceDeletionScenario,
+    "rollback": RollbackScenario,
 }
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-from dataclasses import replace
 
 from audit.client import Client
 from audit.scenarios.scenario import Scenario, ScenarioOptions
@@ -59,13 +58,8 @@ class CancellationScenario(Scenario):
 
     def __init__(self, options: ScenarioOptions) -> None:
         super().__init__(options)
-        self._owner, self._stranger = self._create_device(), self._create_device()
-        self._operator = self._create_device("--cancel-running")
-
-    def _create_device(self, *rights: str) -> Client:
-        name = f"audit-{secrets.token_hex(4)}"
-        tokens = self.options.administrator.issue_tokens(name, "--prefix", "/audit", *rights)
-        return Client(replace(self.options.target, tokens=tokens), self.options.history_directory)
+        self._owner, self._stranger = self.create_device(), self.create_device()
+        self._operator = self.create_device("--cancel-running")
 
     async def run_steps(self) -> None:
         await asyncio.gather(

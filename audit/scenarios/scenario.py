@@ -2,8 +2,9 @@
 
 import asyncio
 import itertools
+import secrets
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -32,6 +33,11 @@ class Scenario:
 
     async def run_steps(self) -> None:
         raise NotImplementedError
+
+    def create_device(self, *rights: str) -> Client:
+        name = f"audit-{secrets.token_hex(4)}"
+        tokens = self.options.administrator.issue_tokens(name, "--prefix", "/audit", *rights)
+        return Client(replace(self.options.target, tokens=tokens), self.options.history_directory)
 
     def is_running(self) -> bool:
         return self.client.clock.get_time() < self._end_time

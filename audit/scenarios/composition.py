@@ -1,0 +1,120 @@
+"""Probes references against deletion, and a caller's bindings against its callee's rollback."""
+
+import asyncio
+import contextlib
+import json
+import re
+import secrets
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+from audit.functions import IMAGE_FUNCTION, PROGRAM_FUNCTION, declare_program, format_functions_file
+from audit.records import Probe
+from audit.scenarios.scenario import Scenario
+from audit.transport import CONNECTION_ERRORS, open_connection
+
+CALLER_FUNCTION = "/audit/caller"
+CALLEE_FUNCTION = "/audit/callee"
+RETRYABLE_STATUSES = (429, 503, 504)
+RETRY_TIMEOUT = 90
+
+
+class Response(NamedTuple):
+    status: int
+    headers: dict[str, str]
+    body: str
+
+
+class ProbeScenario(Scenario):
+    """Its requests have no records of calls or executions, so it compares their final replies."""
+
+    def record_probe(self, name: str, expected: object, actual: object) -> None:
+        self.client.recorder.append_record(Probe("lifecycle", name, str(expected), str(actual)))
+
+    async def call_function(self, function: str, params: object, reference: str = "") -> Response:
+        """Retries through random edge routers. `function` may end in a query string."""
+        target, get_time = self.options.target, self.client.clock.get_time
+        headers = {"Authorization": f"Bearer {target.tokens[0]}"}
+        headers |= {"Nearfield-Input": reference} if reference else {}
+        body, deadline = json.dumps(params).encode(), get_time() + RETRY_TIMEOUT
+        while get_time() < deadline:
+            with contextlib.suppress(asyncio.TimeoutError, *CONNECTION_ERRORS):
+                edge = self.random.choice(target.edges)
+                connection = await open_connection(edge, target.create_tls_context())
+                with contextlib.closing(connection):
+                    connection.send_request("POST", f"/v1/call{function}", headers, body)
+                    status, response_headers = await connection.read_head()
+                    content = await connection.read_body(response_headers)
+                if status not in RETRYABLE_STATUSES:
+                    return Response(status, response_headers, content.decode())
+            await asyncio.sleep(0.3)
+        raise TimeoutError(f"{function} {params} had no final reply within {RETRY_TIMEOUT} s")
+
+
+class ReferenceDeletionScenario(ProbeScenario):
+    async def run_steps(self) -> None:
+        await self.repeat_step(1, self._delete_referenced_result)
+
+    async def _delete_referenced_result(self, _: int) -> None:
+        params = {"name": secrets.token_hex(6)}
+        reference = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+        await self._use_reference("reference to a saved result", reference, "before", 200)
+        await self.repeat_command(
+            "delete", PROGRAM_FUNCTION, "--params", json.dumps(params), "--yes"
+        )
+        await self._use_reference("reference to a deleted result", reference, "after", 424)
+        await self._use_reference("result of a deleted input", reference, "before", 200)
+        renewed = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+        await self._use_reference("reference to replaced bytes", reference, "after", 424)
+        await self._use_reference("reference to a recomputed result", renewed, "after", 200)
+
+    async def _use_reference(self, probe: str, source: Response, name: str, status: int) -> None:
+        """Sends four requests, so that several nodes resolve the reference."""
+        chunks = [source.headers["nearfield-content-sha256"]]
+        for index in range(4):
+            params = {"is_probe": True, "chunks": chunks, "name": f"{name}-{index}"}
+            reference = source.headers["nearfield-reference"]
+            response = await self.call_function(IMAGE_FUNCTION, params, reference)
+            self.record_probe(f"{probe}: {params}", status, response.status)
+
+
+class RollbackScenario(ProbeScenario):
+    async def run_steps(self) -> None:
+        self._first_results: dict[tuple[str, str], str] = {}
+        await self._deploy_program(CALLEE_FUNCTION, "1", version="1")
+        await self._deploy_program(CALLEE_FUNCTION, "2", version="2")
+        await self._deploy_program(CALLER_FUNCTION, calls=[CALLEE_FUNCTION])
+        calls = self.repeat_step(0.1, lambda _: self._call_caller(self._choose_name()))
+        await asyncio.gather(calls, self._switch_versions())
+
+    async def _deploy_program(self, name: str, *arguments: str, **keys: object) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory) / "functions.toml"
+            path.write_text(format_functions_file([declare_program(name, *arguments, **keys)]))
+            await self.repeat_command("function", "deploy", str(path))
+
+    def _choose_name(self) -> str:
+        return str(int(self.client.clock.get_time() * 2) - self.random.randrange(8))
+
+    async def _switch_versions(self) -> None:
+        while self.is_running():
+            name = self._choose_name()
+            for version, *share in (["2"], ["1"], ["2", "--share", "50%"], ["1"]):
+                await self.repeat_command("function", "activate", CALLEE_FUNCTION, version, *share)
+                bindings = await asyncio.gather(*(self._call_caller(name) for _ in range(4)))
+                for binding in [] if share else bindings:
+                    expected = f"1,{CALLEE_FUNCTION}@{version}"
+                    self.record_probe(f"binding of {name} after activation", expected, binding)
+
+    async def _call_caller(self, name: str) -> str:
+        """Returns the binding, or a failure's body. Activations fall between the two stages."""
+        stages = [{"name": name, "stage": stage, "run_ms": 150} for stage in range(2)]
+        params = {"callee": CALLEE_FUNCTION, "callee_params": stages}
+        _, headers, body = await self.call_function(CALLER_FUNCTION, params)
+        binding = headers.get("nearfield-version", body)
+        versions = re.findall(r"version=(\w+);", body)
+        self.record_probe(f"callees of {name}", [binding.rpartition("@")[2]] * 2, versions)
+        first_result = self._first_results.setdefault((name, binding), body)
+        self.record_probe(f"result of {name} under {binding}", first_result, body)
+        return binding
