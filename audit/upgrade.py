@@ -34,6 +34,8 @@ class UpgradeAudit:
             old_results = self._programs.compute_results(target, MODULE_FUNCTION)
 
         cluster.binary = new_binary
+        cluster_file = cluster.administrator.cluster_file
+        cluster_file.write_text(cluster_file.read_text().replace("sync_grants_first = false\n", ""))
         cluster.administrator.run_command("credentials", "create")
         with cluster.run_nodes(declarations):
             # The devices keep their tokens, but `up` may have chosen other ports.

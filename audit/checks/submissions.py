@@ -22,7 +22,7 @@ def check_submission_finishes(history: History) -> Iterator[Verdict]:
     for call in list_acceptances(history):
         lookups = lookups_by_request.get(call.get_request(), [])
         lookups = [lookup for lookup in lookups if lookup.sent_at > call.ended_at]
-        end_time = max(other.ended_at for other in [call, *lookups])
+        end_time = max((lookup.ended_at for lookup in lookups), default=float("inf"))
         if find_cancellations(history, call.get_request(), call.sent_at, end_time):
             continue
         misses = [lookup for lookup in lookups if lookup.code == "not-found"]

@@ -34,13 +34,14 @@ class SubmissionScenario(Scenario):
             return
         if index % 3 == 0:
             await asyncio.sleep(self.random.uniform(0, 0.6))
-            await self._operator.call_with_retries(
+            cancellation = await self._operator.call_with_retries(
                 key, 5, 8, method="cancel", may_cancel_running=True
             )
-            return
+            if cancellation.code == "cancelled":
+                return
         deadline = self.client.clock.get_time() + COMPLETION_TIMEOUT
         while self.client.clock.get_time() < deadline:
             await asyncio.sleep(self.random.uniform(0, 1))
             lookup = await send_request(key, 5, method="lookup")
-            if lookup.code in ("result", "attempts-exhausted"):
+            if lookup.code in ("result", "attempts-exhausted", "not-found"):
                 return

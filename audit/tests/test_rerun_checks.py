@@ -82,6 +82,14 @@ def build_rerun_history() -> History:
     add_result(history, "detached-1", 140, replayed=True, version="1")
     add_result(history, "detached-1", 142, method="lookup")
 
+    for kind, time in (("submitted", 143), ("withdrawn", 144)):
+        submission = build_call(kind, time, time + 0.1, code="queued", method="submit")
+        history.calls.append(replace(submission, status=202))
+    add_run(history, "submitted-1", 145)
+    add_result(history, "submitted-1", 146, method="lookup", replayed=True)
+    history.calls.append(build_call("submitted", 143.5, 143.6, code="queued", method="lookup"))
+    history.calls.append(build_call("withdrawn", 144.5, 144.6, code="cancelled", method="cancel"))
+
     add_run(history, "crashed-1", 160, None, "killed")
     history.worker_faults.append(WorkerFault("killed", SHORT_FUNCTION, 160.5))
     add_run(history, "crashed-2", 160.6)
@@ -153,6 +161,8 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("2d", "refused cancellation", change_call(121, code="forbidden")),
     ("2d", "no cancellation", change_call(101, code="cancelled")),
     ("2e", "dropped", change_run("detached-1", time=140.5)),
+    ("2f", "lost", change_call(146, **LOOKUP_MISS)),
+    ("2f", "not found while pending", change_call(143.5, **LOOKUP_MISS)),
     ("3a", "no deletion", lambda history: history.removals.clear()),
     ("3a", "deletion of another request", change_record("removals", 0, digest="other")),
     ("3a", "later deletion", change_record("removals", 0, started_at=106, ended_at=107)),
@@ -176,6 +186,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4g", "abandoned work", change_call(130, detached=False)),
     ("4g", "started by a lookup", change_call(101, method="lookup")),
     ("4h", "finished", add_finish("cancelled-1", 122)),
+    ("4i", "restarted from a copy", lambda history: add_run(history, "withdrawn-1", 148)),
     ("5c", "stopped worker counts as progress", stop_worker),
 ]
 
