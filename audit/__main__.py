@@ -12,7 +12,7 @@ from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent, f
 from audit.history import load_history
 from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
-from audit.local import LocalAudit
+from audit.local import FAULTS, LocalAudit, Schedule
 from audit.probes import run_probes
 from audit.records import Phase, Recorder
 from audit.replay import run_replay
@@ -43,6 +43,10 @@ def build_parser() -> ArgumentParser:
     local = add_command("local", "Audit a temporary cluster on this machine", binary)
     local.add_argument("--rounds", type=int, default=0, help="additional rounds of random faults")
     local.add_argument("--seed", type=int, default=0, help="selects those faults")
+    local.add_argument(
+        "--faults", nargs="+", choices=[*FAULTS, "none"], default=(), help="run only these"
+    )
+    local.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=(), help="likewise")
     upgrade = add_command("upgrade", "Audit an upgrade from release 0.3.0 on this machine", binary)
     rolling = add_command("rolling-upgrade", "Audit an upgrade from 0.4.0, node by node", binary)
     for command in (upgrade, rolling):
@@ -92,8 +96,10 @@ def run_command(arguments: Namespace) -> bool:
     """Returns False if a check failed."""
     if arguments.command == "local":
         audit = LocalAudit(arguments.binary, arguments.output_directory)
-        audit.record_history(arguments.rounds, arguments.seed)
-        return report_history(load_history(audit.cluster.history_directory, is_shared_host=True))
+        schedule = Schedule(arguments.rounds, arguments.seed, arguments.faults, arguments.scenarios)
+        audit.record_history(schedule)
+        history = load_history(audit.cluster.history_directory, is_shared_host=True)
+        return report_history(history, allows_unexercised=schedule.is_directed())
     if arguments.command == "upgrade":
         upgrade = UpgradeAudit(
             arguments.old_binary, arguments.old_python, arguments.output_directory

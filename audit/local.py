@@ -3,9 +3,10 @@
 import asyncio
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from multiprocessing import get_context
 from operator import itemgetter
 from pathlib import Path
@@ -31,24 +32,45 @@ RANDOM_SCENARIOS = [
     "pipeline",
     "reference-deletion",
     "rollback",
+    "running-cancellation",
+    "parent-cancellation",
 ]
+FAULTS = [
+    *("pause", "isolate", "kill", "pause-and-kill", "kill-zone", "kill-all"),
+    *("pause-router", "isolate-router", "replace-disks", "restart"),
+]
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """The random rounds. Each has one of `faults` and all `scenarios`, or else any."""
+
+    round_count: int
+    seed: int
+    faults: Sequence[str] = ()
+    scenarios: Sequence[str] = ()
+
+    def is_directed(self) -> bool:
+        """A directed schedule replaces the standard phases, so it exercises only some checks."""
+        return bool(self.faults or self.scenarios)
 
 
 class LocalAudit:
     def __init__(self, binary: str, output_directory: Path) -> None:
         self.cluster = LocalCluster(binary, output_directory)
 
-    def record_history(self, random_round_count: int, seed: int) -> None:
+    def record_history(self, schedule: Schedule) -> None:
         cluster, history_directory = self.cluster, self.cluster.history_directory
         declarations = declare_functions(history_directory, WORKER_CONCURRENCY)
         with cluster.run_nodes([*declarations, declare_parent(history_directory)]):
             self._target = target = cluster.create_target()
             options = LoadOptions(target, history_directory, 86400, rate=30, plan_duration=8)
             with cluster.send_load(options):
-                self._run_healthy_phases()
-                self._run_fault_phases()
-                for index in range(random_round_count):
-                    self._run_random_round(Random(f"{seed}/{index}"))
+                if not schedule.is_directed():
+                    self._run_healthy_phases()
+                    self._run_fault_phases()
+                for index in range(schedule.round_count):
+                    self._run_random_round(Random(f"{schedule.seed}/{index}"), schedule)
             cluster.mark_phase("router restart", stopped_edges=target.edges)
             routers = cluster.list_names("edge", "zone-router")
             cluster.inject_fault("kill", *routers)
@@ -83,6 +105,10 @@ class LocalAudit:
                 cluster.administrator.run_command("function", "activate", SHORT_FUNCTION, version)
                 cluster.mark_phase("no fault", version, healthy=True)
                 time.sleep(2.5)
+        with self._run_scenarios(3, "running-cancellation", "parent-cancellation"):
+            pass
+        with self._run_scenarios(2, "reference-deletion", "rollback"):
+            pass
         cluster.mark_phase("planned restart", healthy=True)
         with self._run_scenarios(4, "deletion", "submission"):
             cluster.restart_gracefully("compute-3")
@@ -121,30 +147,43 @@ class LocalAudit:
         self._hold_fault("kill", 0, *cluster.list_names("compute"))
         cluster.wait_until_recovered()
 
-    def _run_random_round(self, random: Random) -> None:
+    def _run_random_round(self, random: Random, schedule: Schedule) -> None:
+        fault = random.choice(schedule.faults or FAULTS)
+        scenarios = schedule.scenarios or sorted(random.sample(RANDOM_SCENARIOS, 2))
+        name, is_healthy = f"{fault} during {' and '.join(scenarios)}", fault == "none"
+        self.cluster.mark_phase(name, healthy=is_healthy, overloaded=is_healthy)
+        with self._run_scenarios(8, *scenarios):
+            time.sleep(random.uniform(1, 3))
+            self._inject_fault(fault, random)
+
+    def _inject_fault(self, fault: str, random: Random) -> None:
         cluster = self.cluster
         nodes = cluster.list_nodes("compute")
         node, zone = itemgetter("name", "zone")(random.choice(nodes))
-        zone_nodes = [other["name"] for other in nodes if other["zone"] == zone]
-        zone_router = random.choice(cluster.list_names("zone-router"))
-        router = random.choice(cluster.list_names("edge", "zone-router"))
         duration = random.choice([0.3, 1.5, 4, 13])
-        faults = {
-            "pause": lambda: self._hold_fault("pause", duration, node),
-            "isolation": lambda: self._hold_fault("isolate", duration, node),
-            "kill": lambda: self._hold_fault("kill", duration, node),
-            "kill of a zone": lambda: self._hold_fault("kill", duration, *zone_nodes),
-            "kill of all": lambda: self._hold_fault("kill", 0, *cluster.list_names("compute")),
-            "router pause": lambda: self._hold_fault("pause", duration, zone_router),
-            "router isolation": lambda: self._hold_fault("isolate", duration, router),
-            "replaced disks": lambda: self._replace_disks(node),
-            "planned restart": lambda: cluster.restart_gracefully(node),
-        }
-        fault, scenarios = random.choice(list(faults)), sorted(random.sample(RANDOM_SCENARIOS, 2))
-        cluster.mark_phase(f"{fault} during {' and '.join(scenarios)}")
-        with self._run_scenarios(8, *scenarios):
-            time.sleep(random.uniform(1, 3))
-            faults[fault]()
+        match fault:
+            case "pause" | "isolate" | "kill":
+                self._hold_fault(fault, duration, node)
+            case "pause-and-kill":
+                # The kill then finds messages of every phase waiting for the node.
+                cluster.inject_fault("pause", node)
+                time.sleep(random.uniform(0.05, 0.6))
+                self._hold_fault("kill", 0, node)
+            case "kill-zone":
+                names = [other["name"] for other in nodes if other["zone"] == zone]
+                self._hold_fault("kill", duration, *names)
+            case "kill-all":
+                self._hold_fault("kill", 0, *cluster.list_names("compute"))
+            case "pause-router":
+                router = random.choice(cluster.list_names("zone-router"))
+                self._hold_fault("pause", duration, router)
+            case "isolate-router":
+                router = random.choice(cluster.list_names("edge", "zone-router"))
+                self._hold_fault("isolate", duration, router)
+            case "replace-disks":
+                self._replace_disks(node)
+            case "restart":
+                cluster.restart_gracefully(node)
 
     def _hold_fault(self, action: str, duration: float, *nodes: str) -> None:
         self.cluster.inject_fault(action, *nodes)

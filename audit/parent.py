@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 
 from audit.client import Client
+from audit.records import Call
 from audit.transport import Target
 
 DEADLINE = 20
@@ -22,11 +23,16 @@ class Parent:
         self._client = self._run_coroutine(create_client())
 
     def call_stages(self, parent_key: str) -> bool:
-        """Returns whether both stages have returned a result."""
-        _, name, size = parent_key.split("/")
+        """Returns whether every stage has returned a result."""
+        kind, name, size = parent_key.split("/")
+        if kind == "slow-parent":
+            return self._call_stage(f"slow-child/{name}/{size}").code == "result"
         key = f"first-stage/{name.partition('.')[0]}/{size}"
-        call = self._run_coroutine(self._client.call_from_parent(key, DEADLINE, content=False))
+        call = self._call_stage(key, content=False)
         if call.code == "result":
-            key = f"second-stage/{call.reference}"
-            call = self._run_coroutine(self._client.call_from_parent(key, DEADLINE))
+            call = self._call_stage(f"second-stage/{call.reference}")
         return call.code == "result"
+
+    def _call_stage(self, key: str, *, content: bool = True) -> Call:
+        call = self._client.call_from_parent(key, DEADLINE, content=content, is_nested=True)
+        return self._run_coroutine(call)

@@ -21,7 +21,7 @@ def call_function(function: str, params: object) -> str:
     connection.request("POST", f"/v1/call{function}", json.dumps(params), headers)
     response = connection.getresponse()
     if response.status != 200:
-        sys.exit(f"{function} returned status {response.status}")
+        raise ConnectionError(f"{function} returned status {response.status}")
     return response.read().decode().strip()
 
 
@@ -36,7 +36,7 @@ def execute_request() -> None:
     label += "".join(f"version={version};" for version in sys.argv[1:])
     for callee_params in params.get("callee_params", []):
         label += call_function(params["callee"], callee_params)
-    print(label)
+    print(label + "x" * params.get("padding_bytes", 0))
 
 
 if __name__ == "__main__":

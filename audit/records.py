@@ -25,6 +25,7 @@ class Call:
     method: str = "call"  # Or "submit", "lookup" or "cancel".
     version: str = ""  # The version that the caller named, if any.
     detached: bool = False
+    is_nested: bool = False  # A parent function sent it.
     content: bool = True  # Otherwise the reply is a reference.
     blob_defect: str = ""  # One of `client.BLOB_DEFECTS`, if the blobs differ from their digests.
     abandon_after: float = 0  # If set, the caller disconnects after this many seconds.

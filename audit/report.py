@@ -27,7 +27,9 @@ def print_phase_table(history: History, violations: Counter[str]) -> None:
     print_table(("Phase", "Requests", "Violations", "Replies"), rows)
 
 
-def report_history(history: History, numbers: Collection[str] = ()) -> bool:
+def report_history(
+    history: History, numbers: Collection[str] = (), *, allows_unexercised: bool = False
+) -> bool:
     """Returns whether every promise was exercised and held. `numbers` selects checks."""
     rows = []
     phase_violations: Counter[str] = Counter()
@@ -54,4 +56,5 @@ def report_history(history: History, numbers: Collection[str] = ()) -> bool:
         phase_violations += violations
     print_phase_table(history, phase_violations)
     print_table(("Promise", "Checked", "Violations"), rows)
-    return all(checked_count and not violation_count for _, checked_count, violation_count in rows)
+    is_exercised = allows_unexercised or all(checked_count for _, checked_count, _ in rows)
+    return is_exercised and not phase_violations

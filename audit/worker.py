@@ -18,7 +18,8 @@ from typing import Any, BinaryIO
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
-from audit.functions import PARENT_FUNCTION, SHORT_FUNCTION
+from audit.functions import IMAGE_FUNCTION, PARENT_FUNCTION, SHORT_FUNCTION
+from audit.program import call_function
 from audit.records import (
     TRANSIENT_LABEL,
     Finish,
@@ -108,17 +109,28 @@ class Worker:
 
     def serve_requests(self) -> None:
         threading.Thread(target=self._record_heartbeats, daemon=True).start()
-        self._send_message({"type": "ready", "protocol": 1, "batch": True})
+        self._send_message({"type": "ready", "protocol": 1, "batch": True, "pipeline": True})
         reader = self._socket.makefile("rb")
         while first := read_request(reader):
             if first["params"].get("is_probe"):
-                # The history has no call for a probe of refusals, so it gets no execution either.
-                self._send_message({"type": "result", "id": first["id"], "length": 0})
+                self._answer_probe(first["id"], first["params"])
                 continue
             others = [read_request(reader) for _ in range(first.get("batch_size", 1) - 1)]
             self._is_executing.set()
             self._execute_batch([first, *filter(None, others)])
             self._is_executing.clear()
+
+    def _answer_probe(self, request_id: int, params: dict[str, Any]) -> None:
+        """Returns the digests of the received blobs. A probe has no record of a call or a run."""
+        time.sleep(params.get("run_ms", 0) / 1000)
+        body = " ".join(map(str, params.get("chunks", []))).encode()
+        if self._function == PARENT_FUNCTION:
+            try:
+                body = call_function(IMAGE_FUNCTION, params).encode()
+            except OSError as error:
+                message = {"type": "error", "id": request_id, "message": str(error)}
+                return self._send_message(message | {"transient": True})
+        self._send_message({"type": "result", "id": request_id, "length": len(body)}, body)
 
     def _execute_batch(self, requests: list[dict[str, Any]]) -> None:
         """Answers in reverse order, so that a crash can leave a batch partly answered."""

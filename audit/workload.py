@@ -83,6 +83,11 @@ def build_request(key: str) -> Request:
         if kind == "parent":
             return build_blob_request(PARENT_FUNCTION, blob, parent_key=key)
         return build_blob_request(IMAGE_FUNCTION, blob, result_bytes=int(argument))
+    if kind in ("slow-parent", "slow-child"):
+        blob = generate_bytes(name, int(argument))
+        if kind == "slow-parent":
+            return build_blob_request(PARENT_FUNCTION, blob, parent_key=key)
+        return build_blob_request(IMAGE_FUNCTION, blob, run_ms=600)
     if kind == "second-stage":
         # NAME is the SHA-256 of the first stage's result, and ARGUMENT is its reference.
         return Request(IMAGE_FUNCTION, {"run_ms": 20, "chunks": [name]}, reference=argument)

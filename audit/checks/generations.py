@@ -6,9 +6,11 @@ more after a crash. A run that nothing allowed stays in its generation, where th
 
 from collections.abc import Iterator
 
+from audit.canonical import compute_digest
 from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
 from audit.records import Call, Removal, Start
+from audit.workload import build_request, get_kind
 
 MAX_RUN_COUNT = 2
 # How long a cancellation that got no definite reply may still be on its way, in seconds.
@@ -48,10 +50,32 @@ def is_new_generation(
             for call in find_cancellations(history, last.get_request(), last.time, rerun.time)
             if call.may_cancel_running
         ]
+        permissions += find_parent_cancellations(history, last, rerun)
     unused = [permission for permission in permissions if permission not in used]
     if unused:
         used.append(min(unused, key=lambda permission: permission.ended_at))
     return bool(unused)
+
+
+def find_parent_cancellations(history: History, last: Start, rerun: Start) -> list[Call]:
+    """A parent's cancellation may stop its child, unless a device has been waiting for that."""
+    calls = history.calls_by_request.get(last.get_request(), [])
+    if not calls or get_kind(calls[0].key) != "slow-child":
+        return []
+    parent = build_request(calls[0].key.replace("slow-child", "slow-parent"))
+    request = f"{parent.function} {compute_digest(parent.params)}"
+    stopped_at = history.worker_alive_at[last.worker]
+    return [
+        cancellation
+        # The child's claim may have been under way when its parent was cancelled.
+        for cancellation in find_cancellations(history, request, calls[0].sent_at, rerun.time)
+        if not any(
+            not call.is_nested
+            and call.sent_at + CLOCK_TOLERANCE < cancellation.sent_at
+            and call.ended_at > stopped_at + CLOCK_TOLERANCE
+            for call in calls
+        )
+    ]
 
 
 def find_cancellations(

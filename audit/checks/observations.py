@@ -18,6 +18,14 @@ def check_outcome_lifecycle(history: History) -> Iterator[Verdict]:
     return compare_probes(history, "lifecycle")
 
 
+def check_bindings(history: History) -> Iterator[Verdict]:
+    return compare_probes(history, "binding")
+
+
+def check_references(history: History) -> Iterator[Verdict]:
+    return compare_probes(history, "reference")
+
+
 def compare_probes(history: History, topic: str) -> Iterator[Verdict]:
     for probe in history.probes:
         if probe.topic == topic:

@@ -1,6 +1,7 @@
 """Work runs only for a caller, and ends early only by a cancellation that had the right to."""
 
 from collections.abc import Iterator
+from itertools import product
 
 from audit.checks.generations import find_cancellations
 from audit.checks.verdict import Verdict, get_delivery_tolerance
@@ -58,6 +59,21 @@ def check_cancellation_right(history: History) -> Iterator[Verdict]:
             continue
         is_wrong = call.code == "cancelled" and not has_right
         yield Verdict(call.ended_at, call, "nobody could cancel it" if is_wrong else "")
+
+
+def check_cancellation_reaches_waiters(history: History) -> Iterator[Verdict]:
+    """Without a fault, a call that waits at a cancellation gets no result, on whichever node."""
+    for request, cancellations in history.cancellations_by_request.items():
+        for cancellation, call in product(cancellations, history.calls_by_request.get(request, [])):
+            arrived_at = call.sent_at + get_delivery_tolerance(history, call) + CLOCK_TOLERANCE
+            if (
+                cancellation.code == "cancelled"
+                and call.method == "call"
+                and arrived_at < cancellation.sent_at < call.ended_at
+                and history.is_healthy(call.sent_at, cancellation.ended_at)
+            ):
+                violation = "the work restarted for it" if call.execution_id else ""
+                yield Verdict(cancellation.ended_at, (call, cancellation), violation)
 
 
 def check_cancellation_effect(history: History) -> Iterator[Verdict]:

@@ -40,10 +40,12 @@ def check_no_run_after_save(history: History) -> Iterator[Verdict]:
 
 def check_replay(history: History) -> Iterator[Verdict]:
     replayed_ids = {call.execution_id for call in history.calls if call.replayed}
+    replayed_keys = {call.key for call in history.calls if call.replayed}
     for call in history.permanent_outcomes.values():
         if not call.replayed:
+            action = "return" if call.key in replayed_keys else "request"
             is_kept = call.execution_id in replayed_ids
-            yield Verdict(call.ended_at, call, "" if is_kept else "the replay did not return it")
+            yield Verdict(call.ended_at, call, "" if is_kept else f"the replay did not {action} it")
 
 
 def check_saved_is_served(history: History) -> Iterator[Verdict]:

@@ -2,11 +2,16 @@
 
 import asyncio
 
+from audit.scenarios.cancellation import (
+    CancellationScenario,
+    ParentCancellationScenario,
+    RunningCancellationScenario,
+)
 from audit.scenarios.composition import ReferenceDeletionScenario, RollbackScenario
 from audit.scenarios.deletion import DeletionScenario
 from audit.scenarios.deployment import DeploymentScenario
 from audit.scenarios.pipeline import PipelineScenario
-from audit.scenarios.queueing import CancellationScenario, OverloadScenario
+from audit.scenarios.queueing import OverloadScenario
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.scenarios.submission import SubmissionScenario
 from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
@@ -14,6 +19,8 @@ from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
 SCENARIOS: dict[str, type[Scenario]] = {
     "overload": OverloadScenario,
     "cancellation": CancellationScenario,
+    "running-cancellation": RunningCancellationScenario,
+    "parent-cancellation": ParentCancellationScenario,
     "deletion": DeletionScenario,
     "deployment": DeploymentScenario,
     "batch-crashes": BatchCrashScenario,

@@ -9,14 +9,25 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-from audit.functions import IMAGE_FUNCTION, PROGRAM_FUNCTION, declare_program, format_functions_file
+from audit.functions import (
+    IMAGE_FUNCTION,
+    JOB_FUNCTION,
+    PARENT_FUNCTION,
+    PROGRAM_FUNCTION,
+    declare_program,
+    format_functions_file,
+)
 from audit.records import Probe
 from audit.scenarios.scenario import Scenario
 from audit.transport import CONNECTION_ERRORS, open_connection
 
 CALLER_FUNCTION = "/audit/caller"
 CALLEE_FUNCTION = "/audit/callee"
-RETRYABLE_STATUSES = (429, 503, 504)
+IMAGE_PATH = f"call{IMAGE_FUNCTION}"
+CONSUMERS = [IMAGE_PATH, f"call{PARENT_FUNCTION}", f"submit{JOB_FUNCTION}"]
+# Of a referenced result: in one packet, attached to an Interest once, and pulled.
+RESULT_SIZES = [100, 100_000, 600_000]
+RETRYABLE_STATUSES = (202, 429, 503, 504)
 RETRY_TIMEOUT = 90
 
 
@@ -29,11 +40,17 @@ class Response(NamedTuple):
 class ProbeScenario(Scenario):
     """Its requests have no records of calls or executions, so it compares their final replies."""
 
-    def record_probe(self, name: str, expected: object, actual: object) -> None:
-        self.client.recorder.append_record(Probe("lifecycle", name, str(expected), str(actual)))
+    topic: str
 
-    async def call_function(self, function: str, params: object, reference: str = "") -> Response:
-        """Retries through random edge routers. `function` may end in a query string."""
+    def record_probe(self, name: str, expected: object, actual: object) -> None:
+        self.client.recorder.append_record(Probe(self.topic, name, str(expected), str(actual)))
+
+    async def call_function(self, function: str, params: object) -> Response:
+        """`function` may end in a query string."""
+        return await self.send_request(f"call{function}", params)
+
+    async def send_request(self, path: str, params: object, reference: str = "") -> Response:
+        """Retries `/v1/{path}` through random edge routers, until the reply is final."""
         target, get_time = self.options.target, self.client.clock.get_time
         headers = {"Authorization": f"Bearer {target.tokens[0]}"}
         headers |= {"Nearfield-Input": reference} if reference else {}
@@ -43,43 +60,67 @@ class ProbeScenario(Scenario):
                 edge = self.random.choice(target.edges)
                 connection = await open_connection(edge, target.create_tls_context())
                 with contextlib.closing(connection):
-                    connection.send_request("POST", f"/v1/call{function}", headers, body)
+                    connection.send_request("POST", f"/v1/{path}", headers, body)
                     status, response_headers = await connection.read_head()
                     content = await connection.read_body(response_headers)
                 if status not in RETRYABLE_STATUSES:
                     return Response(status, response_headers, content.decode())
             await asyncio.sleep(0.3)
-        raise TimeoutError(f"{function} {params} had no final reply within {RETRY_TIMEOUT} s")
+        raise TimeoutError(f"{path} {params} had no final reply within {RETRY_TIMEOUT} s")
 
 
 class ReferenceDeletionScenario(ProbeScenario):
-    async def run_steps(self) -> None:
-        await self.repeat_step(1, self._delete_referenced_result)
+    """Passes a reference to a function, a parent or submitted jobs, and deletes its result."""
 
-    async def _delete_referenced_result(self, _: int) -> None:
-        params = {"name": secrets.token_hex(6)}
-        reference = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
-        await self._use_reference("reference to a saved result", reference, "before", 200)
+    topic = "reference"
+
+    async def run_steps(self) -> None:
+        self._first_index = self.random.randrange(len(RESULT_SIZES) * len(CONSUMERS))
+        await self.repeat_step(0.7, self._delete_referenced_result)
+
+    async def _delete_referenced_result(self, index: int) -> None:
+        size_index, consumer_index = divmod(self._first_index + index, len(CONSUMERS))
+        consumer = CONSUMERS[consumer_index]
+        size = RESULT_SIZES[size_index % len(RESULT_SIZES)]
+        params = {"name": secrets.token_hex(6), "padding_bytes": size}
+        source = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+
+        async def use_source(probe: str, name: str, status: int, path: str = IMAGE_PATH) -> None:
+            probe = f"{probe}, of {size} bytes, after {consumer}"
+            await asyncio.gather(
+                *(self._use_input(probe, path, source, f"{name}-{i}", status) for i in range(6))
+            )
+
+        await use_source("reference to a saved result", "before", 200, consumer)
         await self.repeat_command(
             "delete", PROGRAM_FUNCTION, "--params", json.dumps(params), "--yes"
         )
-        await self._use_reference("reference to a deleted result", reference, "after", 424)
-        await self._use_reference("result of a deleted input", reference, "before", 200)
+        await use_source("digest of a deleted result", "digest", 424)
+        await use_source("reference to a deleted result", "after", 424)
+        await use_source("result of a deleted input", "before", 200, consumer)
         renewed = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
-        await self._use_reference("reference to replaced bytes", reference, "after", 424)
-        await self._use_reference("reference to a recomputed result", renewed, "after", 200)
+        await use_source("reference to replaced bytes", "after", 424)
+        source = renewed
+        await use_source("reference to a recomputed result", "after", 200)
 
-    async def _use_reference(self, probe: str, source: Response, name: str, status: int) -> None:
-        """Sends four requests, so that several nodes resolve the reference."""
-        chunks = [source.headers["nearfield-content-sha256"]]
-        for index in range(4):
-            params = {"is_probe": True, "chunks": chunks, "name": f"{name}-{index}"}
-            reference = source.headers["nearfield-reference"]
-            response = await self.call_function(IMAGE_FUNCTION, params, reference)
-            self.record_probe(f"{probe}: {params}", status, response.status)
+    async def _use_input(
+        self, probe: str, path: str, source: Response, name: str, status: int
+    ) -> None:
+        """Omits the reference if `name` starts with "digest"."""
+        digest = source.headers["nearfield-content-sha256"]
+        # Jobs that take a while queue behind each other, and are handed off.
+        run_ms = 100 if path.startswith("submit") else 0
+        params = {"is_probe": True, "chunks": [digest], "name": name, "run_ms": run_ms}
+        reference = "" if name.startswith("digest") else source.headers["nearfield-reference"]
+        response = await self.send_request(path, params, reference)
+        expected = (status, digest if status == 200 else "")
+        actual = (response.status, response.body if response.status == 200 else "")
+        self.record_probe(f"{probe}: {params}", expected, actual)
 
 
 class RollbackScenario(ProbeScenario):
+    topic = "binding"
+
     async def run_steps(self) -> None:
         self._first_results: dict[tuple[str, str], str] = {}
         await self._deploy_program(CALLEE_FUNCTION, "1", version="1")

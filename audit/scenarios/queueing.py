@@ -1,10 +1,9 @@
-"""Fills one function's queues with requests whose callers leave, join late or cancel."""
+"""Fills one function's queues with requests whose callers leave or join late."""
 
 import asyncio
 import secrets
 
-from audit.client import Client
-from audit.scenarios.scenario import Scenario, ScenarioOptions
+from audit.scenarios.scenario import Scenario
 
 # Longer than the time that any full queue of these requests takes, in seconds.
 LONG_DEADLINE = 20
@@ -51,49 +50,3 @@ class OverloadScenario(Scenario):
         name = f"{['image', 'batch'][index % 2]}/{secrets.token_hex(6)}"
         keys = [f"{name}-{member % 4}/{member // 4 % 16}" for member in range(96)]
         await asyncio.gather(*(self.client.call_with_retries(key, 5) for key in keys))
-
-
-class CancellationScenario(Scenario):
-    """Cancels around the start and the end of executions, with and without the right to."""
-
-    def __init__(self, options: ScenarioOptions) -> None:
-        super().__init__(options)
-        self._owner, self._stranger = self.create_device(), self.create_device()
-        self._operator = self.create_device("--cancel-running")
-
-    async def run_steps(self) -> None:
-        await asyncio.gather(
-            self.repeat_step(0.6, self._cancel_repeatedly),
-            self.repeat_step(0.4, self._cancel_without_right),
-            self.repeat_step(1, self._look_up_unknown_request),
-        )
-
-    async def _cancel_repeatedly(self, _: int) -> None:
-        """Three cancellations would exhaust the request if each used an attempt."""
-        key = create_key(300)
-        for delay in (self.random.uniform(0, 0.03), 0.1, 0.15, self.random.uniform(0.28, 0.33)):
-            await asyncio.gather(
-                self.client.call_with_retries(key, LONG_DEADLINE),
-                self.client.call_with_retries(key, LONG_DEADLINE),
-                self._cancel_later(self._operator, key, delay),
-            )
-        await self.client.call_with_retries(key, LONG_DEADLINE, 3)
-        await self.client.call_with_retries(key, 5, method="lookup")
-
-    async def _cancel_without_right(self, index: int) -> None:
-        key = create_key(300)
-        callers = [self._owner, self.client][: 1 + index % 2]
-        await asyncio.gather(
-            *(caller.call_with_retries(key, LONG_DEADLINE) for caller in callers),
-            self._cancel_later(self._stranger, key, self.random.uniform(0, 0.1)),
-            self._cancel_later(self._owner, key, self.random.uniform(0.02, 0.2)),
-        )
-
-    async def _cancel_later(self, device: Client, key: str, delay: float) -> None:
-        await asyncio.sleep(delay)
-        await device.call_with_retries(
-            key, 5, method="cancel", may_cancel_running=device is self._operator
-        )
-
-    async def _look_up_unknown_request(self, _: int) -> None:
-        await self.client.call_with_retries(create_key(1), 5, method="lookup")

@@ -4,6 +4,7 @@ import unittest
 from dataclasses import replace
 from typing import Any
 
+from audit.canonical import compute_digest
 from audit.checks import CHECKS
 from audit.functions import SHORT_FUNCTION
 from audit.history import History
@@ -29,6 +30,7 @@ from audit.tests.test_checks import (
     format_identity,
     is_passing,
 )
+from audit.workload import build_request
 
 
 def add_run(
@@ -97,6 +99,10 @@ def build_rerun_history() -> History:
 
     history.deployments.append(Deployment(SHORT_FUNCTION, "1", ""))
     history.probes.append(Probe("deployment", "other code", "refused", "refused"))
+    history.probes += [
+        Probe("binding", "callees", "1", "1"),
+        Probe("reference", "use", "424", "424"),
+    ]
     return history
 
 
@@ -154,6 +160,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("1b", "other than the named version", change_call(140, version="2")),
     ("1c", "other code", change_run("deleted-1", model="other")),
     ("1c", "accepted code", change_record("probes", 3, actual="accepted")),
+    ("1d", "another callee", change_record("probes", 4, actual="2")),
     ("2a", "a call that is not found", change_call(142, method="call", **LOOKUP_MISS)),
     ("2b", "unavailable without a transient error", change_call(110, message="")),
     ("2b", "missing blob of another caller", change_call(101, code="missing-blob")),
@@ -172,6 +179,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("3c", "loss after a deletion", change_call(105, replayed=False)),
     ("3d", "lookup misses it", change_call(142, **LOOKUP_MISS)),
     ("3e", "stale cache", lambda history: add_result(history, "deleted-1", 104.2)),
+    ("3f", "deleted input", change_record("probes", 5, actual="200")),
     ("4a", "rerun of a saved error", save_transient_error),
     ("4a", "worker killed by the node", lambda history: history.worker_faults.clear()),
     ("4a", "worker killed too late", change_record("worker_faults", 0, time=161)),
@@ -187,6 +195,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4g", "started by a lookup", change_call(101, method="lookup")),
     ("4h", "finished", add_finish("cancelled-1", 122)),
     ("4i", "restarted from a copy", lambda history: add_run(history, "withdrawn-1", 148)),
+    ("4j", "restarted for a waiter", change_call(120, execution_id="cancelled-2", ended_at=124)),
     ("5c", "stopped worker counts as progress", stop_worker),
 ]
 
@@ -206,6 +215,17 @@ class RerunCheckTests(unittest.TestCase):
     def test_each_check_has_a_defect(self) -> None:
         numbers = CHECK_NUMBERS | {number for number, _, _ in DEFECTS}
         assert numbers == {promise.split()[0] for promise in CHECKS}
+
+    def test_cancelled_parent_stops_only_a_child_that_no_device_waits_for(self) -> None:
+        key, parent = "slow-child/name/100", build_request("slow-parent/name/100")
+        for is_nested in (True, False):
+            history = build_rerun_history()
+            change_call(120, key=key, is_nested=is_nested, ended_at=122)(history)
+            change_call(123, key=key)(history)
+            change_call(121, function=parent.function, digest=compute_digest(parent.params))(
+                history
+            )
+            assert ("4a" not in find_violated_checks(history)) == is_nested
 
     def test_outcome_may_be_served_until_its_deletion_returns(self) -> None:
         history = build_rerun_history()
