@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast, overload
 
-from . import _native
-from ._native import Blob, Reference
+from ._native import Blob, Call, Reference
+from ._native import Client as NativeClient
 from ._replies import Progress, Result, Status
 
 if TYPE_CHECKING:
@@ -60,7 +60,7 @@ class BaseClient:
         addresses = [edges] if isinstance(edges, str) else list(edges)
         self._arguments = (addresses, credentials, silence_timeout)
         # Keyed by process ID, because a forked child does not inherit the client's thread.
-        self._clients = {os.getpid(): _native.Client(*self._arguments)}
+        self._clients = {os.getpid(): NativeClient(*self._arguments)}
 
     @classmethod
     def from_data_directory(cls, data_directory: str | os.PathLike[str] = "nearfield-data") -> Self:
@@ -101,12 +101,12 @@ class BaseClient:
         params: Params,
         options: Options,
         blobs: Iterable[Input] = (),
-    ) -> _native.Call:
+    ) -> Call:
         if not self._clients:
             raise RuntimeError("the client is closed")
         pid = os.getpid()
         if (client := self._clients.get(pid)) is None:
-            client = self._clients[pid] = _native.Client(*self._arguments)
+            client = self._clients[pid] = NativeClient(*self._arguments)
         return client.start_call(method, function, params, list(blobs), options)
 
 
@@ -275,7 +275,7 @@ class Client(BaseClient):
 
 
 def _wait_for_reply(
-    call: _native.Call, on_progress: Callable[[Progress], object] | None = None
+    call: Call, on_progress: Callable[[Progress], object] | None = None
 ) -> Result | Status:
     try:
         while isinstance(update := call.wait_for_update(), Progress):

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import json
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
-import nearfield
+if TYPE_CHECKING:
+    from ._native import Reference
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,9 +28,11 @@ class Result:
     _parameters_digest: bytes = field(default=b"", repr=False, compare=False)
 
     @property
-    def reference(self) -> nearfield.Reference:
+    def reference(self) -> Reference:
         """The reference under which another call can use ``content`` without uploading it."""
-        return nearfield.Reference._from_content(
+        from ._native import Reference  # A worker process does not load the native module.
+
+        return Reference._from_content(
             self.function, self.version, self._parameters_digest, self.content
         )
 

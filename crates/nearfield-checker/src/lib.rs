@@ -10,6 +10,7 @@ mod history;
 mod promises;
 mod service;
 mod verdict;
+mod violation;
 
 pub use history::{
     ExecutionRecord, History, IdentityHistory, IdentityId, Outcome, ProcessExit, ProcessId,
@@ -19,4 +20,5 @@ pub use promises::Tolerances;
 pub use service::{
     ServiceViolation, check_fairness, check_goodput, check_refusals, compute_p99_us,
 };
-pub use verdict::{Verdict, Violation, ViolationKind, check_history};
+pub use verdict::{Verdict, check_history};
+pub use violation::{Violation, ViolationKind};

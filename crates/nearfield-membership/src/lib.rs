@@ -14,7 +14,6 @@ pub mod function;
 mod lease;
 mod map;
 mod message;
-mod placement;
 mod rules;
 mod settings;
 
@@ -27,9 +26,9 @@ pub use controller::{
     Operation, OperationError, RecoveryError, ReplicatedLog,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
+pub use map::placement::DEFAULT_COPYSET_WIDTH;
 pub use map::*;
 pub use message::*;
-pub use placement::DEFAULT_COPYSET_WIDTH;
 #[cfg(feature = "simulation")]
 pub use rules::{REMOVED_RULE, Rule};
 pub use settings::ControlSettings;

@@ -10,9 +10,10 @@ use std::path::Path;
 use nearfield_replication::StorageError;
 
 use crate::StoreSettings;
+use crate::checkpoint::Checkpoint;
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result, build_corruption_error};
-use crate::log::{Checkpoint, LogFiles};
+use crate::log::LogFiles;
 use crate::tree::{self, Tree, TreeWriter};
 
 const FILE_NAME: &str = "format";

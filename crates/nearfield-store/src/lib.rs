@@ -7,6 +7,8 @@
 //! The crate depends on `nearfield-claims` for the trait and `nearfield-config` for its settings,
 //! and on no async runtime.
 
+mod checkpoint;
+mod damaged_file;
 mod directory;
 mod disk_storage;
 mod error;
@@ -15,6 +17,7 @@ mod key;
 mod log;
 mod maintenance;
 mod prefetch;
+mod record;
 mod salvage;
 mod settings;
 mod space;

@@ -3,18 +3,19 @@
 //! Only outcomes and their segments are copied. The new store has no disk header, claims or cursors,
 //! so the protocol treats it as an empty disk, which is never evidence that an outcome is absent.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs::{self};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::time::UNIX_EPOCH;
 
 use nearfield_replication::{Storage, SyncId, Table, repair_salvaged_outcomes};
 
+use crate::damaged_file::read_damaged_file;
 use crate::directory::resync_directory;
 use crate::error::{PathContext, Result};
 use crate::key::{get_prefix, has_table};
-use crate::log::{decode_record, read_intact_payloads};
+use crate::log::read_intact_payloads;
+use crate::record::decode_record;
 use crate::tree::{DamagedTree, iter_intact_records};
 use crate::{DiskStorage, StoreSettings};
 
@@ -23,8 +24,6 @@ const SALVAGED_TABLES: [Table; 2] = [Table::Outcomes, Table::Segments];
 const PENDING_PREFIX: &str = "salvage-";
 /// Starts that extension afterwards.
 const SALVAGED_PREFIX: &str = "corrupt-";
-/// A bad sector makes this much of a file unreadable.
-const PAGE_BYTES: usize = 4096;
 const BYTES_PER_SYNC: usize = 1 << 20;
 
 /// Renames the corrupt store in `directory`, for [`salvage_stores`]. Returns its new path.
@@ -152,18 +151,4 @@ fn sync_storage(storage: &mut DiskStorage, syncs: &Receiver<Result<SyncId>>) -> 
     storage.write_log()?;
     storage.request_sync(SyncId::default());
     syncs.recv().expect("the store holds the sender").map(drop)
-}
-
-/// Returns the content of `path` with zeros for each unreadable page, and whether there was none.
-pub(crate) fn read_damaged_file(path: &Path) -> (Vec<u8>, bool) {
-    if let Ok(contents) = fs::read(path) {
-        return (contents, true);
-    }
-    let mut contents = vec![0; fs::metadata(path).map_or(0, |file| file.len() as usize)];
-    if let Ok(file) = File::open(path) {
-        for (index, page) in contents.chunks_mut(PAGE_BYTES).enumerate() {
-            let _ = file.read_exact_at(page, (index * PAGE_BYTES) as u64);
-        }
-    }
-    (contents, false)
 }

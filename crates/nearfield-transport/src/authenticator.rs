@@ -12,8 +12,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure, Peer};
 use tokio::sync::{Mutex, Notify};
 
-use crate::LocalNode;
-use crate::http::Refusal;
+use crate::refusal::Refusal;
 use crate::security::{
     Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
     SecurityError, TokenVerifier, load_installed_revocations, write_private_file,
@@ -40,17 +39,6 @@ pub(crate) struct Authenticator {
     /// Signals a revocation to the connections of a name, each of which holds a reference.
     connections: RefCell<HashMap<String, Rc<Notify>>>,
     pub handshake_observer: OnceCell<RefusalObserver>,
-}
-
-impl LocalNode {
-    /// Calls `observer` for each token that the NDN listener refuses. Only the first call counts.
-    pub fn observe_handshake_refusals(&self, observer: impl Fn(&Refusal) + 'static) {
-        if let Some(authenticator) = &self.authenticator {
-            authenticator
-                .handshake_observer
-                .get_or_init(|| Box::new(observer));
-        }
-    }
 }
 
 impl Authenticator {

@@ -14,7 +14,6 @@ mod admin_client;
 #[cfg(feature = "server")]
 mod authenticator;
 mod clock;
-mod connection_table;
 mod handshake;
 #[cfg(feature = "server")]
 pub mod http;
@@ -23,6 +22,8 @@ mod node;
 mod offload;
 mod reactor;
 mod read_ahead;
+#[cfg(feature = "server")]
+mod refusal;
 mod runtime;
 pub mod security;
 mod socket;

@@ -11,6 +11,7 @@ use nearfield_wire::config::{Listener, NodeConfig, split_address};
 use tokio::net::TcpListener;
 
 use crate::authenticator::Authenticator;
+use crate::refusal::Refusal;
 use crate::security::CredentialsDirectory;
 use crate::socket;
 
@@ -83,4 +84,15 @@ fn resolve_listen_address(text: &str, is_protected: bool) -> io::Result<SocketAd
         });
     }
     Ok(address)
+}
+
+impl LocalNode {
+    /// Calls `observer` for each token that the NDN listener refuses. Only the first call counts.
+    pub fn observe_handshake_refusals(&self, observer: impl Fn(&Refusal) + 'static) {
+        if let Some(authenticator) = &self.authenticator {
+            authenticator
+                .handshake_observer
+                .get_or_init(|| Box::new(observer));
+        }
+    }
 }

@@ -19,6 +19,7 @@ pub mod link;
 mod memory_outbox;
 mod name;
 mod packet;
+mod packet_error;
 mod reference;
 mod retry_budget;
 mod selector;
@@ -39,10 +40,10 @@ pub use memory_outbox::MemoryOutbox;
 pub use name::{FunctionName, NameError, format_name};
 pub use packet::{
     Attachments, Channel, ChunkedData, Content, Data, Envelope, Interest, InterestFlags,
-    InterestOptions, Method, Nack, OutgoingInterest, Packet, PacketError, Priority, Signature,
-    Source, Stage, StageTimes, Trace, compute_caller_id, decode_message, encode_message,
-    encode_name,
+    InterestOptions, Method, Nack, OutgoingInterest, Packet, Priority, Signature, Source, Stage,
+    StageTimes, Trace, compute_caller_id, decode_message, encode_message, encode_name,
 };
+pub use packet_error::PacketError;
 pub use reference::Reference;
 pub use retry_budget::RetryBudget;
 pub use selector::Selector;

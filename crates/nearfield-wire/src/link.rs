@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{
-    Channel, FaceId, FunctionName, InterestFlags, Outbox, PacketError, Priority, Sha256Digest,
-};
+use crate::packet_error::PacketError;
+use crate::{Channel, FaceId, FunctionName, InterestFlags, Outbox, Priority, Sha256Digest};
 
 /// A router trusts the active versions that it knows for this long after a round trip to a next
 /// hop.

@@ -2,7 +2,7 @@
 
 use std::hint::cold_path;
 
-use crate::PacketError;
+use crate::packet_error::PacketError;
 
 /// Splits a variable-length number from the front of `input`.
 #[inline]

@@ -4,17 +4,23 @@
 //! claims belong to its caller. The crate may depend on the configuration and on the node runtime,
 //! and knows nothing of the network or of storage.
 
+mod activity;
+mod context;
 mod event;
 pub mod gateway;
 pub mod package;
 mod process;
 mod run;
 mod runner;
+mod sandbox;
 mod stand_in;
+mod startup;
 
+pub use context::RunnerOptions;
 pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStatus};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
-pub use process::sandbox::{Sandbox, SandboxMechanism};
-pub use runner::{Execution, Runner, RunnerError, RunnerOptions};
+pub use run::Execution;
+pub use runner::{Runner, RunnerError};
+pub use sandbox::{Sandbox, SandboxMechanism};
 pub use stand_in::ocr::derive_container_number;

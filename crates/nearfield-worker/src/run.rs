@@ -7,8 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::Traceparent;
 
-use crate::runner::RunnerContext;
-use crate::{Event, Execution, ExecutionResult};
+use crate::context::RunnerContext;
+use crate::{Event, ExecutionResult};
+
+pub struct Execution {
+    /// Chosen by the caller, to match events with executions.
+    pub id: u64,
+    /// The complete canonical parameters.
+    pub params: Bytes,
+    /// The SHA-256 digest and verified content of each blob that the parameters name.
+    pub blobs: Vec<([u8; 32], Bytes)>,
+    pub traceparent: Option<Traceparent>,
+}
 
 /// Shorter than the interval at which nodes relay progress, so that each relay has a new report.
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);

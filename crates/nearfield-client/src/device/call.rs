@@ -8,13 +8,12 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{Attachments, Outbox, Sha256Digest, Time};
 
 use super::Event;
+use super::connection::MAX_URGENT_BYTES;
 use super::links::Links;
 use crate::{CallResult, Request};
 
 /// The most by which a device's own `deadline-exceeded` precedes the deadline.
 const MAX_DEADLINE_MARGIN: Duration = Duration::from_millis(25);
-/// An Interest with more attached bytes is sent at low priority.
-pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 
 /// How long a device waits for a healthy edge's progress timeout, which names the silent node.
 pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(150);

@@ -5,7 +5,8 @@ use std::time::Duration;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
 
-use super::call::MAX_URGENT_BYTES;
+/// An Interest with more attached bytes is sent at low priority.
+pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.

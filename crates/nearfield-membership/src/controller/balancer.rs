@@ -32,7 +32,7 @@ pub(super) struct ShardBalancer {
 impl ShardBalancer {
     pub fn new(context: &Context, map: &ClusterMap) -> Self {
         let nodes = map.get_nodes();
-        let zone_indexes = crate::placement::index_zones(nodes);
+        let zone_indexes = crate::map::placement::index_zones(nodes);
         let mut shard_counts = vec![0; nodes.len()];
         let mut incoming_move_counts = vec![0; nodes.len()];
         for copyset in map.get_copysets() {

@@ -11,8 +11,8 @@ use super::balancer::ShardBalancer;
 use super::drain::finish_drains;
 use super::members::{choose_members, is_repair_obsolete};
 use super::recovery::{Context, IncompleteMembers, RecoveryPlan, plan_recovery};
+use crate::map::placement::compute_copyset_count;
 use crate::map::*;
-use crate::placement::compute_copyset_count;
 use crate::rules::Rule;
 
 /// How long a working configuration may stay sealed before the change is abandoned, so that a

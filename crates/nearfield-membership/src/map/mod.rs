@@ -8,6 +8,7 @@ mod former_members;
 mod function;
 mod lineage;
 mod node;
+pub(crate) mod placement;
 mod rebuild;
 mod record;
 mod retention;
@@ -31,7 +32,6 @@ pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
 
-use crate::placement;
 use crate::rules::Rule;
 
 /// The number of replicas of a shard, in a cluster with at least that many nodes.

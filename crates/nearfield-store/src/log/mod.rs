@@ -17,7 +17,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub(crate) use frame::{Record, decode_record};
 use nix::errno::Errno;
 use nix::fcntl::posix_fallocate;
 use nix::libc::O_DSYNC;
@@ -26,6 +25,7 @@ pub(crate) use salvage::read_intact_payloads;
 pub(crate) use syncer::Syncer;
 pub(crate) use writer::LogWriter;
 
+use crate::checkpoint::Checkpoint;
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 use crate::write_buffer::WriteBuffer;
 
@@ -36,33 +36,6 @@ pub(crate) const FILE_COUNT: u64 = 2;
 pub(crate) struct LogPosition {
     pub segment: u64,
     pub offset: u64,
-}
-
-/// Where replay starts. Each flush stores one in the tree, atomically with its entries.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Checkpoint {
-    /// The first segment that is not in the tree.
-    pub next_segment: u64,
-    /// A random value per store, so that a stored value cannot imitate a frame.
-    pub salt: u64,
-}
-
-impl Checkpoint {
-    pub fn encode(self) -> Vec<u8> {
-        [self.next_segment, self.salt]
-            .map(u64::to_le_bytes)
-            .concat()
-    }
-
-    pub fn decode(value: &[u8]) -> Option<Self> {
-        let ([next_segment, salt], []) = value.as_chunks() else {
-            return None;
-        };
-        Some(Self {
-            next_segment: u64::from_le_bytes(*next_segment),
-            salt: u64::from_le_bytes(*salt),
-        })
-    }
 }
 
 /// The writes of a finished log segment.

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
-use super::frame::{
-    FrameHeader, HEADER_LENGTH, compute_tag, decode_record, erase_tag, find_tag_offsets,
-};
-use super::{Checkpoint, LogFiles, LogPosition, get_buffer_capacity};
+use super::frame::{FrameHeader, HEADER_LENGTH, compute_tag, erase_tag, find_tag_offsets};
+use super::{LogFiles, LogPosition, get_buffer_capacity};
+use crate::checkpoint::Checkpoint;
 use crate::directory::read_with_diagnosis;
 use crate::error::{PathContext, Result, build_corruption_error};
+use crate::record::decode_record;
 use crate::write_buffer::WriteBuffer;
 
 const OUTDATED_TREE: &str = "the tree is older than the log";

@@ -5,8 +5,9 @@ use std::path::Path;
 use itertools::Itertools;
 
 use super::frame::{FrameHeader, compute_tag, find_tag_offsets};
-use super::{Checkpoint, FILE_COUNT, get_file_path};
-use crate::salvage::read_damaged_file;
+use super::{FILE_COUNT, get_file_path};
+use crate::checkpoint::Checkpoint;
+use crate::damaged_file::read_damaged_file;
 
 /// Returns the payloads of the intact frames in the log of the store in `directory`, oldest first.
 ///

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use nearfield_replication::SyncId;
 
 use super::allocation::get_restart_reserve_bytes;
-use super::frame::{FrameHeader, HEADER_LENGTH, encode_record, get_record_length};
-use super::{Checkpoint, LogPosition, RecoveredLog, SealedSegment, Syncer, get_buffer_capacity};
+use super::frame::{FrameHeader, HEADER_LENGTH};
+use super::{LogPosition, RecoveredLog, SealedSegment, Syncer, get_buffer_capacity};
+use crate::checkpoint::Checkpoint;
+use crate::record::{encode_record, get_record_length};
 use crate::write_buffer::WriteBuffer;
 
 pub(crate) struct LogWriter {

@@ -7,9 +7,10 @@ use nearfield_replication::Table;
 
 use super::compression::Compressor;
 use super::{CHECKPOINT_KEY, JobKind, NEWEST, Tree};
+use crate::checkpoint::Checkpoint;
 use crate::error::{JobResult, Result};
 use crate::key::{get_prefix, has_table};
-use crate::log::{Checkpoint, Record};
+use crate::record::Record;
 
 /// The state that one flush leaves for the next.
 pub(crate) struct TreeWriter<'a> {

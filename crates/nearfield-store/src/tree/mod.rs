@@ -24,11 +24,11 @@ use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 pub(crate) use salvage::{DamagedTree, iter_intact_records};
 
 use crate::StoreSettings;
+use crate::checkpoint::Checkpoint;
 use crate::directory::{
     DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
 };
 use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
-use crate::log::Checkpoint;
 use crate::threads::NO_PANIC;
 
 pub(crate) const DIRECTORY_NAME: &str = "tree";

@@ -17,9 +17,9 @@ use super::compression::Decompressor;
 use super::engine::{SEPARATED_VALUE_LENGTH, VALUE_DIRECTORY_NAME, build_config, verify_manifest};
 use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
 use crate::StoreSettings;
+use crate::checkpoint::Checkpoint;
 use crate::directory::read_with_diagnosis;
 use crate::error::{Result, convert_engine_error};
-use crate::log::Checkpoint;
 
 const RECORD_MAGIC: &[u8] = b"BLOB";
 /// A scan that meets a damaged block continues after the keys that share their first four bytes,

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
 use crate::key::get_prefix;
-use crate::log::{Record, decode_record};
+use crate::record::{Record, decode_record};
 use crate::tree::Entry;
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::sync::Arc;
 
 use super::read_record;
-use crate::log::Record;
+use crate::record::Record;
 
 /// Key order is random in the segment, so records are loaded in batches whose cache misses overlap.
 const PREFETCH_RECORD_COUNT: usize = 32;

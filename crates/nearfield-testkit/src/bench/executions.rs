@@ -10,7 +10,7 @@ use nearfield_checker::{ExecutionRecord, IdentityId, ProcessId, hash_bytes};
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use crate::bench::recording::Run;
+use super::run_conditions::Run;
 
 pub struct ExecutionLogs {
     directory: PathBuf,

@@ -16,8 +16,8 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use crate::bench::clock::get_unix_us;
-use crate::bench::images::{compute_checksum, read_container_number};
-use crate::bench::stand_ins::IMAGE_FUNCTION_NAME;
+use crate::bench::images::compute_checksum;
+use crate::bench::stand_ins::{IMAGE_FUNCTION_NAME, read_container_number};
 
 pub const COMMAND_NAME: &str = "bench-worker";
 const RUNTIME: Duration = Duration::from_millis(20);

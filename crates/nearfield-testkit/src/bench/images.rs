@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use nearfield_client::{Blob, Request};
 use nearfield_wire::canonical::canonicalize_json;
 use nearfield_wire::compute_sha256;
-use nearfield_worker::derive_container_number;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -88,9 +87,4 @@ impl ImageShape {
 /// Depends on every byte and on the order of `chunks`.
 pub fn compute_checksum<'a>(chunks: impl Iterator<Item = &'a [u8]>) -> u64 {
     chunks.fold(0, |checksum, chunk| xxh3_64_with_seed(chunk, checksum))
-}
-
-/// Returns the container number that an image with this checksum shows.
-pub fn read_container_number(checksum: u64) -> String {
-    derive_container_number(&compute_sha256(&checksum.to_be_bytes()))
 }

@@ -16,6 +16,7 @@ mod images;
 mod load;
 mod recording;
 mod report;
+mod run_conditions;
 mod schedule;
 mod stand_ins;
 mod topology;

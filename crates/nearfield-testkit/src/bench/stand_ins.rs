@@ -13,8 +13,6 @@ use nearfield_worker::derive_container_number;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::bench::images::read_container_number;
-
 pub const PLAN_RUNTIME_PER_CONTAINER: Duration = Duration::from_millis(3);
 const CHUNK_COUNT: usize = 4;
 /// The requests for the crops of one photograph differ in one byte, which tests for loose merging.
@@ -240,6 +238,11 @@ fn has_correct_answer(
                 && content.container_id == Some(&derive_container_number(&result.params_sha256))
         }
     }
+}
+
+/// Returns the container number that an image with this checksum shows.
+pub fn read_container_number(checksum: u64) -> String {
+    derive_container_number(&compute_sha256(&checksum.to_be_bytes()))
 }
 
 #[cfg(test)]

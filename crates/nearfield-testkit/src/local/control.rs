@@ -15,8 +15,8 @@ use nearfield_wire::config::CLUSTER_FILE_NAME;
 use serde::{Deserialize, Serialize};
 
 use crate::local::LocalNode;
-use crate::local::harness::wait_until;
 use crate::local::inventory::describe_missing_cluster;
+use crate::local::polling::wait_until;
 use crate::local::process::format_log_tail;
 use crate::local::readiness::wait_for_node;
 

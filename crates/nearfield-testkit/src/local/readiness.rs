@@ -1,5 +1,6 @@
 //! Waits until nodes report that they are ready.
 
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,10 +11,9 @@ use nearfield_transport::{AdminClient, create_runtime};
 use nearfield_wire::config::NodeConfig;
 use tokio::time::{Instant, sleep};
 
-use crate::local::up::print_warning;
+use super::polling::POLL_INTERVAL;
 
 pub const READY_TIMEOUT: Duration = Duration::from_secs(120);
-pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Also accepts a compute node whose only fault is that a function's workers fail to start.
 pub async fn wait_for_nodes(
@@ -80,4 +80,8 @@ async fn check_readiness(client: &AdminClient, node: &NodeConfig) -> Result<()> 
         String::from_utf8_lossy(&body).trim()
     );
     Ok(())
+}
+
+pub(crate) fn print_warning(message: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{message:#}");
 }

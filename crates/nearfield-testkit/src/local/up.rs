@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::local::control::{Response, get_socket_path};
 use crate::local::process::{format_log_tail, get_log_path};
-use crate::local::readiness::{READY_TIMEOUT, wait_for_nodes};
+use crate::local::readiness::{READY_TIMEOUT, print_warning, wait_for_nodes};
 use crate::local::running_cluster::RunningCluster;
 use crate::local::{Inventory, UpArguments};
 
@@ -151,10 +151,6 @@ async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> 
         .handle_request(request)
         .map_err(|error| format!("{error:#}"));
     Ok(stream.write_all(&serde_json::to_vec(&response)?).await?)
-}
-
-pub(crate) fn print_warning(message: impl std::fmt::Display) {
-    let _ = writeln!(std::io::stderr(), "{message:#}");
 }
 
 fn print_summary(cluster: &RunningCluster, elapsed: Duration) -> std::io::Result<()> {

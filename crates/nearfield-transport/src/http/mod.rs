@@ -3,7 +3,6 @@
 mod access;
 mod body;
 mod multipart;
-mod refusal;
 
 use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
@@ -13,6 +12,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 
+pub use crate::refusal::Refusal;
 pub use access::find_token;
 pub use body::{
     Body, Request, Response, check_size, create_failure_response, create_json_response,
@@ -25,7 +25,6 @@ use hyper_util::rt::TokioIo;
 pub use multipart::{Blobs, MAX_MULTIPART_BYTES, find_boundary, parse_multipart};
 use nearfield_wire::config::Listener;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
-pub use refusal::Refusal;
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::security::{Grant, read_client_grant};

@@ -1,5 +1,7 @@
 //! TCP sockets and their options.
 
+mod connection_table;
+mod last_arrival;
 mod stream;
 
 use std::error::Error;
@@ -16,8 +18,9 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tower_service::Service;
 
-pub use self::stream::{BoxedStream, LastArrival, Socket, Stream};
-use crate::connection_table::register_connection;
+use self::connection_table::register_connection;
+pub use self::last_arrival::LastArrival;
+pub use self::stream::{BoxedStream, Socket, Stream};
 
 #[derive(Clone, Copy)]
 pub(crate) struct TcpSettings {
@@ -106,8 +109,10 @@ pub(crate) async fn accept_stream(
     listener: &TcpListener,
     settings: TcpSettings,
 ) -> (BoxedStream, SocketAddr) {
-    let (socket, address) = accept_socket(listener, settings).await;
-    (register_connection(socket, address.ip()).await, address)
+    let (mut socket, address) = accept_socket(listener, settings).await;
+    let (descriptor, arrival) = (socket.stream.as_raw_fd(), socket.last_arrival.clone());
+    socket.table_entry = Some(register_connection(address.ip(), descriptor, arrival).await);
+    (Box::new(socket), address)
 }
 
 async fn accept_socket(listener: &TcpListener, settings: TcpSettings) -> (Socket, SocketAddr) {

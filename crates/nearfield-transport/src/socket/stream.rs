@@ -4,19 +4,17 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
-use nearfield_wire::Time;
 use nix::libc::{self, c_int};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 
-use crate::connection_table::Entry;
+use super::connection_table::Entry;
+use super::last_arrival::LastArrival;
 use crate::read_clock;
 
 /// Room for one `SCM_TIMESTAMPNS` message.
@@ -39,20 +37,6 @@ impl Stream for UnixStream {}
 impl<S: Stream + ?Sized> Stream for Box<S> {
     fn get_socket(&self) -> Option<&Socket> {
         (**self).get_socket()
-    }
-}
-
-/// When the kernel received the last byte that has been read from a socket. Clones share the value.
-#[derive(Clone, Debug)]
-pub struct LastArrival(Arc<AtomicU64>);
-
-impl LastArrival {
-    pub(crate) fn new(time: Time) -> Self {
-        Self(Arc::new(time.as_nanos().into()))
-    }
-
-    pub fn get_time(&self) -> Time {
-        Time::from_nanos(self.0.load(Ordering::Relaxed))
     }
 }
 
@@ -101,8 +85,7 @@ impl Socket {
             }
             _ => Duration::ZERO,
         };
-        let arrival = read_clock() - age;
-        (self.last_arrival.0).store(arrival.as_nanos(), Ordering::Relaxed);
+        self.last_arrival.set_time(read_clock() - age);
         let byte_count = message.bytes;
         // SAFETY: the kernel has written `byte_count` bytes.
         unsafe { output.assume_init(byte_count) };

@@ -75,3 +75,16 @@ impl Converter<'_> {
         Ok(())
     }
 }
+
+/// Like [`is_canonical`], and reports the first broken rule.
+pub fn validate_canonical(input: &[u8]) -> Result<(), Error> {
+    let Cow::Owned(canonical) = canonicalize_cbor(input)? else {
+        return Ok(());
+    };
+    let offset = canonical
+        .iter()
+        .zip(input)
+        .take_while(|(left, right)| left == right)
+        .count();
+    Err(Error::at_offset(Reason::NotCanonical, offset))
+}

@@ -1,11 +1,9 @@
 //! Allocation-free test for canonical form. Edge routers run it on every request.
 
-use std::borrow::Cow;
-
 use crate::canonical::head::{self, Head};
 use crate::canonical::number::{Fraction, decode_float, encode_float};
 use crate::canonical::scan::is_ascii;
-use crate::canonical::{Error, MAX_DEPTH, MAX_PARAMS_BYTES, Reason, canonicalize_cbor};
+use crate::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
 
 /// Whether `input` is valid parameters in canonical form.
 pub fn is_canonical(input: &[u8]) -> bool {
@@ -14,19 +12,6 @@ pub fn is_canonical(input: &[u8]) -> bool {
             .first()
             .is_some_and(|initial| initial & head::MAJOR_MASK == head::MAP)
         && skip_value(input, 0).is_some_and(<[u8]>::is_empty)
-}
-
-/// Like [`is_canonical`], and reports the first broken rule.
-pub fn validate_canonical(input: &[u8]) -> Result<(), Error> {
-    let Cow::Owned(canonical) = canonicalize_cbor(input)? else {
-        return Ok(());
-    };
-    let offset = canonical
-        .iter()
-        .zip(input)
-        .take_while(|(left, right)| left == right)
-        .count();
-    Err(Error::at_offset(Reason::NotCanonical, offset))
 }
 
 /// Returns the bytes after one canonical value that `depth` containers enclose.

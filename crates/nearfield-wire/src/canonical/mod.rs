@@ -29,8 +29,8 @@ mod writer;
 
 use std::borrow::Cow;
 
-pub use cbor::canonicalize_cbor;
-pub use check::{is_canonical, validate_canonical};
+pub use cbor::{canonicalize_cbor, validate_canonical};
+pub use check::is_canonical;
 pub use error::{Error, Reason};
 pub use json::{canonicalize_json, canonicalize_json_number};
 pub use render::to_json;

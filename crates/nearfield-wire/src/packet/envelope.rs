@@ -1,7 +1,8 @@
 //! The NDNLPv2 headers around a packet.
 
-use super::{InterestOptions, PacketError, Trace, read_only_element};
+use super::{InterestOptions, Trace, read_only_element};
 use crate::limits::MAX_TOKEN_BYTES;
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 
 bitflags::bitflags! {

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use super::{Envelope, InterestFlags, InterestOptions, PacketError, reject_critical_type};
+use super::{Envelope, InterestFlags, InterestOptions, reject_critical_type};
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 use crate::{IdentityRef, Sha256Digest, compute_sha256};
 

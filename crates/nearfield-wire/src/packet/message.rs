@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::PacketError;
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 
 /// The protocol that a message belongs to.

@@ -14,7 +14,8 @@ pub use message::{Channel, decode_message, encode_message};
 pub use options::{Attachments, InterestOptions, Method, Priority, compute_caller_id};
 pub use trace::{Source, Stage, StageTimes, Trace};
 
-use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT, MAX_TOKEN_BYTES};
+use crate::limits::MAX_TOKEN_BYTES;
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 
 /// One parsed frame.
@@ -27,30 +28,6 @@ pub enum Packet<'a> {
     Message(Channel, &'a [u8]),
     /// An LpPacket without a fragment, which some clients send as a keep-alive.
     Idle,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PacketError {
-    #[error("a TLV element is longer than its container")]
-    Truncated,
-    #[error("bytes follow the end of the packet")]
-    TrailingBytes,
-    #[error("TLV type {0} is critical, and unknown, repeated or out of order here")]
-    UnexpectedType(u64),
-    #[error("the HopLimit is 0, so the Interest may not be forwarded")]
-    HopLimitReached,
-    #[error("the packet lacks its {0}")]
-    MissingField(&'static str),
-    #[error("an integer has {0} bytes; it must have 1, 2, 4 or 8")]
-    IntegerLength(usize),
-    #[error("the PIT token has {0} bytes; the limit is {MAX_TOKEN_BYTES}")]
-    TokenLength(usize),
-    #[error("the message payload does not match its channel's schema")]
-    InvalidMessage,
-    #[error(
-        "the attachments are malformed, or exceed {MAX_ATTACHMENT_COUNT} inputs or {MAX_ATTACHED_BYTES} bytes"
-    )]
-    InvalidAttachments,
 }
 
 impl<'a> Packet<'a> {

@@ -5,8 +5,8 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::PacketError;
 use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT};
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 use crate::{Sha256Digest, Traceparent, compute_sha256};
 

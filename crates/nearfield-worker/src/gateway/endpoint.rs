@@ -3,15 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::OsString;
 use std::io;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 
-use nearfield_transport::{BoxedStream, LoopbackListener, LoopbackTls, Task, spawn_scoped_task};
-use nearfield_wire::{ErrorCode, Failure};
+use nearfield_transport::{BoxedStream, LoopbackListener, Task, spawn_scoped_task};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::gateway::parent::{CallRequest, ChildCall};
-use crate::gateway::{Gateway, ParentRun, http, ndn};
+use super::session::Session;
+use crate::gateway::{Gateway, http, ndn};
 
 /// Each leads to another edge router, so that a client can leave one that is silent or draining.
 const NDN_LISTENER_COUNT: usize = 2;
@@ -21,44 +20,6 @@ pub struct Endpoint {
     session: Rc<Session>,
     variables: Vec<(&'static str, OsString)>,
     _tasks: Vec<Task<()>>,
-}
-
-/// What the connections of one process share.
-pub(crate) struct Session {
-    pub gateway: Rc<Gateway>,
-    /// With TLS, it keeps the host's other processes out.
-    token: String,
-    run: RefCell<Weak<ParentRun>>,
-    /// Changes when a run ends while one of its calls is pending.
-    pub run_ends: watch::Sender<()>,
-    /// The latest forbidden call. A worker without `calls` gets its next request early, so the call
-    /// may belong to the next run.
-    forbidden_call: Cell<Option<Failure>>,
-}
-
-impl Session {
-    /// Returns the certificate and the expected token, in a cluster with credentials.
-    pub fn get_credentials(&self) -> Option<(&LoopbackTls, &str)> {
-        Some((&self.gateway.tls.as_ref()?.0, &self.token))
-    }
-
-    pub fn begin_call(&self, request: CallRequest) -> Result<ChildCall, Failure> {
-        let call = self
-            .get_run()
-            .and_then(|run| run.begin_call(request, &self.run_ends));
-        call.inspect_err(|failure| {
-            if failure.code == ErrorCode::Forbidden {
-                self.forbidden_call.set(Some(failure.clone()));
-            }
-        })
-    }
-
-    fn get_run(&self) -> Result<Rc<ParentRun>, Failure> {
-        self.run.borrow().upgrade().ok_or_else(|| {
-            let message = "a function may call another only while it runs a request, which binds the versions of its `calls`";
-            Failure::new(ErrorCode::Forbidden, message)
-        })
-    }
 }
 
 impl Endpoint {

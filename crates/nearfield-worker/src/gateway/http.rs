@@ -23,7 +23,7 @@ use nearfield_wire::limits::DEFAULT_DEADLINE;
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Reference, Traceparent};
 use percent_encoding::percent_decode_str;
 
-use crate::gateway::endpoint::Session;
+use super::session::Session;
 use crate::gateway::event_stream::EventFilter;
 use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs};
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};

@@ -15,6 +15,7 @@ mod http;
 mod http_body;
 mod ndn;
 mod parent;
+mod session;
 
 use std::cell::RefCell;
 use std::collections::HashMap;

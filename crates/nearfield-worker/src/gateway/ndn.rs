@@ -20,7 +20,7 @@ use nearfield_wire::{
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::sync::mpsc;
 
-use crate::gateway::endpoint::Session;
+use super::session::Session;
 use crate::gateway::parent::{CallRequest, ChildCall};
 
 const QUEUE_LENGTH: usize = 16;

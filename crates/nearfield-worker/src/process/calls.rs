@@ -2,8 +2,8 @@
 
 use tokio::process::Command;
 
+use crate::context::FunctionContext;
 use crate::gateway::Endpoint;
-use crate::runner::FunctionContext;
 
 /// Returns the listeners for the process of `command`, which must not outlive them. A version that
 /// predates `calls` has none, and connects to edge routers itself.

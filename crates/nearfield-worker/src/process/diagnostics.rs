@@ -9,8 +9,8 @@ use nearfield_membership::function::FunctionConfig;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
+use crate::context::FunctionContext;
 use crate::run::Run;
-use crate::runner::FunctionContext;
 
 /// The limit on a function's own text in an error message, and on a log line.
 pub(super) const MAX_MESSAGE_BYTES: usize = 2048;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use nearfield_membership::function::GPU_VARIABLE;
 use tokio::process::Command;
 
-use crate::runner::FunctionContext;
+use crate::context::FunctionContext;
 
 /// One process's devices. They count as used until this is dropped.
 pub(super) struct GpuAssignment {

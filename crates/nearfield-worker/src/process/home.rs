@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
 
-use crate::runner::FunctionContext;
+use crate::context::FunctionContext;
 
 /// Python finds the packages of `pip install --user` there, and by default in `~/.local`.
 const PYTHON_USER_BASE_VARIABLE: &str = "PYTHONUSERBASE";

@@ -12,9 +12,10 @@ use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use super::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
 use super::{home, reaper};
-use crate::runner::{FunctionContext, RunnerContext};
+use crate::context::{FunctionContext, RunnerContext};
+use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
+use crate::startup::CORE_COUNT;
 
 /// Its presence makes the clients mark their calls as nested.
 const FUNCTION_VARIABLE: &str = "NEARFIELD_FUNCTION";
@@ -30,9 +31,6 @@ const OTHER_THREAD_COUNT_VARIABLES: [&str; 3] = [
     "RAYON_NUM_THREADS",
     "TF_NUM_INTRAOP_THREADS",
 ];
-
-pub(super) static CORE_COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 /// The threads that spawn reapers. A reaper takes its parent thread's exit for the node's death, so
 /// these never exit by themselves, and do no disk I/O that could delay their exit after SIGKILL.

@@ -1,6 +1,5 @@
 //! Functions that run in child processes.
 
-mod activity;
 mod batch;
 mod calls;
 mod diagnostics;
@@ -14,10 +13,8 @@ mod program;
 mod protocol;
 pub(crate) mod reaper;
 mod request;
-pub(crate) mod sandbox;
 mod seccomp;
 mod sentinel;
-mod startup;
 mod successor;
 mod watchdog;
 mod worker;
@@ -27,7 +24,6 @@ use bytes::Bytes;
 use nearfield_transport::offload_if_large;
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;
-pub(crate) use startup::StartupLimiter;
 
 async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
     let json = offload_if_large(params.len(), move || {

@@ -17,8 +17,8 @@ use super::launch::build_command;
 use super::successor::{Successor, SuccessorSlot};
 use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
+use crate::context::FunctionContext;
 use crate::run::{REPORT_INTERVAL, Run};
-use crate::runner::FunctionContext;
 use crate::{ExecutionResult, WorkerStatus};
 
 const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
@@ -240,7 +240,7 @@ impl WorkerPool {
     /// A successor that has not been sent goes behind the batches that wait for a replacement.
     fn take_successor(&self, slot: &SuccessorSlot) -> Option<Successor> {
         let successor = slot.take_successor()?;
-        self.function.report_start(&successor.run);
+        self.function.report_start(successor.run.id);
         if successor.sent.is_some() || self.queue.borrow().is_empty() {
             return Some(successor);
         }

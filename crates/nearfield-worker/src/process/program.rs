@@ -22,8 +22,8 @@ use super::gpus::GpuAssignment;
 use super::launch::{ProcessTree, build_command, describe_spawn_error};
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
+use crate::context::FunctionContext;
 use crate::run::Run;
-use crate::runner::FunctionContext;
 use crate::{ExecutionResult, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.

@@ -25,9 +25,9 @@ use nix::unistd::{ForkResult, Pid, fork, getppid};
 use procfs::process::{FDTarget, Process};
 
 use super::groups::{self, ProcessGroups};
-use super::sandbox::{ModeGuard, SANDBOX_VARIABLE, Sandbox};
 use super::seccomp::CallListener;
 use super::sentinel::Sentinel;
+use crate::sandbox::{ModeGuard, SANDBOX_VARIABLE, Sandbox};
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
 pub(super) const PROBE_SUBCOMMAND: &str = "probe-sandbox";

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nearfield_membership::function::FunctionConfig;
 use nix::unistd::Pid;
 
-use super::activity;
+use crate::activity;
 use crate::run::REPORT_INTERVAL;
 use crate::{ExecutionResult, StartError};
 

@@ -22,13 +22,13 @@ use super::protocol::{
     create_connection, describe_oversized_result,
 };
 use super::request::EncodedRequest;
-use super::startup::hold_permit_while_busy;
 use super::successor::{Successor, SuccessorSlot};
 use super::watchdog::watch_process;
 use crate::ExecutionResult;
+use crate::context::FunctionContext;
 use crate::gateway::Endpoint;
 use crate::run::Run;
-use crate::runner::FunctionContext;
+use crate::startup::hold_permit_while_busy;
 
 /// How long a worker that shut down its socket has to exit before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -9,7 +9,8 @@ use nearfield_daemon::process::raise_file_limit;
 
 use crate::bench::arguments::{BenchArguments, DEFAULT_DEVICE_COUNT, MAX_DEVICE_COUNT, Share};
 use crate::bench::load::protocol::Assignment;
-use crate::bench::recording::{FORMAT_VERSION, Run};
+use crate::bench::recording::FORMAT_VERSION;
+use crate::bench::run_conditions::Run;
 use crate::bench::schedule::trace::summarize_trace;
 use crate::bench::schedule::{ScheduleSummary, Source};
 use crate::bench::stand_ins::FUNCTIONS;

@@ -16,8 +16,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use self::percentiles::{Latency, Percentiles};
+use super::run_conditions::Run;
 use crate::bench::host::HostUsage;
-use crate::bench::recording::{Recording, Run};
+use crate::bench::recording::Recording;
 
 /// The per-second series counts the first-seen requests that took longer than this.
 const SLOW_REQUEST_US: u64 = 50_000;

@@ -15,9 +15,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::Execution;
+use super::executions::compute_params_sha256;
 use super::up_process::{self, UpProcess};
+use crate::local::polling::POLL_INTERVAL;
 use crate::local::ports::try_reserve_name;
-use crate::local::readiness::{POLL_INTERVAL, wait_for_node};
+use crate::local::readiness::wait_for_node;
 use crate::local::{AddedRole, FaultAction, Inventory, LocalNode, process};
 
 /// Setting this environment variable keeps each cluster's directory, with its logs.
@@ -261,5 +263,44 @@ fn acquire_permit(binary: &Path) -> UnixDatagram {
             return permit;
         }
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+impl LocalCluster {
+    /// Returns every execution that has started, in time order.
+    pub fn read_executions(&self) -> Result<Vec<Execution>> {
+        let config = self.load_config()?;
+        let mut executions = Vec::new();
+        for node in config.list_nodes(Role::Compute) {
+            let path = config
+                .get_executions_directory()
+                .join(format!("{}.jsonl", node.name));
+            if !path.exists() {
+                continue;
+            }
+            let content = std::fs::read_to_string(&path)?;
+            // A line without its terminator is still being written.
+            for line in content
+                .split_inclusive('\n')
+                .filter(|line| line.ends_with('\n'))
+            {
+                let execution = serde_json::from_str(line)
+                    .with_context(|| format!("invalid line in {}", path.display()))?;
+                executions.push(Execution {
+                    node: node.name.clone(),
+                    ..execution
+                });
+            }
+        }
+        executions.sort_by_key(|execution| execution.unix_us);
+        Ok(executions)
+    }
+
+    /// Returns the executions of the JSON `params`, in time order.
+    pub fn find_executions(&self, params: &str) -> Result<Vec<Execution>> {
+        let params_sha256 = compute_params_sha256(params)?;
+        let mut executions = self.read_executions()?;
+        executions.retain(|execution| execution.params_sha256 == params_sha256);
+        Ok(executions)
     }
 }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::local::Inventory;
+use crate::local::polling::POLL_INTERVAL;
 use crate::local::process::{configure_child, get_log_path, read_log};
-use crate::local::readiness::POLL_INTERVAL;
 
 /// The name under which the output of `up` is logged beside that of the nodes.
 pub const LOG_NAME: &str = "up";

@@ -3,7 +3,8 @@
 mod chunked;
 
 pub use self::chunked::ChunkedData;
-use super::{Envelope, Packet, PacketError, Trace, reject_critical_type};
+use super::{Envelope, Packet, Trace, reject_critical_type};
+use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
 use crate::{BlobReference, Failure, IdentityRef, Sha256Digest, compute_sha256};
 

@@ -17,7 +17,7 @@ use super::{Sandbox, resolve_paths};
 /// It has this number on every architecture, and the `libc` crate lacks it on some.
 const SYS_FCHMODAT2: c_long = 452;
 
-pub(in crate::process) struct ModeGuard {
+pub(crate) struct ModeGuard {
     protected_paths: Vec<PathBuf>,
     writable_directories: Vec<PathBuf>,
 }

@@ -3,13 +3,13 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Shutdown};
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::{LazyLock, Mutex};
 
 use nix::sys::resource::{Resource, getrlimit};
 use socket2::SockRef;
 
-use crate::socket::{BoxedStream, LastArrival, Socket};
+use super::LastArrival;
 
 /// Bounds the memory of connections where the descriptor limit is very high.
 const MAX_CONNECTIONS: usize = 131_072;
@@ -85,12 +85,15 @@ impl Drop for Entry {
     }
 }
 
-/// Adds `stream` to the table. If that is full, it shuts other connections down, and waits for their
+/// Adds the socket `descriptor` to the table. If that is full, it shuts other connections down, and waits for their
 /// tasks to close them.
-pub(crate) async fn register_connection(mut socket: Socket, ip: IpAddr) -> BoxedStream {
-    let (descriptor, arrival) = (socket.stream.as_raw_fd(), socket.last_arrival.clone());
+pub(super) async fn register_connection(
+    ip: IpAddr,
+    descriptor: RawFd,
+    arrival: LastArrival,
+) -> Entry {
     let evicted = (TABLE.lock().expect("a panic aborts")).insert(ip, descriptor, arrival);
-    socket.table_entry = Some(Entry { ip, descriptor });
+    let entry = Entry { ip, descriptor };
     for &descriptor in &evicted {
         // SAFETY: a descriptor leaves the table when its stream is dropped, which happens on this thread.
         let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
@@ -103,7 +106,7 @@ pub(crate) async fn register_connection(mut socket: Socket, ip: IpAddr) -> Boxed
         );
         tokio::task::yield_now().await;
     }
-    Box::new(socket)
+    entry
 }
 
 #[cfg(test)]

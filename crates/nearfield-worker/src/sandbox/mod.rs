@@ -11,10 +11,10 @@ use anyhow::Context;
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::mode_guard::ModeGuard;
+pub(crate) use self::mode_guard::ModeGuard;
 
 /// Passes a [`Sandbox`] to the reaper, as JSON.
-pub(super) const SANDBOX_VARIABLE: &str = "NEARFIELD_SANDBOX";
+pub(crate) const SANDBOX_VARIABLE: &str = "NEARFIELD_SANDBOX";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SandboxMechanism {
@@ -38,18 +38,18 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    pub(super) fn from_environment() -> anyhow::Result<Option<Self>> {
+    pub(crate) fn from_environment() -> anyhow::Result<Option<Self>> {
         let text = std::env::var(SANDBOX_VARIABLE).ok();
         let sandbox = text.map(|text| serde_json::from_str(&text)).transpose();
         sandbox.with_context(|| format!("{SANDBOX_VARIABLE} is invalid"))
     }
 
-    pub(super) fn to_json(&self) -> Result<String, String> {
+    pub(crate) fn to_json(&self) -> Result<String, String> {
         serde_json::to_string(self).map_err(|error| format!("invalid sandbox path: {error}"))
     }
 
     /// Returns the guard that the reaper must apply, if the mechanism needs one.
-    pub(super) fn create_mode_guard(&self) -> Option<ModeGuard> {
+    pub(crate) fn create_mode_guard(&self) -> Option<ModeGuard> {
         (self.mechanism == Some(SandboxMechanism::Landlock)).then(|| ModeGuard::new(self))
     }
 
@@ -59,7 +59,7 @@ impl Sandbox {
 
     /// Confines this process, which must have one thread, and its future descendants. Neither
     /// mechanism lets them trace an outside process, or open its files through `/proc`.
-    pub(super) fn enter(mut self) -> anyhow::Result<()> {
+    pub(crate) fn enter(mut self) -> anyhow::Result<()> {
         self.hidden_directories = resolve_paths(&self.hidden_directories);
         self.read_only_paths.retain(|path| path.exists());
         match self.mechanism {

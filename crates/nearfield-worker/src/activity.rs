@@ -14,7 +14,7 @@ const FREEZERS: [(&str, &str, &str); 3] = [
 ];
 
 /// Returns whether a signal, a debugger or a cgroup freezer has stopped the reaper or a descendant.
-pub(super) async fn is_stopped(reaper_pid: Pid) -> bool {
+pub(crate) async fn is_stopped(reaper_pid: Pid) -> bool {
     matches_any_process(reaper_pid, |process| {
         is_frozen(process) || (process.stat()).is_ok_and(|stat| matches!(stat.state, 'T' | 't'))
     })
@@ -22,7 +22,7 @@ pub(super) async fn is_stopped(reaper_pid: Pid) -> bool {
 }
 
 /// Returns whether any thread below the reaper is runnable or waits for a disk.
-pub(super) async fn is_busy(reaper_pid: Pid) -> bool {
+pub(crate) async fn is_busy(reaper_pid: Pid) -> bool {
     matches_any_process(reaper_pid, |process| {
         let mut threads = process.tasks().into_iter().flatten().flatten();
         threads.any(|thread| (thread.stat()).is_ok_and(|stat| matches!(stat.state, 'R' | 'D')))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::map::{Configuration, Copyset, CopysetId, Members, Node, REPLICA_COUNT, SHARD_COUNT};
+use super::{Configuration, Copyset, CopysetId, Members, Node, REPLICA_COUNT, SHARD_COUNT};
 
 /// The number of peers that a node shares shards with, unless the cluster file sets another.
 pub const DEFAULT_COPYSET_WIDTH: usize = 10;

@@ -1,12 +1,15 @@
 //! Paces model loads, so that they do not share the cores until all of them time out.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use nix::unistd::Pid;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::activity;
-use super::launch::CORE_COUNT;
+
+pub(super) static CORE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A load that is idle in this many consecutive samples is waiting for something else.
@@ -20,14 +23,14 @@ impl StartupLimiter {
         Self(Semaphore::new((*CORE_COUNT / 2).max(1)))
     }
 
-    pub(super) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+    pub(crate) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
         self.0.acquire().await.expect("the semaphore stays open")
     }
 }
 
 /// Holds `permit` while `load` is pending and its process uses a core or a disk. A load that waits
 /// for the network, or hangs, therefore delays no other.
-pub(super) async fn hold_permit_while_busy<T>(
+pub(crate) async fn hold_permit_while_busy<T>(
     permit: SemaphorePermit<'_>,
     reaper_pid: Pid,
     load: impl Future<Output = T>,
