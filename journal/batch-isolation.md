@@ -10,7 +10,7 @@ The rule now: whenever the worker cannot tell which outcome belongs to which req
 |---|---|---|
 | Parameters or the blob map edited by the first call | The worker keeps each request's line and parses it again | `copy.deepcopy` before every call, which every batch would pay for |
 | A generator reuses its buffer | Encode at each `yield` | |
-| A list holds one dict, list, bytearray, array or saved error several times | Those requests run alone | Walking whole results: a nested constant, such as a model's description, would disable batching. Learning which objects are constant: a buffer that happens to end as it began would pass. |
+| Results in a list share a dict, list, bytearray, array or saved error, at any depth | Those requests run alone | Checking only the top level, so that a nested constant would not disable batching: it saved 163 of 200 wrong results for `{"scores": output}` with one reused list. A constant costs a log line that names the remedy. Learning which objects are constant: a buffer that happens to end as it began would pass. |
 | The handler sorts its list in place | All run alone, since either order could be meant | |
 | Too few or too many results | All run alone | Sending a generator's results as they come: one that skips a request shifts all later ones, which shows only at its end |
 | One member's transient error | All run alone. An outage then costs one more call for each request. | Failing all of them, as before |
@@ -21,8 +21,7 @@ The rule now: whenever the worker cannot tell which outcome belongs to which req
 Two effects remain, and neither saves anything wrong. A batch that hangs gives all of its callers `progress-timeout`, because nothing
 says which member is at fault, and silence may not authorize another run. A crash uses one attempt of each unanswered member.
 
-A handler whose arithmetic mixes its requests, or that nests one reused list in different results, returns wrong values that no
-library can recognize.
+A handler whose arithmetic mixes its requests returns wrong values that no library can recognize.
 
 ## Which exceptions are transient
 

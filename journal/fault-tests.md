@@ -25,3 +25,12 @@ real kernel behaviour, or a look at requests other than the one under test. That
 - The first fill of ten million results stopped at 5.2 million with a `progress-timeout`. All three nodes had slowed from 16,000 to
   a few hundred executions a second together, at low priority on a loaded host, so CPU starvation is likely but unproven. The fill
   now retries and prints each retry. The second fill needed none.
+
+## Do the regression tests fail without their fixes?
+
+Most tests of the wrong results of 0.4.0 were written after their fixes, and do not compile against that release. So one build got
+a switch that undoes each fix, and each test ran with its switch off and on. All 20 passed and then failed: a mate's progress and
+runtime, the binding, a child's unsaved failure, running from a copy, wheel hashes, the interpreter, bytecode, reused installations,
+a failed deployment's retention, results without a worker, a cached result's age, private files, the installer's sandbox, `HOME`,
+`chmod`, reserved space, shared files, names that are not UTF-8, and closing a client. The Python worker's batch tests fail with the
+worker module of 0.4.0, and its test of transient errors fails without the search of causes.

@@ -47,6 +47,7 @@ _STEP_REPORT_INTERVAL = 0.1
 _UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
 # Matches the built-in classes, and those that libraries define without deriving from them.
 _TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
+_SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
@@ -219,12 +220,17 @@ def _call_batch_handler(
     else:
         results = list(results)
         outcomes = [_encode_outcome(result) for result in results]
-        shared_indices = _find_shared_results(results)
+        if len(results) > 1:
+            shared_indices = _find_shared_results(results)
     _check_result_count(len(outcomes), len(batch))
     if len(batch) > 1 and list(map(id, argument)) != list(map(id, requests)):
         raise ValueError("the handler changed its list, so the order of its results is ambiguous")
     if shared_indices:
-        print(f"running {len(shared_indices)} requests alone: shared result", file=sys.stderr)
+        print(
+            f"running {len(shared_indices)} requests alone: their results share a mutable object; "
+            "yield the results, or copy the object, to keep the batch",
+            file=sys.stderr,
+        )
     members = enumerate(zip(batch, outcomes, strict=True))
     return {
         message.request_id: outcome
@@ -241,14 +247,36 @@ def _find_shared_results(results: list[object]) -> set[int]:
 
 
 def _list_mutable_addresses(result: object) -> set[int]:
-    """Covers `result` and the arrays among its values. Its other values are often constants."""
-    values = result.values() if isinstance(result, dict) else ()
-    arrays = [value for value in (result, *values) if getattr(value, "ndim", 0) and len(value)]  # type: ignore[arg-type]
-    addresses = {array.ctypes.data if hasattr(array, "ctypes") else id(array) for array in arrays}
-    is_saved_error = isinstance(result, Exception) and not _is_transient(result)
-    if is_saved_error or isinstance(result, (dict, list, bytearray)):
-        addresses.add(id(result))
+    """Covers every depth of `result`. A reused buffer and a mutable constant look alike."""
+    if isinstance(result, Exception) and _is_transient(result):
+        return set()
+    addresses: set[int] = set()
+    values = [result]
+    for value in values:
+        if isinstance(value, _SCALAR_TYPES) or id(value) in addresses:
+            continue
+        if (address := _get_mutable_address(value)) is not None:
+            addresses.add(address)
+        if isinstance(value, Exception):
+            values += value.args
+        elif isinstance(value, (dict, list, tuple)):
+            items = value.values() if isinstance(value, dict) else value
+            # This keeps the numbers of a vector out of the interpreted loop.
+            if set(map(type, items)).difference(_SCALAR_TYPES):
+                values += items
     return addresses
+
+
+def _get_mutable_address(value: Any) -> int | None:
+    """Returns the same address for each view of one buffer, and none for an immutable value."""
+    if isinstance(value, memoryview):
+        return None if isinstance(value.obj, bytes) else _get_mutable_address(value.obj)
+    if hasattr(value, "ctypes"):  # A NumPy array.
+        return value.ctypes.data if value.size else None
+    if hasattr(value, "data_ptr"):  # A PyTorch tensor.
+        return value.data_ptr() or None
+    is_array_scalar = getattr(value, "ndim", None) == 0
+    return None if is_array_scalar or isinstance(value, tuple) else id(value)
 
 
 def _is_transient(error: BaseException) -> bool:

@@ -253,6 +253,42 @@ def test_a_batch_has_the_results_that_its_requests_have_alone(body: str) -> None
         assert node.run_batch(1, 2, 3) == [b"[1]", b"[2]", b"[3]"]
 
 
+@pytest.mark.parametrize(
+    ("buffer", "view"),
+    [
+        ("[0]", "buffer"),
+        ("{0: 0}", "buffer"),
+        ("numpy.array([0])", "buffer[:1]"),
+        ("numpy.array([0])", "buffer.reshape(())"),
+        ("array.array('i', [0])", "buffer"),
+        ("bytearray(1)", "memoryview(buffer)"),
+    ],
+)
+@pytest.mark.parametrize("shape", ["{'scores': %s}", "[{'boxes': [(1, %s)]}]"])
+def test_a_reused_buffer_is_found_at_any_depth(buffer: str, view: str, shape: str) -> None:
+    script = (
+        f"import array, numpy\nfrom nearfield import worker\nbuffer = {buffer}\n"
+        "def predict(request):\n    buffer[0] = request.params['value']\n"
+        f"    return {shape % view}\n"
+        "worker.batch_function(lambda requests: [predict(r) for r in requests]).serve()"
+    )
+    with start_worker(script) as node:
+        assert node.run_batch(1, 2, 3) == [node.run_batch(value)[0] for value in (1, 2, 3)]
+
+
+def test_results_that_share_only_immutable_values_keep_their_batch() -> None:
+    script = (
+        "import numpy\nfrom nearfield import worker\nconstants = ('a', 1.5, None, numpy.True_)\n"
+        "def handle_batch(requests):\n"
+        "    rows = numpy.full((len(requests), 1), len(requests))\n"
+        "    return [{'row': row, 'none': rows[:0], 'constants': constants} for row in rows]\n"
+        "worker.batch_function(handle_batch).serve()"
+    )
+    expected = b'{"row":[3],"none":[],"constants":["a",1.5,null,true]}'
+    with start_worker(script) as node:
+        assert node.run_batch(1, 2, 3) == [expected] * 3
+
+
 def test_a_yielded_result_and_the_start_of_a_separate_call_are_progress() -> None:
     script = (
         "import time\nfrom nearfield import worker\n"
