@@ -37,6 +37,8 @@ tokens by their bytes, in the pass that hashes them.
 - A stray key is refused and not skipped, since it may be inside a file that the function needs.
 - Refusing every PEM private key was rejected. It would stop versions that ship their own RSA client key. Only the two
   kinds that a cluster generates match. ELF files are exempt, because cryptographic libraries embed self-test keys.
+- A `tar czf` of the credentials beside the code was still shipped, so gzip files are searched decompressed. Zip files are
+  not: every wheel is one, and some hold test keys.
 
 The `glob` crate's traversal panics on a name that is not UTF-8, and cannot skip a directory. Its patterns are now applied
 to `walkdir`, one component at a time.

@@ -12,14 +12,11 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::compute_sha256;
 
 use crate::package::manifest::HexDigest;
-use crate::package::privacy::{MAX_CREDENTIAL_BYTES, contains_credential};
+use crate::package::privacy::CredentialSearch;
 use crate::package::selection::list_pinned_paths;
 use crate::package::{
     CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io,
 };
-
-/// Cryptographic libraries embed keys for their self-tests.
-const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 /// Every write to a file changes its `ctime`, which no program can set.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,15 +85,9 @@ impl FileScanner {
 
 /// Searches the bytes that it hashes, so a manifest never pins a credential.
 fn hash_public_file(path: &Path) -> Result<FileEntry, PackageError> {
-    let (mut window, mut is_elf, mut is_private) = (Vec::new(), None, false);
-    let entry = hash_file(path, |chunk| {
-        if !*is_elf.get_or_insert(chunk.starts_with(ELF_MAGIC)) {
-            window.drain(..window.len().saturating_sub(MAX_CREDENTIAL_BYTES));
-            window.extend_from_slice(chunk);
-            is_private |= contains_credential(&window);
-        }
-    });
-    match is_private {
+    let mut search = CredentialSearch::default();
+    let entry = hash_file(path, |chunk| search.inspect_chunk(chunk));
+    match search.finish() {
         true => Err(PackageError::Private(path.into())),
         false => entry.map_err(describe_io(path)),
     }

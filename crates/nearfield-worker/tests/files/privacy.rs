@@ -1,11 +1,20 @@
 //! No package contains a cluster's credentials or node data.
 
+use std::io::Write;
 use std::os::unix::fs::symlink;
 
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use nearfield_transport::security::CredentialsDirectory;
 use nearfield_worker::package::CHUNK_BYTES;
 
 use super::*;
+
+fn compress_text(text: &str) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
 
 #[track_caller]
 fn assert_refused(directory: &Path, files: &[&str]) {
@@ -69,8 +78,10 @@ fn a_key_or_token_is_refused_under_any_name_and_at_any_offset() {
         let text = fs::read_to_string(source.path().join(name)).unwrap();
         let padding = " ".repeat(CHUNK_BYTES as usize - 40);
         for content in [format!("KEY = {text:?}"), padding + &text, text] {
-            fs::write(&path, content).unwrap();
-            assert_refused(directory.path(), &["**"]);
+            for content in [compress_text(&content), content.into()] {
+                fs::write(&path, content).unwrap();
+                assert_refused(directory.path(), &["**"]);
+            }
         }
     }
     assert_eq!(
@@ -85,10 +96,13 @@ fn a_key_or_token_is_refused_under_any_name_and_at_any_offset() {
         other_token,
         parser_source,
     ] {
-        fs::write(&path, content).unwrap();
-        assert_eq!(
-            list_paths(directory.path(), &["*.bin"]).unwrap(),
-            "model.bin"
-        );
+        let archive = compress_text(&content);
+        for content in [archive[..20].to_vec(), archive, content.into()] {
+            fs::write(&path, content).unwrap();
+            assert_eq!(
+                list_paths(directory.path(), &["*.bin"]).unwrap(),
+                "model.bin"
+            );
+        }
     }
 }
