@@ -7,16 +7,19 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
 from audit.administration import Administrator
 from audit.clock import Clock
-from audit.functions import Declaration, format_functions_file
+from audit.functions import NICENESS, Declaration, format_functions_file
 from audit.load import STOP_FILE, LoadOptions, run_load
 from audit.records import Phase, Recorder
+from audit.scenarios import run_scenario
+from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target
 from audit.worker import Process
 
@@ -65,6 +68,17 @@ class LocalCluster:
             finally:
                 (self.history_directory / STOP_FILE).touch()
             load.result()
+
+    @contextmanager
+    def run_scenarios(self, target: Target, duration: float, *names: str) -> Iterator[None]:
+        """Runs the body meanwhile, and then waits for the scenarios and for recovery."""
+        options = ScenarioOptions(target, self.history_directory, self.administrator, duration)
+        with ProcessPoolExecutor(len(names), get_context("spawn"), os.nice, (NICENESS,)) as pool:
+            runs = [pool.submit(run_scenario, name, options) for name in names]
+            yield
+            for run in runs:
+                run.result()
+        self.wait_until_recovered()
 
     def list_nodes(self, *roles: str) -> list[dict[str, Any]]:
         nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]

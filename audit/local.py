@@ -1,25 +1,20 @@
 """The schedule of faults and scenarios for a cluster on this machine."""
 
 import asyncio
-import os
 import time
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from multiprocessing import get_context
 from operator import itemgetter
 from pathlib import Path
 from random import Random
 
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
-from audit.functions import NICENESS, SHORT_FUNCTION, declare_functions, declare_parent
+from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent
 from audit.load import LoadOptions, send_crash_requests
 from audit.probes import run_probes
 from audit.replay import run_replay
-from audit.scenarios import run_scenario
-from audit.scenarios.scenario import ScenarioOptions
 
 # `deployment` is absent, because it runs once in a cluster's life, and `submission`, because it
 # requires that at most one replica of a request crashes.
@@ -80,19 +75,8 @@ class LocalAudit:
             run_replay(target, history_directory, PROCESS_COUNT)
             run_probes(target, history_directory, cluster.administrator)
 
-    @contextmanager
-    def _run_scenarios(self, duration: float, *names: str) -> Iterator[None]:
-        """Runs the body meanwhile, and then waits for the scenarios and for recovery."""
-        cluster = self.cluster
-        options = ScenarioOptions(
-            self._target, cluster.history_directory, cluster.administrator, duration
-        )
-        with ProcessPoolExecutor(len(names), get_context("spawn"), os.nice, (NICENESS,)) as pool:
-            runs = [pool.submit(run_scenario, name, options) for name in names]
-            yield
-            for run in runs:
-                run.result()
-        cluster.wait_until_recovered()
+    def _run_scenarios(self, duration: float, *names: str) -> AbstractContextManager[None]:
+        return self.cluster.run_scenarios(self._target, duration, *names)
 
     def _run_healthy_phases(self) -> None:
         cluster = self.cluster

@@ -11,7 +11,13 @@ from audit.old_programs import MODULE_FUNCTION, PACKAGE_FUNCTION, OldPrograms
 from audit.replay import run_replay
 from audit.transport import Target
 
-ROLLING_UPGRADE_CHECKS = ["1a", "1b", "2a", "2b", "2c", "3a", "3b", "3c", "3d", "4a", "9"]
+ROLLING_UPGRADE_CHECKS = [
+    *("1a", "1b", "2a", "2b", "2c", "2d"),
+    *("3a", "3b", "3c", "3d", "3e", "4a", "4e", "4h", "9"),
+]
+# Both mechanisms have other messages than in 0.4.0, and must work while the releases are mixed.
+SCENARIOS = ["cancellation", "deletion"]
+SCENARIO_DURATIONS = {"controller": 3, "compute": 25, "zone-router": 8, "edge": 8}
 # Seconds of load before the first restart and after the last.
 STEADY_DURATION = 8
 
@@ -39,7 +45,8 @@ class RollingUpgradeAudit:
                 self._call_old_programs(target)
                 self._install_binary(new_binary)
                 for role in ROLES:
-                    self._upgrade_nodes(target, role)
+                    with cluster.run_scenarios(target, SCENARIO_DURATIONS[role], *SCENARIOS):
+                        self._upgrade_nodes(target, role)
                 cluster.mark_phase("upgraded", healthy=True)
                 time.sleep(STEADY_DURATION)
             run_replay(target, history_directory, PROCESS_COUNT)

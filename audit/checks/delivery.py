@@ -37,6 +37,8 @@ TIMER_RESOLUTION = 0.002
 # The kernel does not timestamp a close, so the client must notice it within this many seconds.
 CLOSE_TOLERANCE = 0.2
 SHUTDOWN_MESSAGE = "this edge router is shutting down"
+# A router that has drained gives this reply until it exits, also to a call that it has accepted.
+EXIT_MESSAGE = "the router is shutting down"
 
 
 def check_one_reply(history: History) -> Iterator[Verdict]:
@@ -108,6 +110,8 @@ def is_refusal(history: History, call: Call) -> bool:
     """A draining edge router may refuse a new call, but not drop one that it has accepted."""
     if call.code == DISCONNECTED:
         return call.status == 0 and call.get_latency() < CLOSE_TOLERANCE + call.client_lag
+    if EXIT_MESSAGE in call.message:
+        return call.get_latency() < DELIVERY_TOLERANCE and not call.progressed_at
     if call.status != 503 or SHUTDOWN_MESSAGE not in call.message:
         return False
     if call.get_latency() < get_delivery_tolerance(history, call):

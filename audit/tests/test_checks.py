@@ -8,7 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 from audit.checks import CHECKS
-from audit.checks.delivery import SHUTDOWN_MESSAGE
+from audit.checks.delivery import EXIT_MESSAGE, SHUTDOWN_MESSAGE
 from audit.functions import SHORT_FUNCTION
 from audit.history import History
 from audit.records import (
@@ -121,10 +121,10 @@ def make_crash_follow_the_request(history: History) -> None:
     history.calls[EXHAUSTED].code = "progress-timeout"
 
 
-def refuse_call(stopped_edge: str, latency: float) -> Mutation:
+def refuse_call(stopped_edge: str, latency: float, message: str = SHUTDOWN_MESSAGE) -> Mutation:
     def mutate_history(history: History) -> None:
         history.phases[0].stopped_edges = [stopped_edge]
-        call = build_call("read", 12, 12 + latency, code="unavailable", message=SHUTDOWN_MESSAGE)
+        call = build_call("read", 12, 12 + latency, code="unavailable", message=message)
         history.calls.append(replace(call, status=503, retryable=True))
 
     return mutate_history
@@ -155,6 +155,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("2b", "failure", change_record("calls", RESULT, code="unavailable")),
     ("2b", "expired plan", change_record("calls", TIMEOUT, key="plan/name/90000")),
     ("2b", "dropped by a drain", refuse_call("edge", 0.05)),
+    ("2b", "dropped by an exit", refuse_call("edge", 0.025, EXIT_MESSAGE)),
     ("2b", "refused by another edge", refuse_call("other", 0.001)),
     ("2b", "busy", change_record("calls", RESULT, code="busy")),
     ("2b", "rerun", add_start("read", 12)),
@@ -218,6 +219,7 @@ class CheckTests(unittest.TestCase):
     def test_draining_edge_may_refuse_at_once(self) -> None:
         history = build_history()
         refuse_call("edge", 0.001)(history)
+        refuse_call("edge", 0.001, EXIT_MESSAGE)(history)
         assert find_violated_checks(history) == set()
 
     def test_slow_refusal_must_follow_an_immediate_one(self) -> None:
