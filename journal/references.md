@@ -23,9 +23,24 @@ The fetcher retried 64 invalid copies, which suits many devices behind one route
 ## No cache
 
 The blob cache serves any request that knows a digest, so referenced bytes in it would outlast a deletion and bypass
-the edge router's check. They stay out of it, and a hand-off carries references instead of bytes. A cache by reference
+the edge router's check. They stay out of it. A cache by reference
 would need the result's expiry from the holder, and was not built: concurrent jobs share one read, and later ones read
 again. Reads take no part in the upload election, which would add a round trip, so each zone's executor may read once.
+
+### The bytes still reached the caches
+
+That covered one job. Its function passed the input to a child, which pulled it like any upload, and 48 of 48 calls that
+named only the digest succeeded after `delete`. A submission's copy had also lost track of which blobs were referenced,
+and a hand-off to release 0.4.0 sent the bytes on purpose.
+
+| Option | Verdict |
+|---|---|
+| The gateway gives the child the parent's references | A child would fail once the result expires, and a submitted parent would rerun for ever. The gateway does not see large parameters, so each child would read every reference. It misses a function that attaches the bytes itself. |
+| Mark each segment as uncacheable | Attachments and HTTP parts would need marks of their own. |
+| No call from a function fills a cache | A parent's frame would cross a link for every child. |
+| One flag, `PRIVATE_INPUTS`, on every request that descends from referenced inputs | Chosen. It is inherited like the priority, and replaces the hand-off's references. |
+
+The flag covers the whole request, so an uploaded frame beside a referenced input is not cached for that run's children.
 
 ## Merging
 

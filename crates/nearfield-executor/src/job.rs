@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{FaceId, Failure, Identity, Sha256Digest, Source, Stage, StageTimes, Time};
+use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
 use crate::inputs::{BlobFetch, Inputs, ReferencedResults};
 use crate::queries::Requester;
@@ -313,11 +313,6 @@ impl Job {
             (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),
             (_, Stage::Run | Stage::Store) => Some(RequestState::Running),
         }
-    }
-
-    /// Returns whether a reference has supplied the blob `digest`.
-    pub fn is_referenced(&self, digest: &Sha256Digest) -> bool {
-        (self.referenced.as_ref()).is_some_and(|results| results.contents.contains_key(digest))
     }
 
     pub fn end_lookup(&mut self) {

@@ -14,6 +14,7 @@ pub(crate) struct Description {
     pub priority: Priority,
     pub caller: u64,
     pub depth: u8,
+    pub has_private_inputs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

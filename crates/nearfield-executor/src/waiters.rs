@@ -107,6 +107,8 @@ pub(crate) struct Waiters {
     detached_flow: Option<Flow>,
     /// The depth of that call.
     detached_depth: u8,
+    /// A waiter has had [`InterestFlags::PRIVATE_INPUTS`]. Its segments may outlive it in a fetch.
+    has_had_private_inputs: bool,
 }
 
 impl Waiters {
@@ -143,6 +145,10 @@ impl Waiters {
         lists.find(|references| !references.is_empty())
     }
 
+    pub fn has_had_private_inputs(&self) -> bool {
+        self.has_had_private_inputs
+    }
+
     pub fn has_submitter(&self) -> bool {
         self.entries.iter().any(Waiter::is_submitter)
     }
@@ -160,6 +166,7 @@ impl Waiters {
     /// Replaces an earlier waiter with the same face and token.
     pub fn add_waiter(&mut self, waiter: Waiter) {
         (self.entries).retain(|other| (other.face, other.token) != (waiter.face, waiter.token));
+        self.has_had_private_inputs |= waiter.flags.contains(InterestFlags::PRIVATE_INPUTS);
         self.entries.push(waiter);
         self.record_detached_flow();
     }
@@ -228,10 +235,11 @@ impl Waiters {
     }
 
     /// Returns what the calls that the job's function makes inherit.
-    pub fn compute_lineage(&self) -> Lineage {
+    pub fn compute_lineage(&self, has_private_inputs: bool) -> Lineage {
         let Flow { rank, caller } = self.compute_options().flow;
         let depths = self.iter_calls().map(|waiter| waiter.depth);
         Lineage {
+            has_private_inputs,
             priority: rank.priority,
             caller,
             depth: depths.min().unwrap_or(self.detached_depth),

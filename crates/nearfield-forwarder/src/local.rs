@@ -34,6 +34,8 @@ pub struct CallOptions<'a> {
     pub omits_content: bool,
     /// The output of [`Reference::encode_list`], for the results that supply blobs.
     pub references: &'a [u8],
+    /// As [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
+    pub has_private_inputs: bool,
 }
 
 /// The parameters of a [`LocalRequest`].

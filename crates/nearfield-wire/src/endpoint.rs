@@ -61,8 +61,8 @@ impl Capabilities {
     /// every node has this bit.
     pub const CALLS: Self = Self(1 << 6);
 
-    /// [References](crate::Reference) as inputs, reads of their results from replicas, and
-    /// [`InterestFlags::NO_CONTENT`](crate::InterestFlags::NO_CONTENT).
+    /// [References](crate::Reference) as inputs, reads of their results from replicas, and the
+    /// [flags](crate::InterestFlags) `NO_CONTENT` and `PRIVATE_INPUTS`.
     pub const REFERENCES: Self = Self(1 << 9);
 
     /// [`Method::Submit`](crate::Method::Submit), and the copies of submitted requests.

@@ -11,11 +11,15 @@ pub struct Lineage {
     pub depth: u8,
     /// Of the first request that has one. A call that brings its own keeps it.
     pub traceparent: Option<Traceparent>,
+    /// As [`InterestFlags::PRIVATE_INPUTS`](crate::InterestFlags::PRIVATE_INPUTS).
+    pub has_private_inputs: bool,
 }
 
 impl Lineage {
     /// The HTTP header in which a compute node passes `caller` and `depth` to an edge router.
     pub const HEADER_NAME: &str = "nearfield-lineage";
+    /// The HTTP header whose presence stands for `has_private_inputs`.
+    pub const PRIVATE_INPUTS_HEADER_NAME: &str = "nearfield-private-inputs";
 
     pub fn to_header(self) -> String {
         format!("{} {}", self.caller, self.depth)
@@ -32,6 +36,7 @@ impl Lineage {
         Self {
             depth: self.depth.max(other.depth),
             traceparent: self.traceparent.or(other.traceparent),
+            has_private_inputs: self.has_private_inputs || other.has_private_inputs,
             ..if other.priority > self.priority {
                 other
             } else {

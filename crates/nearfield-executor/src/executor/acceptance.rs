@@ -118,7 +118,7 @@ impl<S: Storage> Executor<S> {
             .list_contents(job.identity.as_ref())
             .into_iter()
             .unzip();
-        let lineage = job.waiters.compute_lineage();
+        let lineage = job.waiters.compute_lineage(inputs.is_private);
         let description = Description {
             identity: job.identity.clone(),
             digests,
@@ -126,6 +126,7 @@ impl<S: Storage> Executor<S> {
             priority: lineage.priority,
             caller: lineage.caller,
             depth: lineage.depth,
+            has_private_inputs: lineage.has_private_inputs,
         };
         match self.submissions.try_insert(now, id, description, contents) {
             true => Ok(id),

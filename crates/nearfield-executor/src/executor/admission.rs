@@ -154,13 +154,17 @@ impl<S: Storage> Executor<S> {
             Some(results) => results.failure.is_none(),
             None => job.waiters.find_references().is_none(),
         };
-        if !are_references_valid {
-            self.inputs.cache_valid_blobs(attachments.iter());
-            return None;
-        }
         let blob_fields = &self.catalog.get_installed(index).blobs;
-        let inputs =
-            (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced)?;
+        let inputs = are_references_valid
+            .then(|| (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced));
+        let is_private = job.waiters.has_had_private_inputs();
+        let Some(mut inputs) = inputs.flatten() else {
+            if !is_private {
+                self.inputs.cache_valid_blobs(attachments.iter());
+            }
+            return None;
+        };
+        inputs.is_private |= is_private;
         Some(Work::new(index, inputs))
     }
 

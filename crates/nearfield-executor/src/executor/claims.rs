@@ -135,14 +135,11 @@ impl<S: Storage> Executor<S> {
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {
-            let job = self.jobs.get_job(key);
-            let blobs = work
-                .inputs
-                .blobs
-                .iter()
-                .filter(|(digest, _)| !job.is_referenced(digest));
-            self.inputs
-                .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
+            if !work.inputs.is_private {
+                let blobs = work.inputs.blobs.iter();
+                (self.inputs)
+                    .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
+            }
             self.engine.cancel_operation(now, key);
             self.start_upload(now, key, work.function_index);
         } else if attempt == MAX_ATTEMPTS

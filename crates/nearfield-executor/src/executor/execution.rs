@@ -235,7 +235,7 @@ impl<S: Storage> Executor<S> {
             blobs: work.inputs.blobs.clone(),
             attempt,
             predecessor: None,
-            lineage: job.waiters.compute_lineage(),
+            lineage: job.waiters.compute_lineage(work.inputs.is_private),
         };
         let running = Running {
             work,

@@ -11,7 +11,7 @@ use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_to
 use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{
     Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
-    Nack, Outbox, OutgoingInterest, Packet, Reference, Stage, Time, compute_parameters_digest,
+    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest,
 };
 
 use super::Executor;
@@ -160,19 +160,13 @@ impl<S: Storage> Executor<S> {
             let params = identity.get_params_reference();
             inputs.retain(|(digest, _)| params.is_some_and(|params| params.sha256 == *digest));
         }
-        let mut references = Vec::new();
-        if let Some(results) = &job.referenced
-            && self.engine.supports_references(face)
-        {
-            inputs.retain(|(digest, _)| !job.is_referenced(digest));
-            references = Reference::encode_list(&results.references);
-        }
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags.set(InterestFlags::DETACH, job.waiters.is_detached());
         flags.set(InterestFlags::CHILD, options.flow.rank.is_child);
         let is_shared = !job.waiters.is_requested_only_by(options.flow.caller);
         flags.set(InterestFlags::SHARED, is_shared);
-        let lineage = job.waiters.compute_lineage();
+        let lineage = job.waiters.compute_lineage(work.inputs.is_private);
+        flags.set(InterestFlags::PRIVATE_INPUTS, lineage.has_private_inputs);
         let interest = OutgoingInterest {
             token: &token.to_be_bytes(),
             flags,
@@ -182,7 +176,6 @@ impl<S: Storage> Executor<S> {
                 depth: lineage.depth,
                 traceparent: lineage.traceparent,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
-                references: &references,
                 ..InterestOptions::default()
             },
             identity,
@@ -208,10 +201,6 @@ impl<S: Storage> Executor<S> {
             .jobs
             .get_job(self.find_handoff(face, Some(request.token))?);
         let inputs = &job.phase.get_work()?.inputs;
-        // The receiver would cache the bytes.
-        if job.is_referenced(&request.digest) && self.engine.supports_references(face) {
-            return None;
-        }
         let reference = job.identity.as_ref().get_params_reference();
         if reference.is_some_and(|reference| reference.sha256 == request.digest) {
             return Some(&inputs.params);

@@ -10,6 +10,7 @@ use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
+use crate::work_stealer::Offer;
 
 /// A job that waits less would start no sooner on another node.
 const MIN_MOVED_WAIT: Duration = Duration::from_millis(10);
@@ -95,11 +96,17 @@ impl<S: Storage> Executor<S> {
                 continue;
             }
             let max_overhead = self.load.get_overhead(now).saturating_add(wait);
-            let Some(face) = (self.work_stealer.get_donor(index)).take_offer(now, max_overhead)
-            else {
+            let work = self.jobs.get_job(key).phase.get_work();
+            let is_private = work.is_some_and(|work| work.inputs.is_private);
+            // A node of release 0.4.0 would cache private inputs.
+            let is_usable = |offer: &Offer| {
+                offer.overhead <= max_overhead
+                    && (!is_private || self.engine.supports_references(offer.face))
+            };
+            let Some(face) = (self.work_stealer.get_donor(index)).take_offer(now, is_usable) else {
                 break true;
             };
-            if self.jobs.get_job(key).phase.get_work().is_some() {
+            if work.is_some() {
                 self.hand_off_job(now, key, face, out);
             } else {
                 // The offer shows that the upload is worth its cost.

@@ -142,9 +142,10 @@ impl<S: Storage> Executor<S> {
         let submission = self.submissions.find_complete(key)?;
         let identity = submission.description.identity.as_ref();
         let index = self.catalog.find_installed(identity)?;
-        let inputs = self
+        let mut inputs = self
             .inputs
             .restore_inputs(identity, submission.iter_inputs())?;
+        inputs.is_private = submission.description.has_private_inputs;
         Some(Work::new(index, inputs))
     }
 

@@ -36,6 +36,9 @@ pub(crate) struct Inputs {
     /// The whole canonical parameters, even if the identity holds only a reference to them.
     pub params: Bytes,
     pub blobs: Vec<(Sha256Digest, Bytes)>,
+    /// A blob may be a referenced result. Whatever passes the inputs on sets
+    /// [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
+    pub is_private: bool,
     /// The number of trailing `blobs` that came with an Interest and have not been hashed.
     unverified_count: usize,
     blob_bytes: usize,
@@ -76,10 +79,11 @@ impl Inputs {
         digest: Sha256Digest,
         referenced: Option<&ReferencedResults>,
     ) -> Result<bool, Reply> {
-        match referenced.and_then(|results| results.contents.get(&digest)) {
-            Some(content) => self.push_blob(digest, content.clone()).map(|()| true),
-            None => Ok(false),
-        }
+        let Some(content) = referenced.and_then(|results| results.contents.get(&digest)) else {
+            return Ok(false);
+        };
+        self.is_private = true;
+        self.push_blob(digest, content.clone()).map(|()| true)
     }
 
     fn push_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
@@ -142,22 +146,6 @@ impl InputStore {
         self.budget.get_used_bytes() + self.fetcher.get_reserved_bytes()
     }
 
-    /// Returns the inputs of `identity` if `attachments` and the cache have them all. Otherwise, or
-    /// after any error, the job takes the path of an upload, which reports the error.
-    pub fn assemble_inputs(
-        &mut self,
-        identity: IdentityRef<'_>,
-        blob_fields: &[String],
-        attachments: Attachments<'_>,
-        referenced: Option<&ReferencedResults>,
-    ) -> Option<Inputs> {
-        let inputs = self.try_assemble_inputs(identity, blob_fields, attachments, referenced);
-        if inputs.is_none() {
-            self.cache_valid_blobs(attachments.iter());
-        }
-        inputs
-    }
-
     /// Keeps the usable part of a job's attachments, so that its upload pulls only the rest.
     pub fn cache_valid_blobs<'a>(
         &mut self,
@@ -170,7 +158,9 @@ impl InputStore {
         }
     }
 
-    fn try_assemble_inputs(
+    /// Returns the inputs of `identity` if `attachments` and the cache have them all. Otherwise, or
+    /// after any error, the job takes the path of an upload, which reports the error.
+    pub fn assemble_inputs(
         &self,
         identity: IdentityRef<'_>,
         blob_fields: &[String],
@@ -233,6 +223,7 @@ impl InputStore {
         Ok(Inputs {
             params,
             blobs: Vec::new(),
+            is_private: false,
             unverified_count: 0,
             blob_bytes: 0,
             memory,
@@ -305,9 +296,13 @@ impl InputStore {
         fetch: &mut BlobFetch,
         digest: Sha256Digest,
         content: Bytes,
+        is_private: bool,
     ) -> Result<(), Reply> {
         fetch.active_count -= 1;
-        self.cache.insert(digest, content.clone());
+        fetch.inputs.is_private |= is_private;
+        if !is_private {
+            self.cache.insert(digest, content.clone());
+        }
         fetch.inputs.add_blob(digest, content)
     }
 }

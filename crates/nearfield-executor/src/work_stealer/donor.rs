@@ -61,10 +61,10 @@ impl Donor {
         self.reopen_rounds();
     }
 
-    /// Uses the newest offer of a node whose overhead is at most `max_overhead` for one job.
-    pub fn take_offer(&mut self, now: Time, max_overhead: Duration) -> Option<FaceId> {
+    /// Uses the newest offer that `is_usable` for one job.
+    pub fn take_offer(&mut self, now: Time, is_usable: impl Fn(&Offer) -> bool) -> Option<FaceId> {
         (self.offers).retain(|offer| now - offer.received_at <= OFFER_LIFETIME);
-        let position = (self.offers.iter()).rposition(|offer| offer.overhead <= max_overhead)?;
+        let position = (self.offers.iter()).rposition(is_usable)?;
         let offer = &mut self.offers[position];
         let face = offer.face;
         offer.job_count -= 1;

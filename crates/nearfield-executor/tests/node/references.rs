@@ -91,7 +91,7 @@ fn reference_that_joins_a_failing_upload_supplies_the_blob() {
 }
 
 #[test]
-fn handed_off_job_reads_its_references_again_and_no_node_caches_them() {
+fn no_node_caches_the_referenced_input_of_a_handed_off_job() {
     for length in [100, 700_000] {
         let (mut cluster, content) = (Cluster::new(), vec![7; length]);
         let reference = save_result(&mut cluster, &content);
@@ -116,6 +116,38 @@ fn handed_off_job_reads_its_references_again_and_no_node_caches_them() {
         }
         cluster.assert_idle();
     }
+}
+
+#[test]
+fn no_node_caches_the_referenced_input_of_a_submission_that_another_holder_hands_off() {
+    let (mut cluster, content) = (Cluster::new(), vec![7; 700_000]);
+    let reference = save_result(&mut cluster, &content);
+    let digest = reference.content.sha256;
+    for node_index in 0..3 {
+        let json = format!(r#"{{"node":{node_index}}}"#);
+        cluster.send_interest(node_index, &create_json_identity(WITH_BLOBS, &json));
+    }
+    let identity = create_blob_identity(&[digest]);
+    for (node_index, references) in [(0, &[reference][..]), (1, &[])] {
+        let submit = Call {
+            method: Method::Submit,
+            references,
+            ..Call::new()
+        };
+        cluster.send_call(node_index, &identity, submit);
+        cluster.advance_time(40);
+    }
+    cluster.hosts[0].is_paused = true;
+    cluster.finish_execution(2, Ok(b""));
+    cluster.advance_time(200);
+    assert!(cluster.hosts[2].executions[1].blobs == [(digest, content.into())]);
+    cluster.hosts[0].is_paused = false;
+    cluster.finish_execution(2, Ok(b"moved"));
+    let token = cluster.send_interest(2, &create_blob_identity(&[digest; 2]));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::MissingBlob))
+    );
 }
 
 #[test]

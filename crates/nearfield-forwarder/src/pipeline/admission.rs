@@ -85,6 +85,7 @@ impl<O: Observer> Forwarder<O> {
             version: Some(&*version).filter(|version| !version.is_empty()),
             omits_content: interest.flags.contains(InterestFlags::NO_CONTENT),
             references: interest.options.references,
+            has_private_inputs: interest.flags.contains(InterestFlags::PRIVATE_INPUTS),
         };
         let target = self.authorize_request(now, face, interest.prefix, options)?;
         let native_token =
@@ -204,7 +205,10 @@ impl<O: Observer> Forwarder<O> {
             InterestFlags::NATIVE
                 | InterestFlags::PROGRESS
                 | (interest.flags
-                    & (SCHEDULING_FLAGS | InterestFlags::SUSPECTED | InterestFlags::NO_CONTENT)),
+                    & (SCHEDULING_FLAGS
+                        | InterestFlags::SUSPECTED
+                        | InterestFlags::NO_CONTENT
+                        | InterestFlags::PRIVATE_INPUTS)),
             interest.token,
             NameDigest::Canonical(digest),
         );

@@ -16,6 +16,7 @@ impl<O: Observer> Forwarder<O> {
         &mut self,
         attachments: Attachments<'_>,
         uploads: &[(Sha256Digest, Bytes)],
+        is_private: bool,
     ) -> Option<Inputs> {
         let mut inputs = uploads.to_vec();
         for (digest, content) in attachments.iter() {
@@ -30,7 +31,7 @@ impl<O: Observer> Forwarder<O> {
                 && (inputs.iter())
                     .all(|(digest, content)| self.blob_store.find(digest) == Some(content))
         });
-        for (digest, content) in &inputs {
+        for (digest, content) in inputs.iter().filter(|_| !is_private) {
             self.blob_store.insert(*digest, content);
         }
         if is_pulled {

@@ -116,6 +116,7 @@ pub(super) fn apply_options(mut waiter: Waiter, options: CallOptions<'_>) -> Wai
     waiter.set_traceparent(options.traceparent);
     waiter.flags.set(InterestFlags::DETACH, options.is_detached);
     (waiter.flags).set(InterestFlags::NO_CONTENT, options.omits_content);
+    (waiter.flags).set(InterestFlags::PRIVATE_INPUTS, options.has_private_inputs);
     if options.version.is_some() {
         waiter.requester = Requester::DeviceWithVersion;
     } else if !options.method.may_start_work() {

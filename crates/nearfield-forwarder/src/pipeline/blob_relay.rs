@@ -130,7 +130,9 @@ impl<O: Observer> Forwarder<O> {
             {
                 relay.credit_bytes -= segment.bytes.len().max(1) as u32;
                 let (digest, (face, transfer)) = (relay.digest, relay.upstream);
-                self.assemble_segment((face, transfer), digest, &segment);
+                if !self.pit.get(relay.entry).has_private_inputs() {
+                    self.assemble_segment((face, transfer), digest, &segment);
+                }
                 send_to(out)(
                     face,
                     TransferMessage::Segment(Segment {

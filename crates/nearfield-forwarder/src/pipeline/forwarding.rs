@@ -120,6 +120,7 @@ impl<O: Observer> Forwarder<O> {
             is_crossing || entry.scope == Scope::Crossed,
         );
         flags.set(InterestFlags::NO_NEW_WORK, entry.scope == Scope::Shed);
+        flags.set(InterestFlags::PRIVATE_INPUTS, entry.has_private_inputs());
         flags.set(
             InterestFlags::NO_CONTENT,
             entry.omits_content() && hop.supports_references,
@@ -152,7 +153,7 @@ impl<O: Observer> Forwarder<O> {
         let failure = entry.get_last_refusal().cloned().unwrap_or_else(|| {
             let function = &entry.target.function_text;
             let mut message = format!("no reachable compute node runs {function}");
-            if !entry.get_references().is_empty() {
+            if entry.depends_on_references() {
                 message += " and accepts references, which need release 0.5.0";
             } else if entry.get_method() == Method::Submit {
                 message += " and accepts `submit`, which needs release 0.5.0";

@@ -139,7 +139,7 @@ impl<O: Observer> Forwarder<O> {
 
         let inputs = match pending {
             None if waiter.method.may_start_work() && scope != Scope::Shed => {
-                self.collect_attachments(attachments, &uploads)
+                self.collect_attachments(attachments, &uploads, waiter.has_private_inputs())
             }
             _ => Some(Inputs::new()),
         };
@@ -209,7 +209,7 @@ impl<O: Observer> Forwarder<O> {
         scope: Scope,
         (attachments, upload_bytes, references): (Inputs, usize, &[u8]),
     ) -> EntryId {
-        let omits_content = waiter.omits_content();
+        let (omits_content, is_private) = (waiter.omits_content(), waiter.has_private_inputs());
         let mut entry = Entry {
             target: request.target.clone(),
             params: request.params.into(),
@@ -223,9 +223,11 @@ impl<O: Observer> Forwarder<O> {
             first_waiter: Some(waiter),
             extension: None,
         };
-        if omits_content || !references.is_empty() {
-            entry.ensure_extension().result.omits_content = omits_content;
-            entry.ensure_extension().inputs.references = references.into();
+        if omits_content || is_private || !references.is_empty() {
+            let extension = entry.ensure_extension();
+            extension.result.omits_content = omits_content;
+            extension.inputs.references = references.into();
+            extension.inputs.is_private = is_private;
         }
         if !attachments.is_empty() {
             entry.ensure_extension().inputs.attachments = attachments;

@@ -249,6 +249,17 @@ impl Entry {
     }
 
     #[inline]
+    pub fn has_private_inputs(&self) -> bool {
+        (self.extension.as_ref()).is_some_and(|state| state.inputs.is_private)
+    }
+
+    /// Whether only a next hop with the capability for references may get the entry's Interests.
+    #[inline]
+    pub fn depends_on_references(&self) -> bool {
+        self.has_private_inputs() || !self.get_references().is_empty()
+    }
+
+    #[inline]
     pub fn omits_content(&self) -> bool {
         (self.extension.as_ref()).is_some_and(|state| state.result.omits_content)
     }
@@ -256,7 +267,7 @@ impl Entry {
     /// Whether `hop` can parse the entry's Interests.
     #[inline]
     pub fn is_supported_by(&self, hop: &NextHop) -> bool {
-        (hop.supports_references || self.get_references().is_empty())
+        (hop.supports_references || !self.depends_on_references())
             && (hop.supports_submissions || self.get_method() != Method::Submit)
     }
 
@@ -266,6 +277,7 @@ impl Entry {
     pub fn can_serve(&self, waiter: &Waiter, references: &[u8]) -> bool {
         waiter.method == Method::Cancel
             || (self.get_references() == references
+                && self.has_private_inputs() == waiter.has_private_inputs()
                 && (waiter.omits_content() || !self.omits_content()))
     }
 

@@ -18,6 +18,8 @@ pub struct InputState {
     pub attached_bytes: usize,
     /// The encoded references that travel with each of the entry's Interests.
     pub references: Box<[u8]>,
+    /// Every waiter has [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
+    pub is_private: bool,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     pub relay_ids: Vec<u64>,
 }

@@ -148,6 +148,11 @@ impl Waiter {
         self.flags.contains(InterestFlags::NO_CONTENT)
     }
 
+    #[inline]
+    pub fn has_private_inputs(&self) -> bool {
+        self.flags.contains(InterestFlags::PRIVATE_INPUTS)
+    }
+
     /// Whether the requester has neither disconnected nor withdrawn.
     pub fn is_interested(&self) -> bool {
         self.face.is_open.get() && !self.flags.contains(InterestFlags::ABANDONED)

@@ -68,6 +68,21 @@ fn a_repeated_input_over_the_limit_is_attached_only_once() {
 }
 
 #[test]
+fn offered_blob_over_the_limit_is_pulled_from_the_edge() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (digest, content) = create_input(70_000);
+    network.start_job(&zone, &create_call(1, &(digest, content.clone())));
+    let job = network.start_job(&zone, &create_call(2, &(digest, Bytes::new())));
+    assert_eq!(network.take_replies(zone.devices[0]), []);
+    assert_eq!(job.attachments, []);
+    let result = Download::start(&mut network, job.node, (job.face, job.token), &content)
+        .wait_for_result(&mut network, |network| {
+            assert_eq!(network.serve_content(zone.devices[0], Some(&content)), 0)
+        });
+    assert!(result == Ok(content));
+}
+
+#[test]
 fn further_crops_of_a_large_frame_upload_nothing() {
     let (mut network, zone) = create_zone(1, 1);
     let frame = create_content(2_000_000);

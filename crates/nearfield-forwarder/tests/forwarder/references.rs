@@ -36,6 +36,30 @@ fn only_requests_with_equal_references_share_an_interest() {
     assert_eq!(network.take_jobs(&zone.computes).len(), 2);
 }
 
+fn create_private_call() -> Call {
+    Call {
+        flags: InterestFlags::NATIVE | InterestFlags::PRIVATE_INPUTS,
+        ..Call::new(1)
+    }
+}
+
+#[test]
+fn request_with_private_inputs_shares_no_interest_that_lacks_the_flag() {
+    let (mut network, zone) = create_zone(1, 1);
+    let calls = [Call::new(1), create_private_call(), create_private_call()];
+    for (device, call) in network.add_devices(&zone, 3).into_iter().zip(calls) {
+        network.send_call(device, &call);
+    }
+    let jobs = network.take_jobs(&zone.computes);
+    let flags = jobs
+        .iter()
+        .map(|job| job.flags & InterestFlags::PRIVATE_INPUTS);
+    assert_eq!(
+        Vec::from_iter(flags),
+        [InterestFlags::empty(), InterestFlags::PRIVATE_INPUTS]
+    );
+}
+
 #[test]
 fn pending_or_cached_digest_never_answers_a_request_for_content() {
     let (mut network, zone) = create_zone(1, 1);
@@ -64,11 +88,13 @@ fn node_without_the_capability_gets_neither_references_nor_the_flag() {
     let node = network.add_peer(Peer::new_node("old", Role::Compute, "quay"), &zone.routers);
     network.send_announcement(node, create_announcement("1", 1));
     network.advance_ms(10_000);
-    network.send_call(zone.devices[0], &create_call_with_reference("1"));
-    assert_eq!(
-        network.take_replies(zone.devices[0]),
-        [Err(ErrorCode::Unavailable)]
-    );
+    for call in [create_call_with_reference("1"), create_private_call()] {
+        network.send_call(zone.devices[0], &call);
+        assert_eq!(
+            network.take_replies(zone.devices[0]),
+            [Err(ErrorCode::Unavailable)]
+        );
+    }
     network.send_call(zone.devices[0], &create_call_without_content());
     let job = expect_one(network.take_jobs(&[node]));
     assert!(!job.flags.contains(InterestFlags::NO_CONTENT));

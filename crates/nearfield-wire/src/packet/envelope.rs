@@ -36,6 +36,9 @@ bitflags::bitflags! {
         /// The sender needs only the result's SHA-256 and length. The Data has a
         /// [`Content::Reference`](crate::Content::Reference), which cannot be pulled.
         const NO_CONTENT = 1 << 13;
+        /// The inputs may include a referenced result, so no router or compute node may cache them.
+        /// A blob cache serves any request that knows a digest, even after the result's deletion.
+        const PRIVATE_INPUTS = 1 << 14;
         /// The device has named no version, so its lookup or cancellation also finds pending work
         /// of the function's other versions and bindings.
         const ANY_VERSION = 1 << 15;

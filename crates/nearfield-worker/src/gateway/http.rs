@@ -159,6 +159,10 @@ impl Connection {
             .expect("the header is ASCII");
         let headers = request.headers_mut();
         headers.insert(Lineage::HEADER_NAME, lineage);
+        if call.lineage.has_private_inputs {
+            let value = HeaderValue::from_static("true");
+            headers.insert(Lineage::PRIVATE_INPUTS_HEADER_NAME, value);
+        }
         if let Some(traceparent) = find_traceparent(headers).or(call.lineage.traceparent) {
             let value = traceparent
                 .to_string()

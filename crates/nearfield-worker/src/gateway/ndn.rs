@@ -141,9 +141,14 @@ impl PendingCalls {
             call.record_work(Bytes::copy_from_slice(interest.params));
         }
         call.omits_content = interest.flags.contains(InterestFlags::NO_CONTENT);
+        let mut flags = interest.flags | InterestFlags::CHILD;
+        flags.set(
+            InterestFlags::PRIVATE_INPUTS,
+            call.lineage.has_private_inputs,
+        );
         let envelope = Envelope {
             token: interest.token,
-            flags: interest.flags | InterestFlags::CHILD,
+            flags,
             options: InterestOptions {
                 version: call.version.as_bytes(),
                 priority: call.lineage.priority,

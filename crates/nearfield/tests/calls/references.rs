@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
 use nearfield_client::{Blob, Client, ClientConfig, Reference, Request};
-use nearfield_testkit::local::harness::{HttpReply, wait_until};
+use nearfield_testkit::local::harness::{HttpReply, send_post, wait_until};
+use nearfield_wire::Role;
 use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 
 use crate::http_support::read_reply;
@@ -198,5 +199,47 @@ fn a_parent_references_only_functions_in_its_calls() -> Result<()> {
     project.deploy_program("/failing", "1", "calls = ['/source']", script)?;
     let reply = project.send_request("call/failing", r#"{"length":9}"#)?;
     assert_failure(&reply, "function-error", "3");
+    Ok(())
+}
+
+#[test]
+fn a_referenced_input_that_a_parent_passes_on_does_not_outlive_its_result() -> Result<()> {
+    let project = start_project(&[])?;
+    let script = "sha256sum $NEARFIELD_BLOB_DIRECTORY/* | cut -c-64 | tr -d '\\n'";
+    project.deploy_program("/child", "1", "blobs = ['inputs']", script)?;
+    // With "upload", the function attaches the bytes itself.
+    let script = format!(
+        r#"case $params in *upload*)
+            exec $BINARY call /child --params "$params" --blob $NEARFIELD_BLOB_DIRECTORY/* \
+                --edge ${{NEARFIELD_EDGES%%,*}};;
+        esac {CALL_CHILD}"#
+    );
+    let keys = "blobs = ['inputs']\ncalls = ['/child']";
+    project.deploy_program("/parent", "1", keys, &script)?;
+    let keys = "blobs = ['inputs']\ncalls = ['/parent']";
+    project.deploy_program("/root", "1", keys, &CALL_CHILD.replace("/child", "/parent"))?;
+    let mut leaks = Vec::new();
+    for (index, transport) in TRANSPORTS.into_iter().chain(["upload"]).enumerate() {
+        for length in [1000 + index, 700_000 + index] {
+            let reference = create_result(&project, "/source", length)?;
+            let digest = reference.to_hex_digest();
+            let params = format!(r#"{{"{transport}":0,"inputs":["{digest}"]}}"#);
+            let command = format!("call /root --params {params} --input {reference}");
+            assert_eq!(project.run_command(&command)?, digest);
+            project.run_command(&format!(
+                r#"delete /source --params {{"length":{length}}} --yes"#
+            ))?;
+            for node in project.cluster.list_nodes(Role::Edge)? {
+                for _ in 0..6 {
+                    let params = build_hash_params([digest.clone()]);
+                    let reply = send_post(&node.http_address, "/v1/call/hash", params.as_bytes())?;
+                    if reply.get_error_code().as_deref() != Some("missing-blob") {
+                        leaks.push((transport, length, reply.status));
+                    }
+                }
+            }
+        }
+    }
+    assert_eq!(leaks, []);
     Ok(())
 }

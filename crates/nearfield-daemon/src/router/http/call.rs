@@ -72,6 +72,7 @@ impl CallQuery {
             version: self.version.as_deref(),
             omits_content: parse_option("content", &self.content, "true or false")? == Some(false),
             references: &[],
+            has_private_inputs: headers.contains_key(Lineage::PRIVATE_INPUTS_HEADER_NAME),
         })
     }
 }
