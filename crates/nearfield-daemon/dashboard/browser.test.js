@@ -91,7 +91,7 @@ test("shows every node in its zone, only to a viewer with a token", async () => 
 test("shows the request rate, the latency and the work saved", async () => {
   const params = { chunks: ["ab".repeat(32)], crop: { x: 0, y: 0, width: 8, height: 8 }, model_version: "1" };
   await Promise.all([
-    waitForText("#tiles .card", /Requests per second(0\.)?[1-9]/),
+    waitForText("#tiles .card", /Requests\/s(0\.)?[1-9]/),
     waitForText("#tiles .card", /p99 latency[\d.]+ [mµ]?s\/port\/ocr-container-id/),
     ...Array.from({ length: 10 }, () => callFunction("/port/ocr-container-id", params)),
   ]);
@@ -144,6 +144,7 @@ test("shows the rate, the merged share and the latency that bench measures", asy
   assert.ok(Math.abs(latencyRatio - 1) < 0.3, `the page's p50 is ${latencyRatio} times that of bench`);
   await waitForText("#stages tr", "/port/ocr-container-id");
   await waitForText("#slow-requests tr", /compute-\d \(run\)/);
+  assert.ok(await page.locator(".scroll:has(#slow-requests)").evaluate((box) => box.scrollWidth <= box.clientWidth));
 });
 
 test("names a canary that fails every call, in the page and in status, beside another function's failure", async () => {
@@ -165,7 +166,7 @@ test("names a canary that fails every call, in the page and in status, beside an
   await waitForText("#health.error", "runs of version 2 of /port/weigh have failed");
   assert.match(await runCommand("status"), /OUTAGE: .* runs of version 2 of \/port\/weigh have failed/);
   await waitForText("#versions tr", /\/port\/weigh1 \(active, 50%\)/);
-  await waitForText("#versions tr", /\/port\/weigh2 \(canary, 50%\).*100%/);
+  await waitForText("#versions tr", /\/port\/weigh2 \(canary, 50%\)[\d.]+––100%/);
   await waitForText("#failures tr", "unbroken-end");
   await waitForText("#failures tr", MARKUP);
 });
@@ -214,6 +215,13 @@ test("keeps a function's row without its nodes, and calls traffic unknown withou
   await waitForText("#health.error", "version 1 of /port/weigh has no ready worker");
   await waitForText("#versions tr", /\/port\/weigh1 \(active\)unknown.*0 of 0/);
   await waitForText("#failures", "Unknown for 3 of 3 edge routers");
+  await waitForText("#health.error", "no edge router is ready");
+});
+
+test("lists an edge router's failures again after its restart", async () => {
+  await runCommand("fault", "restart", "edge-0");
+  await waitForText("#failures tr", MARKUP);
+  await waitForText("#failure-note", "Unknown for 2 of 3 edge routers");
 });
 
 test("names the loss of the controllers' quorum in red", async () => {

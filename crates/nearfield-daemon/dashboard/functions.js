@@ -34,7 +34,7 @@ function formatTraffic(traffic, isMeasured) {
   const replyCount = countResults(results) + busy + failures;
   return [
     replies_per_second.toLocaleString("en-US", { maximumSignificantDigits: 3 }),
-    formatPercent(results.merged / (countResults(results) || 1)),
+    countResults(results) ? formatPercent(results.merged / countResults(results)) : "–",
     latency ? formatDuration(latency.p99_ms) : "–",
     `${formatNumber((100 * failures) / replyCount)}%`,
     `${formatNumber((100 * busy) / replyCount)}%`,

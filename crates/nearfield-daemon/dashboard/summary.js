@@ -71,7 +71,7 @@ export function renderTiles(overview, versionName) {
   const totalSlots = nodes.reduce((sum, node) => sum + node.total_slots, 0);
   getElement("tiles").replaceChildren(
     createTile(
-      "Requests per second",
+      "Requests/s",
       interval && formatNumber(interval.totals.requests / interval.seconds),
       `${formatNumber(device_connections)} device connections`,
     ),
@@ -97,7 +97,7 @@ export function renderTiles(overview, versionName) {
     ),
     createTile("Pending entries", formatNumber(pending_entries), "in all routers"),
     createTile(
-      "Busy and failed per second",
+      "Busy or failed/s",
       interval && formatNumber((interval.totals.busy + interval.totals.failures) / interval.seconds),
       `${formatNumber(totals.busy)} busy, ${formatNumber(totals.failures)} failed in total`,
     ),

@@ -91,7 +91,7 @@ pub struct QueryArguments {
     /// The cluster's CA certificate in PEM; turns on TLS
     #[arg(long, value_name = "FILE", requires = "token_file")]
     ca_file: Option<PathBuf>,
-    /// File with a device token [default: the administrator's token beside the cluster file]
+    /// File with a device token [default: the cluster's call.token]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }

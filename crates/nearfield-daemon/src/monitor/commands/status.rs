@@ -231,8 +231,8 @@ fn format_totals(overview: &Overview) -> String {
          Under-replicated shards: {shards}\n\
          Functions: {}\n\
          Disk left: {}\n\
-         Requests: {requests} ({results} results, {busy} busy, {failures} failures)\n\
-         Executions: {executions} ({merged} requests merged, {cache_hits} answered from cache, {storage_hits} from storage)\n",
+         Requests since the nodes started: {requests} ({results} results, {busy} busy, {failures} failures)\n\
+         Executions since then: {executions} ({merged} requests merged, {cache_hits} answered from cache, {storage_hits} from storage)\n",
         count_ready_nodes(overview.nodes.iter()),
         count_members(overview.nodes.iter()),
         overview.leader.as_deref().unwrap_or("none"),
