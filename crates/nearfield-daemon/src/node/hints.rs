@@ -1,7 +1,7 @@
 //! Explains the errors of a function that lacks a file, which is usually one that it does not pin.
 
-const HINT: &str =
-    "A function runs from a copy that has only the files that `command` names or `files` lists.";
+const HINT: &str = "A function runs from a copy that has only the files that `command` names or `files` lists. \
+     A library must be installed on each compute host, or be in `requirements`.";
 
 /// How the C library, Python, Node.js, dash and ONNX Runtime report an absent file.
 const MISSING_FILE_PHRASES: [&str; 6] = [

@@ -74,7 +74,7 @@ impl Arguments {
             counts.undated = 0;
         }
         let summary = format!(
-            "{}{} saved outcomes of {}",
+            "{}{} saved outcome(s) of {}",
             if counts.is_partial { "at least " } else { "" },
             counts.dated + counts.undated,
             selector.function
