@@ -10,25 +10,29 @@ a result carries its identity.
 | Option | Outcome |
 |---|---|
 | Limit every stock client | Rejected: directly connected clients get large results today. |
-| Infer a forwarder from a PIT token or from MustBeFresh | Rejected: a direct client may send both, and a forwarder need not add a token. |
 | Segment the result | Not built. It needs a second naming scheme, and clients that follow it. |
-| **The setting `max_stock_packet_bytes`** | The call gets `too-large`, and the face survives. The operator has to set it. |
+| Only the setting `max_stock_packet_bytes` | The first choice. With default settings the face still closed, so it was no fix. |
+| **By default, limit a TCP peer that uses PIT tokens and has sent no larger packet** | The call gets `too-large`, and the face survives. |
+
+No rule separates all four peers. NDNd and NDNts both send six-byte tokens, and python-ndn sends none; neither does NFD, which I did not
+run. So NDNts over TCP loses large results of small requests unless the operator raises the limit, and NFD needs the setting. Browsers keep
+theirs, because NDNd only accepts WebSockets and never opens one.
 
 An Interest whose name alone nearly fills the limit still gets a larger reply, since the reply repeats the name.
 
 **Its cache returned `deadline-exceeded` 5 s later, and version 1 after the activation of version 2.** NDN lets stale Data satisfy an
 Interest without MustBeFresh, so a producer cannot prevent this. I expected NDNLPv2's CachePolicy to help, but NDNd parses that header and
-never reads it. The documented calls now set MustBeFresh.
+never reads it. The documented calls now set MustBeFresh, and a reply has no FreshnessPeriod, so no cache may answer them.
 
 ## HTTP
 
 | Case | Decision |
 |---|---|
 | A multipart part without content or blank line; `NAME=` in upper case | Accepted now. Both are multer's faults, and are corrected around it. |
-| A client that shuts down its sending side gets no reply | Kept. TCP shows that and a closed socket alike, and queued work of a caller that has left must be dropped. |
-| HTTP/1.1 without `Host` is served, where RFC 9112 requires 400 | Kept. Release 0.4.0 serves it, so refusing it could stop deployed devices. A node has no virtual hosts, and browsers, for which it checks the header, always send one. |
+| A client that shuts down its sending side gets no reply | Kept. TCP shows that and a closed socket alike, and queued work of a caller that has left must be dropped. RFC 9112 notes in 9.6 that such a client may still want its reply, but requires none, and 9.5 lets a server close at any time. An interim 100 response would tell the two apart, by drawing a reset from a closed socket. It needs a layer under hyper that hides the end of input, except in a truncated request or after an upgrade, and HTTP/1.0 cannot have it. Not built. |
+| HTTP/1.1 without `Host` was served, where RFC 9112, 3.2 requires 400 | Refused now. HTTP/1.0 needs none. |
 
 ## TLS
 
 rustls ends the connection on a record of only zeros and on an unknown outer record type, but sends `close_notify` and `decode_error` where
-RFC 8446 names `unexpected_message`. Correcting the code of an alert is no reason to own a record layer again.
+RFC 8446 (5 and 5.4) names `unexpected_message`. Release 0.23.49 has no public way to send an alert. Correcting the code of an alert is no reason to own a record layer again.

@@ -73,9 +73,9 @@ pub struct Limits {
     pub blob_store_bytes: usize,
     /// Bytes of one reply to a stock NDN client. A larger result becomes `too-large`.
     ///
-    /// Set it to 8800 behind a stock forwarder, which closes its face on a larger packet. It is off
-    /// because a directly connected client, whose Interests look the same, takes any size. See
-    /// `journal/conformance.md`.
+    /// Unset, it is 8800 for a peer that may be NDNd, which closes its face on a larger packet, and
+    /// unlimited for the others. Set it to 8800 behind NFD, whose Interests look like those of a
+    /// directly connected client. See `journal/conformance.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_stock_packet_bytes: Option<usize>,
 }

@@ -103,6 +103,8 @@ pub struct Peer {
     pub may_cancel_running: bool,
     /// The device is a function that calls other functions.
     pub is_worker: bool,
+    /// The device has connected over WebSocket.
+    pub is_websocket: bool,
     /// What both ends of a link between nodes support.
     pub capabilities: Capabilities,
 }
@@ -117,6 +119,7 @@ impl Peer {
             may_use_high_priority: false,
             may_cancel_running: false,
             is_worker: false,
+            is_websocket: false,
             capabilities: Capabilities::default(),
         }
     }

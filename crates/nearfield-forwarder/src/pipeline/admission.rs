@@ -17,7 +17,7 @@ use super::lookup::IncomingRequest;
 use crate::params::{
     HashedParams, PreparedFrame, Refusal, canonicalize, validate_reference, verify_digest,
 };
-use crate::replier::Request;
+use crate::replier::{Request, STANDARD_PACKET_BYTES};
 use crate::table::entry::Scope;
 use crate::table::face::Face;
 use crate::table::scheduling::SCHEDULING_FLAGS;
@@ -92,6 +92,9 @@ impl<O: Observer> Forwarder<O> {
             decode_token(interest.token).filter(|_| interest.flags.contains(InterestFlags::NATIVE));
         face.is_native
             .update(|is_native| is_native || native_token.is_some());
+        if interest.params.len() > STANDARD_PACKET_BYTES {
+            face.has_sent_large_packet.set(true);
+        }
         if native_token.is_none() && options.method != Method::Call {
             let message = "a method other than call needs the NATIVE flag and an 8-byte PIT token";
             return Err((ErrorCode::InvalidParams, message.into()));

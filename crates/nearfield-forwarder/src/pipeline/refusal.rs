@@ -65,7 +65,9 @@ impl<O: Observer> Forwarder<O> {
             token,
             load: None,
             name,
-            body: &self.replier.encode_limited_failure(name, failure),
+            body: &self
+                .replier
+                .encode_limited_failure(face, token, name, failure),
         };
         out.send(face.id.expect("frames arrive on connections"), |buffer| {
             nack.encode(buffer, Signature::DigestSha256)

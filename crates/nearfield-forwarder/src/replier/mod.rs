@@ -19,6 +19,7 @@ use nearfield_wire::{
 
 use self::backlog::ReplyBacklog;
 use self::paced::PacedReplies;
+pub use self::packet_limit::STANDARD_PACKET_BYTES;
 use crate::table::content_store::ResultContent;
 use crate::table::face::Face;
 use crate::table::target::Target;
@@ -60,7 +61,7 @@ pub struct Replier<O> {
     pub backlog: ReplyBacklog,
     paced: PacedReplies,
     node_name: String,
-    max_stock_packet_bytes: usize,
+    max_stock_packet_bytes: Option<usize>,
     name_buffer: Vec<u8>,
     /// The last failure with its JSON body. Equal failures come in bursts.
     last_failure: Option<(Failure, Vec<u8>)>,
@@ -76,7 +77,7 @@ impl<O: Observer> Replier<O> {
             paced: PacedReplies::new(config.limits.max_transfer_bytes),
             backlog: ReplyBacklog::new(config.limits.max_transfer_bytes),
             node_name: config.name.clone(),
-            max_stock_packet_bytes: config.limits.max_stock_packet_bytes.unwrap_or(usize::MAX),
+            max_stock_packet_bytes: config.limits.max_stock_packet_bytes,
             name_buffer: Vec::new(),
             last_failure: None,
         }
@@ -103,7 +104,7 @@ impl<O: Observer> Replier<O> {
         if waiter.is_stock_client()
             && waiter.face.id.is_some()
             && let Reply::Result(content, _) = reply
-            && let Err(failure) = self.check_packet_size(request.get_identity(), content)
+            && let Err(failure) = self.check_packet_size(&waiter, request.get_identity(), content)
         {
             return self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
         }

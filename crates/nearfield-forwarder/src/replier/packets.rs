@@ -53,7 +53,7 @@ impl<O: Observer> Replier<O> {
         let content = match reply {
             Err(failure) => {
                 let body = if waiter.is_stock_client() {
-                    &self.encode_limited_failure(name, failure)
+                    &self.encode_limited_failure(&waiter.face, token, name, failure)
                 } else {
                     self.last_failure.take_if(|(last, _)| last != failure);
                     let encode_failure = || (failure.clone(), failure.to_json());

@@ -33,6 +33,8 @@ pub struct Face {
     pub is_open: Cell<bool>,
     /// Whether the peer has shown that it understands link messages.
     pub is_native: Cell<bool>,
+    /// Whether the peer has sent a packet that no stock forwarder would pass on.
+    pub has_sent_large_packet: Cell<bool>,
     /// Admitted requests that the device will send again with their offered inputs.
     pub admitted_offer_count: Cell<u32>,
     /// The length of the last large result that was queued whole.
@@ -173,6 +175,7 @@ impl FaceTable {
             hop,
             is_open: Cell::new(true),
             is_native: Cell::new(false),
+            has_sent_large_packet: Cell::new(false),
             admitted_offer_count: Cell::new(0),
             large_reply_bytes: Cell::new(0),
             usage,

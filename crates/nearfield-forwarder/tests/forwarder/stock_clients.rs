@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_forwarder::ForwarderConfig;
 use nearfield_forwarder::PreparedFrame;
 use nearfield_wire::tlv::{self, types};
 use nearfield_wire::{
@@ -190,12 +191,34 @@ fn prepared_frames_behave_like_others_and_keep_their_deadline() {
 }
 
 #[test]
-fn packet_limit_bounds_every_reply_to_a_stock_client() {
-    let (mut network, zone) = create_configured_zone(1, 1, |config| {
-        config.limits.max_stock_packet_bytes = Some(8800)
-    });
+fn configured_packet_limit_bounds_replies_without_a_pit_token() {
+    assert_replies_fit_in_a_standard_packet(
+        |config| config.limits.max_stock_packet_bytes = Some(8800),
+        &[],
+    );
+}
+
+#[test]
+fn default_packet_limit_bounds_replies_to_a_forwarder() {
+    assert_replies_fit_in_a_standard_packet(|_| {}, &[1; 32]);
+}
+
+#[test]
+fn peer_that_has_sent_a_large_packet_receives_large_results() {
+    let (mut network, zone) = create_zone(1, 1);
+    let call = Call {
+        token: vec![1; 6],
+        ..Call::new_stock(format!(r#"{{"id":{}1}}"#, " ".repeat(8800)))
+    };
+    let job = network.start_job(&zone, &call);
+    network.send_content(&job, Content::Inline(&[0; 9000]));
+    assert!(network.take_replies(zone.devices[0]) == [Ok(vec![0; 9000])]);
+}
+
+fn assert_replies_fit_in_a_standard_packet(configure: fn(&mut ForwarderConfig), token: &[u8]) {
+    let (mut network, zone) = create_configured_zone(1, 1, configure);
     let create_call = |id| Call {
-        token: vec![1; 32],
+        token: token.to_vec(),
         ..Call::new_stock(encode_params(id))
     };
     let take_error_code = |network: &mut Network| {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use hyper::header::{self, HeaderValue};
-use hyper::{Method, StatusCode};
+use hyper::{Method, StatusCode, Version};
 use nearfield_wire::config::split_address;
 use nearfield_wire::{ErrorCode, Failure};
 
@@ -26,8 +26,8 @@ pub(super) fn check_origin(
     request: &Request,
 ) -> Result<Option<HeaderValue>, Failure> {
     let host_count = request.headers().get_all(header::HOST).iter().count();
-    // RFC 9112 also refuses a request without one, but hand-written device clients omit it.
-    if host_count > 1 {
+    // RFC 9112, section 3.2.
+    if host_count > 1 || host_count == 0 && request.version() == Version::HTTP_11 {
         let message = format!("the request has {host_count} Host headers; it must have one");
         return Err(Failure::new(ErrorCode::InvalidParams, message));
     }

@@ -138,9 +138,27 @@ fn each_bad_request_gets_its_status_and_is_counted_once() -> Result<()> {
     );
 
     let mut chunked = connect_to_edge(&cluster)?;
-    let head = "POST /v1/call/test/fault HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let head = "POST /v1/call/test/fault HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n";
     write!(chunked, "{head}{:x}\r\n{oversized}\r\n", oversized.len())?;
     assert_failure(&read_reply(chunked)?, 413, "too-large", "request body");
+    Ok(())
+}
+
+#[test]
+fn http_1_1_request_without_host_is_refused() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let mut stream = connect_to_edge(&cluster)?;
+    let headers = "Connection: close\r\nContent-Length: 2\r\n";
+    write!(
+        stream,
+        "POST /v1/call{FAULT_FUNCTION} HTTP/1.1\r\n{headers}\r\n{{}}"
+    )?;
+    assert_failure(
+        &read_reply(stream)?,
+        400,
+        "invalid-params",
+        "0 Host headers",
+    );
     Ok(())
 }
 

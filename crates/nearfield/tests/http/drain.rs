@@ -43,7 +43,7 @@ fn sigterm_lets_pending_calls_finish() -> Result<()> {
 
 #[test]
 fn sigterm_lets_a_stock_ndn_client_read_its_large_result() -> Result<()> {
-    let cluster = start_cluster(&[])?;
+    let cluster = start_cluster(&["--set", "router.limits.max_stock_packet_bytes=30000000"])?;
     let mut stream = TcpStream::connect(cluster.get_node(EDGE)?.ndn_address)?;
     stream.write_all(&encode_interest(0, r#"{"result_bytes":20000000}"#)?)?;
     stream.peek(&mut [0])?;

@@ -37,7 +37,7 @@ fn post_parts(cluster: &LocalCluster, parts: &[(&str, &[u8])]) -> Result<HttpRep
 
 fn post_chunks(cluster: &LocalCluster, body: &[u8], chunk_bytes: usize) -> Result<HttpReply> {
     let head = format!(
-        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nTransfer-Encoding: chunked\r\n\r\n"
+        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\nHost: localhost\r\n{CONTENT_TYPE}\r\nTransfer-Encoding: chunked\r\n\r\n"
     );
     let mut request = head.into_bytes();
     for chunk in body.chunks(chunk_bytes).chain([&[][..]]) {
@@ -120,7 +120,7 @@ fn uploads_past_the_memory_limit_are_busy_until_space_returns() -> Result<()> {
     let upload = || post_parts(&cluster, &[("params", &params), ("blob", &blob)]);
 
     let mut stalled = connect_to_edge(&cluster)?;
-    stalled.write_all(b"POST /v1/call/test/fault HTTP/1.1\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")?;
+    stalled.write_all(b"POST /v1/call/test/fault HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")?;
     let mut interim_status = [0; 12];
     stalled.read_exact(&mut interim_status)?;
     assert_eq!(&interim_status, b"HTTP/1.1 100");
@@ -155,7 +155,7 @@ fn a_body_may_be_split_at_any_byte() -> Result<()> {
 fn large_chunked_bodies_arrive_intact_while_other_uploads_are_stalled() -> Result<()> {
     let cluster = start_cluster(&[])?;
     let head = format!(
-        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\n{CONTENT_TYPE}\r\nContent-Length: 4000000\r\n\r\n"
+        "POST /v1/call{ECHO_FUNCTION} HTTP/1.1\r\nHost: localhost\r\n{CONTENT_TYPE}\r\nContent-Length: 4000000\r\n\r\n"
     );
     let incomplete_body = &encode_parts(&[("blob", &vec![0; 3_000_000])])[..3_000_000];
     let mut stalled_streams = Vec::new();

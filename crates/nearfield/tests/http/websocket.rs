@@ -82,6 +82,15 @@ fn each_reply_is_one_message_with_the_same_result_as_http() -> Result<()> {
 }
 
 #[test]
+fn result_of_a_small_interest_may_exceed_the_standard_packet_size() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let mut websocket = open_websocket(&cluster)?;
+    websocket.send(encode_interest(0, r#"{"result_bytes":100000}"#)?.into())?;
+    assert!(websocket.read()?.len() > 100_000);
+    Ok(())
+}
+
+#[test]
 fn an_unacceptable_message_closes_the_connection_with_its_reason() -> Result<()> {
     let cluster = start_cluster(&["--set", "router.limits.max_device_bytes=100000"])?;
     let interest = encode_interest(0, "{}")?;

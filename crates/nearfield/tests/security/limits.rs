@@ -46,7 +46,7 @@ fn a_device_past_its_connection_request_or_byte_limit_alone_gets_busy() -> Resul
         let bearer = format_bearer(token);
         write!(
             stream,
-            "{CALL} HTTP/1.1\r\n{bearer}Content-Length: 60000\r\nExpect: 100-continue\r\n\r\n"
+            "{CALL} HTTP/1.1\r\nHost: localhost\r\n{bearer}Content-Length: 60000\r\nExpect: 100-continue\r\n\r\n"
         )?;
         stream.read_exact(&mut status)?;
         assert_eq!(&status, expected);
@@ -86,7 +86,7 @@ fn a_connection_is_closed_unless_it_presents_a_token_in_time() -> Result<()> {
     let mut refused = cluster.connect_http(EDGE)?;
     write!(
         refused,
-        "{CALL} HTTP/1.1\r\nContent-Length: 16000000\r\n\r\n"
+        "{CALL} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000000\r\n\r\n"
     )?;
     refused.write_all(&vec![0; 16_000_000])?;
     assert_eq!(read_reply(&mut refused)?.status, 401);

@@ -186,7 +186,12 @@ pub fn exchange_http(
     request: &str,
     headers: &str,
 ) -> Result<HttpReply> {
-    let text = format!("{request} HTTP/1.1\r\n{headers}Content-Length: 2\r\n\r\n{{}}");
+    let host = if headers.contains("Host:") {
+        ""
+    } else {
+        "Host: localhost\r\n"
+    };
+    let text = format!("{request} HTTP/1.1\r\n{host}{headers}Content-Length: 2\r\n\r\n{{}}");
     stream.write_all(text.as_bytes())?;
     read_reply(stream)
 }

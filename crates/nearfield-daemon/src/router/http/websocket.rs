@@ -15,8 +15,8 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use nearfield_transport::http::{Request, Response, create_failure_response};
 use nearfield_transport::{Caller, LastArrival, spawn_task};
-use nearfield_wire::limits::MAX_FRAME_BYTES;
 use nearfield_wire::{ErrorCode, Failure, tlv};
+use nearfield_wire::{Peer, limits::MAX_FRAME_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -76,11 +76,15 @@ async fn serve_connection(
     let (face_stream, pipe) = tokio::io::duplex(PIPE_BYTES);
     let (pipe_reader, pipe_writer) = tokio::io::split(pipe);
     let create_reservation = || router.upload_budget.create_reservation(&caller.peer.name);
+    let peer = Peer {
+        is_websocket: true,
+        ..caller.peer.clone()
+    };
     let close_frame = tokio::select! {
         biased;
         () = caller.wait_until_revoked() => create_close_frame(CloseCode::Policy, "the credential is revoked"),
         close_frame = receive_packets(messages, pipe_writer, &buffered_bytes, create_reservation) => close_frame,
-        () = router.reactor.attach_relayed(face_stream, &caller.peer, last_arrival) => None,
+        () = router.reactor.attach_relayed(face_stream, &peer, last_arrival) => None,
         _ = send_packets(pipe_reader, &mut sink) => None,
     };
 
