@@ -109,7 +109,8 @@ class Client:
         if call.code == "result" and call.get_latency() < deadline:
             self.recorder.append_record(call)
         else:
-            self.recorder.append_record(replace(intent, ended_at=self.clock.get_time()))
+            intent.ended_at, intent.message = self.clock.get_time(), f"{call.code}: {call.message}"
+            self.recorder.append_record(intent)
         return call
 
     async def _perform_call(self, request: Request, call: Call) -> None:

@@ -81,9 +81,15 @@ class ParentCancellationScenario(CancellationScenario):
         call_delays = [] if index % 3 == 2 else [join_delay if index % 3 else 0]
         await asyncio.gather(
             self.client.call_with_retries(f"slow-parent/{name}/100", LONG_DEADLINE),
-            self._cancel_later(self._operator, f"slow-parent/{name}/100", delay),
+            self._cancel_and_call(f"slow-parent/{name}/100", delay, is_called=index % 2 == 1),
             *(self._call_child(f"slow-child/{name}/100", delay) for delay in call_delays),
         )
+
+    async def _cancel_and_call(self, key: str, delay: float, *, is_called: bool) -> None:
+        """The parent's second run joins the child that its first run has abandoned."""
+        await self._cancel_later(self._operator, key, delay)
+        if is_called:
+            await self.client.call_with_retries(key, LONG_DEADLINE)
 
     async def _call_child(self, key: str, delay: float) -> None:
         await asyncio.sleep(delay)
