@@ -1,6 +1,5 @@
 //! The command line that every load generator has.
 
-
 use anyhow::{Result, ensure};
 
 #[derive(clap::Args)]
@@ -85,4 +84,3 @@ impl LoadArguments {
             .build()?)
     }
 }
-
