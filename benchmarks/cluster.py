@@ -1,7 +1,10 @@
-"""A temporary cluster of `nearfield up`, for the benchmarks."""
+"""A cluster of `nearfield up`, for the benchmarks."""
 
+import argparse
 import contextlib
 import json
+import os
+import signal
 import subprocess
 import tempfile
 import time
@@ -22,6 +25,9 @@ class Cluster:
         nodes = json.loads((self.data_directory / "cluster.json").read_bytes())["nodes"]
         return [node for node in nodes if role in (None, node["role"])]
 
+    def get_pid(self, name: str) -> int:
+        return next(int(node["pid"]) for node in self.list_nodes() if node["name"] == name)
+
     def build_command(self, *arguments: str) -> list[str]:
         return [self.binary, *arguments, "--data-dir", str(self.data_directory)]
 
@@ -32,6 +38,24 @@ class Cluster:
         """Returns the report of `nearfield bench`, which must find no violation."""
         report: dict[str, Any] = json.loads(self.run_command("bench", "--json", *options))
         return report
+
+    def wait_until_replicated(self, timeout: str = "30m") -> None:
+        self.run_command("status", "--wait", timeout)
+
+    def restart_node(self, name: str) -> float:
+        """Returns the seconds from SIGTERM until the cluster is ready and fully replicated."""
+        start, pid = time.monotonic(), self.get_pid(name)
+        os.kill(pid, signal.SIGTERM)
+        while Path(f"/proc/{pid}").exists():
+            time.sleep(0.01)
+        self.run_command("fault", "restart", name)
+        self.wait_until_replicated()
+        return time.monotonic() - start
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--binary", default="target/release/nearfield")
+    parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
 
 
 def format_function(keys: dict[str, object]) -> str:

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, start_cluster
+from cluster import Cluster, add_cluster_arguments, start_cluster
 
 OCR_FUNCTION = "/port/ocr-container-id"
 CONNECT_ALLOWANCE_S = 10
@@ -22,8 +22,7 @@ RUN_DURATION_S = 0.02
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", default="target/release/nearfield")
-    parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
+    add_cluster_arguments(parser)
     parser.add_argument("--edge-routers", default="400")
     parser.add_argument("--compute-nodes", default="150")
     parser.add_argument("--devices", default="30000")
@@ -39,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def slow_down_node(cluster: Cluster, name: str, end_time: float) -> None:
-    group = os.getpgid(next(node["pid"] for node in cluster.list_nodes() if node["name"] == name))
+    group = os.getpgid(cluster.get_pid(name))
     while time.time() < end_time:
         os.killpg(group, signal.SIGSTOP)
         time.sleep(STOP_DURATION_S)

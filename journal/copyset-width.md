@@ -5,7 +5,7 @@ Its cost in repair time had not been measured.
 
 ## Repair
 
-`benchmarks/repair.py --copyset-width W --duration 60 --rate 25000` stores 1.5 million results on 30 compute nodes, about 150,000 on each, and
+`benchmarks/operations.py repair --copyset-width W --duration 60 --rate 25000` stores 1.5 million results on 30 compute nodes, about 150,000 on each, and
 kills one. The time runs from the first move until every shard has three replicas, so it excludes `repair_delay`. The widths alternated,
 on eight cores of a busy host (load average 47 to 97, raised priority), with a release build without LTO, data on tmpfs and no requests during the repair.
 

@@ -93,7 +93,7 @@ Three runs each, on a 32-vCPU AMD EPYC virtual machine at a load average of abou
 
 On an idle machine of that type with a release build, shards reopened 12.7 to 12.8 s after two of nine compute nodes and the leading
 controller were killed. All 600,000 results had three replicas after 16.8 to 17.0 s, with a `repair_delay` of 13 s
-(three runs of `benchmarks/repair.py --compute-nodes 9 --double-loss --duration 10 --rate 60000`).
+(three runs of `benchmarks/operations.py repair --compute-nodes 9 --double-loss --duration 10 --rate 60000`).
 
 ## Fuzzing for ten minutes
 

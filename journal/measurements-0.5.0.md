@@ -178,10 +178,10 @@ unique data. `examples/ocr/measure_traffic.py` counted this in three runs on the
 
 ## Deployment and restarts
 
-`benchmarks/deployment.py spread` deployed a fresh 200 MB model to 150 compute machines in 8.1, 8.4 and 7.4 s, and to one in 7.8, 7.5 and
+`benchmarks/operations.py deployment spread` deployed a fresh 200 MB model to 150 compute machines in 8.1, 8.4 and 7.4 s, and to one in 7.8, 7.5 and
 8.5 s.
 
-`benchmarks/rolling_restart.py` restarts six compute nodes in turn under 200 requests/s. These are single runs of a debug build on a
+`benchmarks/operations.py rolling-restart` restarts six compute nodes in turn under 200 requests/s. These are single runs of a debug build on a
 busy host, with data on tmpfs. No request failed.
 
 | Cluster | From SIGTERM until `status --wait` returns, per node |
@@ -227,8 +227,8 @@ for seed in $(seq 10); do
   nearfield bench --workload distinct --seed $seed --devices 60 --rate 20000 --duration 60s
   [ $seed = 1 ] && touch nearfield-data/first-tenth
 done
-benchmarks/large_store.py --cold read restart
-benchmarks/large_store.py delete repair
+benchmarks/operations.py large-store --cold read restart
+benchmarks/operations.py large-store delete repair
 ```
 
 | Results per node | 1.2 million | 11.6 million |

@@ -33,7 +33,7 @@ them differently.
 ## Measurements
 
 All nodes shared one 32-vCPU host at a load average of 30 to 99, with TLS. Quiet runs alone ranged from 25 to 130 ms, so
-only large effects show. Each cell is the first-seen p99 in ms of three alternating runs of `benchmarks/deployment.py load`,
+only large effects show. Each cell is the first-seen p99 in ms of three alternating runs of `benchmarks/operations.py deployment load`,
 with three nodes and 400 requests per second.
 
 | Variant | Quiet | Deploying |

@@ -69,6 +69,6 @@ The cost is two replicas for the seconds of the restart. `node drain` still move
 `repair_delay` used to leave the shard on two replicas until a full copy had finished, so a repair that is still copying is now abandoned when the
 node returns with its disk.
 
-With `benchmarks/rolling_restart.py`, a compute node took 0.1 to 0.6 s at 100,000 stored results and 0.7 to 0.8 s at 990,000, which
+With `benchmarks/operations.py rolling-restart`, a compute node took 0.1 to 0.6 s at 100,000 stored results and 0.7 to 0.8 s at 990,000, which
 includes the 0.5 s polling interval of `status --wait`. The release build of 0.3.0 took 10 to 30 s at a million. With a model load of 20 s it took 20.3 to 20.8 s, and none of 30,000 requests failed. These
 are single runs of a debug build on a busy host.

@@ -31,7 +31,7 @@ Reopening with two new members is unsafe: they are a quorum that knows no outcom
 is in every quorum. No vote changes, since a reader that finds one copy already stores it again. The map format is unchanged too: the new member is listed in
 `incomplete_members`. A replica of the first release ignores that and copies first, and a controller of that release never lists it.
 
-`benchmarks/repair.py --compute-nodes 9 --double-loss --duration 10 --rate 60000`, alternating on an idle 32-vCPU host. A copyset holds
+`benchmarks/operations.py repair --compute-nodes 9 --double-loss --duration 10 --rate 60000`, alternating on an idle 32-vCPU host. A copyset holds
 40,000 of the 600,000 results.
 
 | Commit | Recovery begins | Shards reopen | Difference | Three replicas everywhere |

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Fills a local cluster, kills one or two replicas of a shard, and times the recovery."""
 
 import argparse
@@ -12,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from cluster import Cluster, start_cluster
+from cluster import Cluster, add_cluster_arguments, start_cluster
 
 ClusterMap = dict[str, Any]
 RECOVERY_TIMEOUT_S = 600
@@ -20,10 +19,8 @@ RECOVERY_TIMEOUT_S = 600
 REPAIR_DELAY_S = 13
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", default="target/release/nearfield")
-    parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_arguments(parser)
     parser.add_argument("--compute-nodes", default="30")
     parser.add_argument("--copyset-width", default="10")
     parser.add_argument("--rate", type=int, default=50_000, help="requests per second of the fill")
@@ -31,7 +28,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--double-loss", action="store_true", help="kill two replicas and the leading controller"
     )
-    return parser.parse_args()
 
 
 def request_results(cluster: Cluster, rate: int, duration_ms: int) -> dict[str, Any]:
@@ -124,15 +120,10 @@ def measure_recovery(cluster: Cluster, arguments: argparse.Namespace) -> None:
     print()
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def run_scenario(arguments: argparse.Namespace) -> None:
     options = ["--edge-routers", "3", "--compute-nodes", arguments.compute_nodes, "--slots", "1024"]
     options += ["--set", f"control.copyset_width={arguments.copyset_width}"]
     options += ["--set", f'control.repair_delay="{REPAIR_DELAY_S}s"']
     options += ["--set", "router.limits.content_store_bytes=0"]
     with start_cluster(arguments.binary, *options, data_parent=arguments.data_parent) as cluster:
         measure_recovery(cluster, arguments)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,11 +1,9 @@
-#!/usr/bin/env python3
 """Restarts every node in turn under load, as the manual says, and counts the failed requests."""
 
 import argparse
 import json
 import os
 import shlex
-import signal
 import sys
 import threading
 import time
@@ -13,26 +11,23 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, start_cluster
+from cluster import Cluster, add_cluster_arguments, start_cluster
 
 ROLE_ORDER = ["controller", "compute", "zone-router", "edge"]
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", default="target/release/nearfield")
-    parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_arguments(parser)
     parser.add_argument("--compute-nodes", default="6")
     parser.add_argument("--rate", default="200", help="requests per second during the restarts")
     mode = parser.add_mutually_exclusive_group(required=True)
     mode.add_argument("--model-load", type=int, help="seconds that each worker takes to start")
     mode.add_argument("--stored-count", type=int, help="stand-in results to store beforehand")
-    return parser.parse_args()
 
 
 def declare_slow_function(binary: str, load_seconds: int) -> str:
     script = f"sleep {load_seconds}; exec {shlex.quote(os.path.abspath(binary))} bench-worker"
-    declaration = Path(__file__).with_name("port-images.toml").read_text()
+    declaration = (Path(__file__).parents[1] / "port-images.toml").read_text()
     return declaration.replace('["nearfield", "bench-worker"]', json.dumps(["sh", "-c", script]))
 
 
@@ -41,30 +36,19 @@ def run_workload(cluster: Cluster, workload: str, rate: str, seconds: int) -> di
     return cluster.run_bench(*options, "--devices", "30", "--longest-plan", "0s")
 
 
-def restart_node(cluster: Cluster, node: dict[str, Any]) -> float:
-    """Returns the seconds from SIGTERM until the cluster is ready and fully replicated."""
-    start = time.monotonic()
-    os.kill(node["pid"], signal.SIGTERM)
-    while Path(f"/proc/{node['pid']}").exists():
-        time.sleep(0.01)
-    cluster.run_command("fault", "restart", node["name"])
-    cluster.run_command("status", "--wait", "30m")
-    return time.monotonic() - start
-
-
 def measure_restarts(cluster: Cluster, workload: str, rate: str) -> None:
     is_finished = threading.Event()
 
     def send_load() -> list[dict[str, Any]]:
         return [run_workload(cluster, workload, rate, 30) for _ in iter(is_finished.is_set, True)]
 
-    cluster.run_command("status", "--wait", "30m")
+    cluster.wait_until_replicated()
     with ThreadPoolExecutor() as pool:
         load = pool.submit(send_load)
         time.sleep(2)
         try:
             for role in ROLE_ORDER:
-                seconds = [restart_node(cluster, node) for node in cluster.list_nodes(role)]
+                seconds = [cluster.restart_node(node["name"]) for node in cluster.list_nodes(role)]
                 print(f"{role}_s={min(seconds):.1f}..{max(seconds):.1f}", end=" ", flush=True)
         finally:
             is_finished.set()
@@ -77,8 +61,7 @@ def measure_restarts(cluster: Cluster, workload: str, rate: str) -> None:
         sys.exit(cluster.run_command("failures").decode())
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def run_scenario(arguments: argparse.Namespace) -> None:
     options = ["--edge-routers", "6", "--compute-nodes", arguments.compute_nodes]
     if arguments.model_load is None:
         options += ["--slots", "1024"]
@@ -93,7 +76,3 @@ def main() -> None:
             report = run_workload(cluster, "distinct", "10000", arguments.stored_count // 10_000)
             print(f"stored={report['results']}", end=" ", flush=True)
         measure_restarts(cluster, workload, arguments.rate)
-
-
-if __name__ == "__main__":
-    main()

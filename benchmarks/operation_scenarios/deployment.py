@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures `function deploy` on a running cluster, and prints one JSON line per measurement.
 
 spread: the time to deploy a fresh model to every compute node, against the time for one node.
@@ -27,8 +26,7 @@ WORKER_COMMAND = ["sh", "-c", "cksum model.bin && exec nearfield bench-worker"]
 WARM_UP_S = 3
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("measurement", choices=["spread", "load"])
     parser.add_argument("--cluster", required=True, help="as in --cluster='--config cluster.toml'")
     parser.add_argument("--model-mb", type=int, default=200)
@@ -36,7 +34,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--node", default="compute-0", help="the one node of `spread`")
     parser.add_argument("--bench", default="--rate 1000 --duration 30s", help="options for `load`")
     parser.add_argument("--concurrency", type=int, default=8, help="workers per node for `load`")
-    return parser.parse_args()
 
 
 def build_command(arguments: argparse.Namespace, *words: str) -> list[str]:
@@ -109,14 +106,9 @@ def measure_load(arguments: argparse.Namespace, directory: Path) -> dict[str, An
         return {"quiet": quiet, "deploying": summarize_bench(bench), "step_s": seconds}
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def run_scenario(arguments: argparse.Namespace) -> None:
     measure = measure_spread if arguments.measurement == "spread" else measure_load
     for _ in range(arguments.repeats):
         with tempfile.TemporaryDirectory() as directory:
             result = measure(arguments, Path(directory))
         print(json.dumps(result | {"load_average": round(os.getloadavg()[0])}), flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,11 +1,9 @@
-#!/usr/bin/env python3
 """Times reads, restarts, repair and compaction on a running local cluster with filled stores."""
 
 import argparse
 import json
 import math
 import os
-import signal
 import statistics
 import subprocess
 import threading
@@ -13,8 +11,11 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from cluster import Cluster
 
 FUNCTION = "/port/ocr-container-id"
 NODE = "compute-0"
@@ -24,46 +25,34 @@ EVICTION_INTERVAL_S = 0.25
 Report = dict[str, Any]
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("steps", nargs="+", choices=["read", *OPERATIONS])
     parser.add_argument("--binary", default="target/release/nearfield")
     parser.add_argument("--data-dir", type=Path, default=Path("nearfield-data"))
     parser.add_argument("--rate", default="600", help="new results per second")
     parser.add_argument("--stored-seed", default="1", help="a seed that has filled the stores")
     parser.add_argument("--cold", action="store_true", help="keep the value files out of memory")
-    return parser.parse_args()
 
 
-class Cluster:
-    def __init__(self, arguments: argparse.Namespace) -> None:
-        self.binary: str = arguments.binary
-        self.directory: Path = arguments.data_dir
-        self.rate: str = arguments.rate
-
-    def run_command(self, *arguments: str) -> bytes:
-        command = [self.binary, *arguments, "--data-dir", str(self.directory)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+@dataclass(frozen=True)
+class FilledCluster(Cluster):
+    rate: str
 
     def run_load(self, *options: str) -> Report:
         options += ("--workload", "distinct", "--devices", "60", "--rate", self.rate, "--json")
         # With `--config`, `bench` does not read the execution logs, which are as large as a store.
-        command = [self.binary, "bench", "--config", str(self.directory / "cluster.toml")]
+        command = [self.binary, "bench", "--config", str(self.data_directory / "cluster.toml")]
         command += [f"--duration={WINDOW_S}s", *options]
         report: Report = json.loads(subprocess.check_output(command))
         return report
 
-    def get_supervisor_pid(self) -> int:
-        nodes = json.loads((self.directory / "cluster.json").read_bytes())["nodes"]
-        return next(int(node["pid"]) for node in nodes if node["name"] == NODE)
-
     def measure_store_bytes(self) -> int:
-        command = ["du", "-sB1", str(self.directory / "nodes" / NODE / "store")]
+        command = ["du", "-sB1", str(self.data_directory / "nodes" / NODE / "store")]
         # `du` fails if a compaction deletes a file meanwhile, but still prints the total.
         return int(subprocess.run(command, check=False, capture_output=True).stdout.split()[0])
 
     def describe_node(self) -> str:
-        supervisor = self.get_supervisor_pid()
+        supervisor = self.get_pid(NODE)
         tasks = Path(f"/proc/{supervisor}/task").iterdir()
         pid = "".join((task / "children").read_text() for task in tasks).split()[0]
         lines = Path(f"/proc/{pid}/status").read_text().splitlines()
@@ -77,30 +66,25 @@ class Cluster:
     def evict_value_files(self) -> None:
         """Imitates a store that is much larger than the host's memory. It never returns."""
         while True:
-            for path in self.directory.glob("nodes/*/store/tree/blobs/*"):
+            for path in self.data_directory.glob("nodes/*/store/tree/blobs/*"):
                 with suppress(FileNotFoundError), path.open("rb") as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             time.sleep(EVICTION_INTERVAL_S)
 
 
-def restart_node(cluster: Cluster) -> None:
-    pid = cluster.get_supervisor_pid()
-    os.kill(pid, signal.SIGTERM)
-    while Path(f"/proc/{pid}").exists():
-        time.sleep(0.01)
-    cluster.run_command("fault", "restart", NODE)
-    cluster.run_command("status", "--wait", "30m")
+def restart_node(cluster: FilledCluster) -> None:
+    cluster.restart_node(NODE)
 
 
-def repair_node(cluster: Cluster) -> None:
+def repair_node(cluster: FilledCluster) -> None:
     cluster.run_command("fault", "restart-empty", NODE)
-    cluster.run_command("status", "--wait", "24h")
+    cluster.wait_until_replicated("24h")
 
 
-def delete_oldest_results(cluster: Cluster) -> None:
+def delete_oldest_results(cluster: FilledCluster) -> None:
     """Deletes the results older than the file `first-tenth`, and waits for 5% of the space."""
     target_bytes = 0.95 * cluster.measure_store_bytes()
-    age_s = int(time.time() - (cluster.directory / "first-tenth").stat().st_mtime)
+    age_s = int(time.time() - (cluster.data_directory / "first-tenth").stat().st_mtime)
     cluster.run_command("delete", FUNCTION, "--older-than", f"{age_s}s", "--yes")
     while cluster.measure_store_bytes() > target_bytes:
         time.sleep(1)
@@ -119,7 +103,7 @@ def summarize_reports(reports: list[Report]) -> str:
     )
 
 
-def measure_under_load(cluster: Cluster, operation: Callable[[Cluster], None]) -> None:
+def measure_under_load(cluster: FilledCluster, operation: Callable[[FilledCluster], None]) -> None:
     def time_operation() -> float:
         time.sleep(1)
         start = time.monotonic()
@@ -133,10 +117,9 @@ def measure_under_load(cluster: Cluster, operation: Callable[[Cluster], None]) -
     print(f"  during {duration.result():.1f} s:", summarize_reports(reports), flush=True)
 
 
-def main() -> None:
-    arguments = parse_arguments()
-    cluster = Cluster(arguments)
-    cluster.run_command("status", "--wait", "30m")
+def run_scenario(arguments: argparse.Namespace) -> None:
+    cluster = FilledCluster(arguments.binary, arguments.data_dir, arguments.rate)
+    cluster.wait_until_replicated()
     if arguments.cold:
         threading.Thread(target=cluster.evict_value_files, daemon=True).start()
     for step in arguments.steps:
@@ -146,7 +129,3 @@ def main() -> None:
         else:
             measure_under_load(cluster, OPERATIONS[step])
         print(" ", cluster.describe_node(), flush=True)
-
-
-if __name__ == "__main__":
-    main()
