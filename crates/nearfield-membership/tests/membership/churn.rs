@@ -97,7 +97,6 @@ fn a_drain_and_restart_moves_twice_the_copysets_of_the_node() {
     }
 }
 
-/// Rolling restarts under release 0.1.0 produced this placement.
 #[test]
 fn a_rolling_restart_widens_copysets_with_two_peers_per_node() {
     for (node_count, min_peer_count) in [(9, 6), (30, 8)] {

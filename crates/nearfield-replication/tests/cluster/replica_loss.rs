@@ -173,17 +173,7 @@ fn survivor_that_was_out_of_contact_waits_for_the_lost_disks() {
         scenario.kill_lost_nodes();
         scenario.cluster.nodes[survivor].is_paused = false;
         scenario.cluster.set_isolated(survivor, false);
-        scenario.cluster.run_for_millis(45_000);
-        scenario
-            .cluster
-            .expect_failure(survivor, 0, FailureReason::Unavailable);
-
-        scenario
-            .lost_nodes
-            .iter()
-            .for_each(|node| scenario.cluster.start_node(*node));
-        scenario.wait_for_recovery(5);
-        scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+        scenario.expect_wait_for_lost_nodes(5);
     }
 }
 
@@ -206,16 +196,7 @@ fn new_member_that_has_not_polled_since_its_merge_is_no_survivor() {
     scenario.cluster.network.blocked_links.clear();
     scenario.wait_for_recovery(1);
 
-    scenario.cluster.run_for_millis(45_000);
-    scenario
-        .cluster
-        .expect_failure(survivor, 0, FailureReason::Unavailable);
-    scenario
-        .lost_nodes
-        .iter()
-        .for_each(|node| scenario.cluster.start_node(*node));
-    scenario.wait_for_recovery(60);
-    scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+    scenario.expect_wait_for_lost_nodes(60);
 }
 
 #[test]

@@ -39,6 +39,18 @@ impl Scenario {
             .for_each(|node| self.cluster.kill_node(*node));
     }
 
+    /// Expects request 0 to be unavailable until the lost nodes return, and then to be saved.
+    fn expect_wait_for_lost_nodes(&mut self, recovery_seconds: u64) {
+        self.cluster.run_for_millis(45_000);
+        self.cluster
+            .expect_failure(self.survivor, 0, FailureReason::Unavailable);
+        for node in self.lost_nodes {
+            self.cluster.start_node(node);
+        }
+        self.wait_for_recovery(recovery_seconds);
+        self.cluster.expect_outcome(Call::Lookup, self.survivor, 0);
+    }
+
     /// Leaves the lost nodes connected to each other only.
     pub fn isolate_lost_nodes_together(&mut self) {
         let [first, second] = self.lost_nodes;
