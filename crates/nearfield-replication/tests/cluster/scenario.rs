@@ -2,7 +2,7 @@
 
 use nearfield_replication::{Event, FailureReason};
 
-use crate::harness::Cluster;
+use crate::harness::{Call, Cluster};
 
 /// A cluster, and the roles of its nodes for one copyset.
 pub struct Scenario {
@@ -40,7 +40,7 @@ impl Scenario {
     }
 
     /// Expects request 0 to be unavailable until the lost nodes return, and then to be saved.
-    fn expect_wait_for_lost_nodes(&mut self, recovery_seconds: u64) {
+    pub fn expect_wait_for_lost_nodes(&mut self, recovery_seconds: u64) {
         self.cluster.run_for_millis(45_000);
         self.cluster
             .expect_failure(self.survivor, 0, FailureReason::Unavailable);
