@@ -8,7 +8,7 @@
 //! - `strategy` selects a next hop.
 //! - `pipeline` moves packets through the tables, one stage per module.
 //!
-//! The crate may depend on `nearfield-wire`, `nearfield-canonical` and `nearfield-transfer`.
+//! The crate may depend on `nearfield-wire` only.
 
 #![deny(clippy::disallowed_methods)]
 

@@ -1,4 +1,4 @@
-//! Converts Python values to plain CBOR, which `nearfield-canonical` then canonicalizes.
+//! Converts Python values to plain CBOR, which `nearfield-wire` then canonicalizes.
 //!
 //! Going through `json.dumps` would lose `bytes` values, and would merge the keys `1` and `"1"`.
 

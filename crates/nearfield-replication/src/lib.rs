@@ -5,7 +5,7 @@
 //! cluster map assigns to the node. `docs/internals/claims.md` describes the protocol.
 //!
 //! This crate is sans-IO. It reads no clock, opens no socket, reaches the disk only through
-//! [`Storage`], and may depend only on `nearfield-wire` and `nearfield-control`.
+//! [`Storage`], and may depend only on `nearfield-wire` and `nearfield-membership`.
 
 #![deny(clippy::disallowed_methods)]
 

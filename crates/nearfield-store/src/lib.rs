@@ -4,8 +4,7 @@
 //! to a write-ahead log in groups. A flush thread moves full buffers into an LSM tree, a compaction
 //! thread merges the tree and reclaims space, and reader threads load what is not in memory.
 //!
-//! The crate depends on `nearfield-claims` for the trait and `nearfield-config` for its settings,
-//! and on no async runtime.
+//! The crate depends on `nearfield-replication` for the trait, and on no async runtime.
 
 mod checkpoint;
 mod damaged_file;

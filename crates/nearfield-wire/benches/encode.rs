@@ -1,6 +1,6 @@
 //! Times each conversion on an OCR request and on a full-yard manifest.
 //!
-//! Run with `cargo bench -p nearfield-canonical`.
+//! Run with `cargo bench -p nearfield-wire --bench encode`.
 
 use std::hint::black_box;
 use std::time::Instant;

@@ -1,4 +1,4 @@
-//! The time that each kind of function adds to an execution: `cargo bench -p nearfield-function`.
+//! The time that each kind of function adds to an execution: `cargo bench -p nearfield-worker`.
 //!
 //! Each sample runs from `Runner::start` to the result, after an idle period, so it includes waking
 //! both processes. The function itself only measures the length of its input.

@@ -1,8 +1,8 @@
 //! Runs functions for a compute node: persistent workers, plain programs and the stand-ins.
 //!
 //! The [`Runner`] starts whatever it is given and reports progress and endings. Slots, queues and
-//! claims belong to its caller. The crate may depend on the configuration and on the node runtime,
-//! and knows nothing of the network or of storage.
+//! claims belong to its caller. The crate may depend on the transport and the membership types,
+//! and knows nothing of routing or of storage.
 
 mod activity;
 mod context;

@@ -1,7 +1,7 @@
 //! Observes a running cluster: the JSON and metrics that nodes report, the commands that print
 //! them, and the dashboard.
 //!
-//! It reaches nodes only over HTTP. The node crates depend on it, so it may not depend on them.
+//! It reaches nodes only over HTTP. The nodes' modules depend on it, so it may not depend on them.
 
 mod commands;
 mod dashboard;

@@ -2,7 +2,7 @@
 //! [`ComputeNode`](nearfield_executor::ComputeNode) with sockets, a disk store, the function runner
 //! and the kernel kill timer.
 //!
-//! Protocol decisions belong in `nearfield-compute`, where the simulator runs them too.
+//! Protocol decisions belong in `nearfield-executor`, where the simulator runs them too.
 
 mod administration;
 mod calls;

@@ -29,7 +29,7 @@ struct NodeProposals {
 pub(super) struct Proposals(BTreeMap<String, NodeProposals>);
 
 /// The nodes that agree on one proposal.
-struct Tally<'a> {
+struct ProposalCount<'a> {
     proposal: &'a VersionProposal,
     node_count: usize,
     since: Time,
@@ -62,30 +62,30 @@ impl Proposals {
             .retain(|_, entry| now < entry.received_at + PROPOSAL_LIFETIME);
         let nodes = draft.get_nodes().iter();
         let member_count = nodes.filter(|node| node.state == NodeState::Member).count();
-        let tallies = self.count_proposals();
-        for tally in &tallies {
+        let proposal_counts = self.count_proposals();
+        for proposal_count in &proposal_counts {
             let VersionProposal {
                 function: name,
                 version: proposed,
                 is_default,
-            } = tally.proposal;
-            let has_majority = 2 * tally.node_count > member_count;
+            } = proposal_count.proposal;
+            let has_majority = 2 * proposal_count.node_count > member_count;
             let mut function = (draft.get_functions().get(name))
                 .map_or_else(Function::default, |found| Function::clone(found));
             let is_accepted = match function.find_version(&proposed.version) {
                 _ if proposed.is_package() || proposed.state != VersionState::Published => false,
                 None => {
-                    let is_minority = tallies.iter().any(|other| {
-                        other.node_count > tally.node_count
+                    let is_minority = proposal_counts.iter().any(|other| {
+                        other.node_count > proposal_count.node_count
                             && other.proposal.function == *name
                             && (other.proposal.version.version == proposed.version
                                 || other.proposal.is_default && *is_default)
                     });
-                    has_majority || !is_minority && now >= tally.since + COLLECTION_DELAY
+                    has_majority || !is_minority && now >= proposal_count.since + COLLECTION_DELAY
                 }
                 Some(pinned) if pinned.is_package() || pinned.state != proposed.state => false,
                 Some(pinned) if proposed.shortens_retention(pinned) => {
-                    pinned.digest == proposed.digest && tally.node_count >= member_count
+                    pinned.digest == proposed.digest && proposal_count.node_count >= member_count
                 }
                 Some(pinned) if pinned.digest == proposed.digest => has_majority,
                 // The version was pinned before its code was installed.
@@ -110,16 +110,19 @@ impl Proposals {
         }
     }
 
-    fn count_proposals(&self) -> Vec<Tally<'_>> {
-        let mut tallies: Vec<Tally<'_>> = Vec::new();
+    fn count_proposals(&self) -> Vec<ProposalCount<'_>> {
+        let mut proposal_counts: Vec<ProposalCount<'_>> = Vec::new();
         for entry in self.0.values() {
             for proposal in &entry.proposals {
-                match tallies.iter_mut().find(|tally| tally.proposal == proposal) {
-                    Some(tally) => {
-                        tally.node_count += 1;
-                        tally.since = tally.since.min(entry.changed_at);
+                match proposal_counts
+                    .iter_mut()
+                    .find(|proposal_count| proposal_count.proposal == proposal)
+                {
+                    Some(proposal_count) => {
+                        proposal_count.node_count += 1;
+                        proposal_count.since = proposal_count.since.min(entry.changed_at);
                     }
-                    None => tallies.push(Tally {
+                    None => proposal_counts.push(ProposalCount {
                         proposal,
                         node_count: 1,
                         since: entry.changed_at,
@@ -127,6 +130,6 @@ impl Proposals {
                 }
             }
         }
-        tallies
+        proposal_counts
     }
 }

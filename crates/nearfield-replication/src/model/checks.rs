@@ -59,7 +59,7 @@ impl System {
         };
         // A dead holder's grants count as a run unless every replica is heard and says otherwise.
         let budget = self.scenario.budget;
-        let hears_every_replica = budget.timeouts == 0
+        let receives_every_reply = budget.timeouts == 0
             && budget.lost_replies == 0
             && copyset.current.members.len() == REPLICA_COUNT;
         let violations = [
@@ -77,7 +77,7 @@ impl System {
                 Violation::TooFewCopies,
             ),
             (
-                is_exhausted && hears_every_replica && attempt_count < MAX_ATTEMPTS,
+                is_exhausted && receives_every_reply && attempt_count < MAX_ATTEMPTS,
                 Violation::ExhaustedWithoutRuns,
             ),
         ];

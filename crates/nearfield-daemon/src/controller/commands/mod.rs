@@ -31,7 +31,7 @@ pub enum Command {
         #[command(flatten)]
         arguments: NodeArguments,
         /// Confirm that this controller's disk is not an old copy, so that it may vote although
-        /// another controller is lost for good
+        /// another controller is lost permanently
         #[arg(long)]
         trust_disk: bool,
     },
@@ -86,7 +86,7 @@ pub enum NodeCommand {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Take a node out of the cluster for good, draining it first if it is running
+    /// Take a node out of the cluster permanently, draining it first if it is running
     Remove {
         /// Name of the compute node
         node: String,

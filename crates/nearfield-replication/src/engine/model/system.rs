@@ -242,7 +242,7 @@ impl System {
 
 #[derive(Clone, Copy, Debug)]
 pub struct FinalFault {
-    /// The other nodes stop for good.
+    /// The other nodes stop permanently.
     pub remaining_nodes: NodeSet,
     /// Whether every remaining node restarts, and not only `stale_node`.
     pub restarts_all: bool,
