@@ -7,13 +7,14 @@ use std::rc::Rc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig, split_address};
 use tokio::net::TcpListener;
 
 use crate::authenticator::Authenticator;
 use crate::refusal::Refusal;
 use crate::security::CredentialsDirectory;
-use crate::socket;
+use crate::socket::{self, DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, TcpSettings};
 
 /// This process's end of every connection.
 pub struct LocalNode {
@@ -41,6 +42,14 @@ impl LocalNode {
         }))
     }
 
+    /// Nodes connect to the NDN listener of every role but an edge router.
+    pub(crate) fn get_tcp_settings(&self, listener: Listener) -> TcpSettings {
+        match listener {
+            Listener::Ndn if self.node.role != Role::Edge => NODE_TCP_SETTINGS,
+            _ => DEVICE_TCP_SETTINGS,
+        }
+    }
+
     /// Binds `listener`. Off loopback it needs credentials, unless `open_listeners` names it.
     pub fn bind_listener(&self, listener: Listener) -> anyhow::Result<TcpListener> {
         let (key, text) = (listener.as_str(), self.node.get_address(listener));
@@ -57,7 +66,7 @@ impl LocalNode {
              or add {key:?} to the node's `open_listeners` to accept anyone",
             self.node.name
         );
-        socket::bind_listener(address)
+        socket::bind_listener(address, self.get_tcp_settings(listener))
             .with_context(|| format!("cannot listen on {key}_address {address}"))
     }
 

@@ -19,7 +19,7 @@ pub struct LoopbackListener(TcpListener);
 
 impl LoopbackListener {
     pub fn bind() -> io::Result<Self> {
-        bind_listener((Ipv4Addr::LOCALHOST, 0).into()).map(Self)
+        bind_listener((Ipv4Addr::LOCALHOST, 0).into(), DEVICE_TCP_SETTINGS).map(Self)
     }
 
     pub fn get_address(&self) -> io::Result<SocketAddr> {

@@ -4,19 +4,18 @@ mod connection_table;
 mod last_arrival;
 mod stream;
 
-use std::error::Error;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use hyper_util::client::legacy::connect::HttpConnector;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tower_service::Service;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
 
 use self::connection_table::register_connection;
 pub use self::last_arrival::LastArrival;
@@ -58,6 +57,8 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// sender then waits 200 ms for its probe timer. See `journal/one-host-latency.md`.
 const MIN_RECEIVE_BUFFER_BYTES: c_int = 1 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
+/// A host name's next address is tried after this long without an answer.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Raising the low-water mark grows the buffer, and restoring it does not shrink it. `SO_RCVBUF` would
@@ -76,9 +77,6 @@ fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
 fn configure_stream(stream: TcpStream, settings: TcpSettings) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
-    if let Some(algorithm) = settings.congestion_control {
-        socket.set_tcp_congestion(algorithm.as_bytes())?;
-    }
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     grow_receive_buffer(&stream)?;
     socket.set_tcp_keepalive(
@@ -91,12 +89,22 @@ fn configure_stream(stream: TcpStream, settings: TcpSettings) -> io::Result<Sock
     Ok(Socket::new(stream))
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn create_socket(address: SocketAddr, settings: TcpSettings) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
         TcpSocket::new_v6()
     }?;
+    // This must precede the handshake. A connection that starts with BBR stays paced under any later
+    // algorithm, which arms a kernel timer for each burst and delays its second half.
+    if let Some(algorithm) = settings.congestion_control {
+        SockRef::from(&socket).set_tcp_congestion(algorithm.as_bytes())?;
+    }
+    Ok(socket)
+}
+
+pub(crate) fn bind_listener(address: SocketAddr, settings: TcpSettings) -> io::Result<TcpListener> {
+    let socket = create_socket(address, settings)?;
     socket.set_reuseaddr(true)?;
     // The kernel then also stamps the input of a connection that has yet to be accepted.
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
@@ -131,30 +139,40 @@ async fn accept_socket(listener: &TcpListener, settings: TcpSettings) -> (Socket
     }
 }
 
-/// Tries every address of the host name, racing IPv6 and IPv4 (RFC 8305). `connect_timeout` does not
-/// cover the name lookup, which the resolver's own timeouts bound.
+/// Resolves `address` and connects to one of its IP addresses. `connect_timeout` applies to each of
+/// them, and does not cover the name lookup, which the resolver's own timeouts bound.
 pub(crate) async fn connect_stream(
     address: &str,
     source_ip: Option<IpAddr>,
     connect_timeout: Duration,
     settings: TcpSettings,
 ) -> io::Result<Socket> {
-    let mut connector = HttpConnector::new();
-    connector.set_local_address(source_ip);
-    connector.set_connect_timeout(Some(connect_timeout));
-    let uri = format!("http://{address}")
-        .parse()
-        .map_err(io::Error::other)?;
-    let stream = connector.call(uri).await.map_err(|error| {
-        match error
-            .source()
-            .and_then(|cause| cause.downcast_ref::<io::Error>())
-        {
-            Some(cause) => io::Error::new(cause.kind(), cause.to_string()),
-            None => io::Error::other(error),
+    let attempts = lookup_host(address).await?.map(|address| async move {
+        let socket = create_socket(address, settings)?;
+        if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+            socket.bind((ip, 0).into())?;
         }
-    })?;
-    configure_stream(stream.into_inner(), settings)
+        timeout(connect_timeout, socket.connect(address)).await?
+    });
+    configure_stream(race_attempts(attempts).await?, settings)
+}
+
+/// Returns the first success, or else the last error. Each attempt starts when an earlier one has
+/// failed, or [`ATTEMPT_DELAY`] after the previous one, as in RFC 8305.
+async fn race_attempts<T>(
+    mut attempts: impl Iterator<Item = impl Future<Output = io::Result<T>>>,
+) -> io::Result<T> {
+    let mut pending_attempts = FuturesUnordered::new();
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
+    loop {
+        pending_attempts.extend(attempts.next());
+        match timeout(ATTEMPT_DELAY, pending_attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
 }
 
 #[cfg(test)]
@@ -166,7 +184,7 @@ mod tests {
     const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
     async fn connect_pair(settings: TcpSettings) -> anyhow::Result<[Socket; 2]> {
-        let listener = bind_listener("127.0.0.1:0".parse()?)?;
+        let listener = bind_listener("127.0.0.1:0".parse()?, settings)?;
         let address = listener.local_addr()?.to_string();
         let dialer = connect_stream(&address, None, TEST_TIMEOUT, settings).await?;
         Ok([dialer, accept_socket(&listener, settings).await.0])
@@ -179,6 +197,34 @@ mod tests {
             assert!(algorithm.starts_with(b"reno"));
         }
         Ok(())
+    }
+
+    #[tokio::test]
+    async fn node_listener_selects_reno_before_any_handshake() -> anyhow::Result<()> {
+        let listener = bind_listener("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
+        let algorithm = SockRef::from(&listener).tcp_congestion()?;
+        assert!(algorithm.starts_with(b"reno"));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn race_skips_silent_and_refusing_addresses() {
+        let attempts = (0..3).map(|index| async move {
+            match index {
+                0 => std::future::pending().await,
+                1 => Err(io::ErrorKind::ConnectionRefused.into()),
+                _ => Ok(index),
+            }
+        });
+        assert_eq!(race_attempts(attempts).await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn race_returns_the_last_error() {
+        let attempts = [io::ErrorKind::TimedOut, io::ErrorKind::ConnectionRefused]
+            .map(|kind| async move { io::Result::<()>::Err(kind.into()) });
+        let error = race_attempts(attempts.into_iter()).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]
@@ -195,7 +241,7 @@ mod tests {
     #[test]
     fn receive_buffer_is_large_and_one_byte_wakes_its_reader() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
-            let listener = bind_listener("127.0.0.1:0".parse()?)?;
+            let listener = bind_listener("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
             let address = listener.local_addr()?.to_string();
             let mut writer =
                 connect_stream(&address, None, TEST_TIMEOUT, NODE_TCP_SETTINGS).await?;
@@ -215,7 +261,7 @@ mod tests {
     fn arrival_precedes_a_late_read() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
             let pause = Duration::from_millis(200);
-            let listener = bind_listener("127.0.0.1:0".parse()?)?;
+            let listener = bind_listener("127.0.0.1:0".parse()?, DEVICE_TCP_SETTINGS)?;
             let address = listener.local_addr()?.to_string();
             let mut writer =
                 connect_stream(&address, None, TEST_TIMEOUT, DEVICE_TCP_SETTINGS).await?;

@@ -13,13 +13,13 @@ use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::reactor::redial::RedialBackoff;
-use crate::socket::{DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, accept_stream};
+use crate::socket::accept_stream;
 use crate::{
     BoxedStream, DeviceCredentials, LocalNode, connect_device, spawn_scoped_task, spawn_task,
 };
 
 /// A dialed link sends a keepalive after one to two of these periods without output, which is before
-/// the kernel at the other end probes. See [`NODE_TCP_SETTINGS`].
+/// the kernel at the other end probes. See [`NODE_TCP_SETTINGS`](crate::socket::NODE_TCP_SETTINGS).
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Returns the credentials for the name given to [`Outbox::connect`].
@@ -40,11 +40,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let listener = context.bind_listener(Listener::Ndn)?;
         let reactor = Self::new(endpoint, Dialer::Node(context.clone()));
         let (acceptor, context) = (reactor.clone(), context.clone());
-        let settings = if context.node.role == Role::Edge {
-            DEVICE_TCP_SETTINGS
-        } else {
-            NODE_TCP_SETTINGS
-        };
+        let settings = context.get_tcp_settings(Listener::Ndn);
         spawn_task(async move {
             loop {
                 let (stream, address) = accept_stream(&listener, settings).await;
