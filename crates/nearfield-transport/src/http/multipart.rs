@@ -37,19 +37,33 @@ pub fn find_boundary(headers: &HeaderMap) -> Result<Option<String>, Failure> {
 
 /// Returns the encoded parameters, and the blobs with their digests.
 pub fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), Failure> {
-    let body = terminate_part_headers(body, &boundary);
+    let result = split_body(body.clone(), &boundary);
+    // After a part without its blank line, multer fails or takes the next delimiter for content.
+    let delimiter = format!("--{boundary}");
+    let is_plausible = result.as_ref().is_ok_and(|(params, blobs)| {
+        let mut contents = blobs.iter().map(|(_, content)| content).chain([params]);
+        !contents.any(|content| content.starts_with(delimiter.as_bytes()))
+    });
+    if !is_plausible && let Some(body) = terminate_part_headers(&body, &boundary) {
+        drop(result);
+        return split_body(body, &boundary);
+    }
+    result
+}
+
+fn split_body(body: Bytes, boundary: &str) -> Result<(Bytes, Blobs), Failure> {
     let multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
     read_parts(multipart)
         .now_or_never()
         .expect("the whole body is in memory")
 }
 
-/// Inserts the blank line that RFC 2046 lets a part without content omit. Without it, multer takes
-/// the next part for that content.
-fn terminate_part_headers(body: Bytes, boundary: &str) -> Bytes {
+/// Inserts the blank line that RFC 2046 lets a part without content omit. Returns `None` if no part
+/// lacks it.
+fn terminate_part_headers(body: &[u8], boundary: &str) -> Option<Bytes> {
     let (mut segments, mut segment_start, mut part_start) = (Vec::new(), 0, 0);
     let delimiter = format!("\r\n--{boundary}");
-    let part_ends = memmem::find_iter(&body, &delimiter).filter(|offset| {
+    let part_ends = memmem::find_iter(body, &delimiter).filter(|offset| {
         let suffix = body[offset + delimiter.len()..].iter();
         let mut suffix = suffix.skip_while(|byte| b" \t".contains(byte));
         matches!(
@@ -66,10 +80,10 @@ fn terminate_part_headers(body: Bytes, boundary: &str) -> Bytes {
         part_start = part_end;
     }
     if segments.is_empty() {
-        return body;
+        return None;
     }
     segments.push(&body[segment_start..]);
-    segments.join(&b"\r\n"[..]).into()
+    Some(segments.join(&b"\r\n"[..]).into())
 }
 
 fn is_params_part(part: &Field<'_>) -> bool {
@@ -148,6 +162,18 @@ mod tests {
         assert_eq!(
             parse_multipart(body.into(), "edge".into()),
             Ok(("{}\r\n".into(), blobs))
+        );
+    }
+
+    #[test]
+    fn part_without_content_does_not_absorb_the_next_blob() {
+        let body = "--edge\r\nContent-Disposition: form-data; name=params\r\n\r\n{}\r\n\
+            --edge\r\nContent-Type: image/png\r\n\r\n\
+            --edge\r\nContent-Type: image/png\r\n\r\npixels\r\n--edge--";
+        let blobs = [&b""[..], b"pixels"].map(|blob| (compute_sha256(blob), Bytes::from(blob)));
+        assert_eq!(
+            parse_multipart(body.into(), "edge".into()),
+            Ok(("{}".into(), blobs.into()))
         );
     }
 
