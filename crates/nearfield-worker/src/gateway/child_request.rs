@@ -19,16 +19,7 @@ impl ChildRequest {
     /// Returns `None` if the parameters are invalid.
     pub async fn compute_identity(self) -> Option<Identity> {
         offload_if_large(self.params.len(), move || {
-            let mut params = match BlobReference::decode(&self.params) {
-                Some(_) => self.params[..].into(),
-                None => canonicalize(&self.params).ok()?,
-            };
-            if params.len() > MAX_INLINE_PARAMS_BYTES {
-                params = BlobReference::from_content(&params)
-                    .encode()
-                    .to_vec()
-                    .into();
-            }
+            let params = convert_params(&self.params)?;
             let identity = IdentityRef {
                 function: &self.function,
                 version: self.version.as_bytes(),
@@ -38,4 +29,16 @@ impl ChildRequest {
         })
         .await
     }
+}
+
+/// Returns `params` as an identity has them: canonical, or a reference if they are large.
+pub(crate) fn convert_params(params: &[u8]) -> Option<Vec<u8>> {
+    if BlobReference::decode(params).is_some() {
+        return Some(params.into());
+    }
+    let params = canonicalize(params).ok()?;
+    Some(match params.len() {
+        0..=MAX_INLINE_PARAMS_BYTES => params.into(),
+        _ => BlobReference::from_content(&params).encode().into(),
+    })
 }

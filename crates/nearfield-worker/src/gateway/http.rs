@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http_body_util::{BodyExt, Either, Full, StreamBody};
+use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{self, HeaderValue};
@@ -25,7 +25,9 @@ use percent_encoding::percent_decode_str;
 
 use super::session::Session;
 use crate::gateway::event_stream::EventFilter;
-use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs};
+use crate::gateway::http_body::{
+    BufferedBody, BufferedRequest, attach_parent_blobs, build_request,
+};
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
 
 struct Connection {
@@ -37,7 +39,7 @@ struct Connection {
 }
 
 struct Upstream {
-    sender: SendRequest<Full<Bytes>>,
+    sender: SendRequest<BufferedBody>,
     host: HeaderValue,
     _task: Task<hyper::Result<()>>,
 }
@@ -78,7 +80,7 @@ impl Connection {
 
     async fn relay_request(&self, mut request: Request) -> Result<Response, Failure> {
         if matches!(request.uri().path(), "/healthz" | "/readyz") {
-            let (request, _) = attach_parent_blobs(request, Vec::new()).await?;
+            let request = build_request(request.into_parts().0, Vec::new());
             return Ok(relay_body(self.send_request(request).await?, Some));
         }
         let call = match self.begin_call(&mut request) {
@@ -143,9 +145,7 @@ impl Connection {
             references: Reference::decode_list(&references)?,
             timeout,
         })?;
-        let timeout_ms = call.timeout.as_millis().clamp(1, u32::MAX.into());
         query.extend([
-            ("deadline_ms".into(), timeout_ms.to_string()),
             ("priority".into(), call.lineage.priority.as_str().into()),
             ("version".into(), call.version.clone()),
         ]);
@@ -178,11 +178,19 @@ impl Connection {
         call: &ChildCall,
         request: Request,
     ) -> Result<hyper::Response<Incoming>, Failure> {
+        let (head, mut body) = request.into_parts();
+        let budget = &self.session.gateway.body_budget;
+        let content = budget.read_body(&mut body, call.timeout).await;
+        discard_body(body);
         let blobs = call.get_parent().map(|parent| parent.blobs.clone());
-        let (request, params) = attach_parent_blobs(request, blobs.unwrap_or_default()).await?;
-        if request.uri().path().starts_with("/v1/call/") {
-            call.record_work(params);
+        let (mut request, params) =
+            attach_parent_blobs(head, content?, blobs.unwrap_or_default()).await?;
+        if let Some(params) = params.filter(|_| request.uri().path().starts_with("/v1/call/")) {
+            call.record_work(params.into());
         }
+        let timeout_ms = (call.get_remaining_time().as_millis()).clamp(1, u32::MAX.into());
+        let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
+        *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
         self.send_request(request).await
     }
 

@@ -1,44 +1,40 @@
 //! Adds a parent's blobs to its HTTP calls, since an edge router cannot pull from an HTTP client.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 
-use bytes::{Buf, Bytes};
-use http_body_util::{BodyExt, Full, Limited};
+use bytes::Bytes;
+use futures_util::stream;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use hyper::header;
-use nearfield_transport::http::{
-    Blobs, MAX_MULTIPART_BYTES, Request, find_boundary, parse_multipart,
-};
+use hyper::http::request::Parts;
+use nearfield_transport::http::{Blobs, find_boundary, parse_multipart};
 use nearfield_transport::offload_if_large;
 use nearfield_wire::canonical::{Value, canonicalize};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
-use nearfield_wire::{ErrorCode, Failure, Sha256Digest};
+use nearfield_wire::{Failure, Sha256Digest};
 
-pub(crate) type BufferedRequest = hyper::Request<Full<Bytes>>;
+use crate::gateway::body_budget::Reservation;
+use crate::gateway::child_request::convert_params;
 
-/// Returns `request` with the `parent_blobs` that it names and lacks, and its encoded parameters.
+pub(crate) type BufferedBody =
+    StreamBody<stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
+pub(crate) type BufferedRequest = hyper::Request<BufferedBody>;
+
+/// Returns the request with the `parent_blobs` that it names and lacks, and its parameters as its
+/// identity has them, unless they are invalid.
 pub(crate) async fn attach_parent_blobs(
-    request: Request,
+    mut head: Parts,
+    (content, reservation): (Bytes, Reservation),
     parent_blobs: Blobs,
-) -> Result<(BufferedRequest, Bytes), Failure> {
-    let (mut head, body) = request.into_parts();
-    let body = Limited::new(body, MAX_MULTIPART_BYTES).collect().await;
-    let body = body.map_err(|error| match error.is::<hyper::Error>() {
-        true => Failure::new(
-            ErrorCode::Unavailable,
-            format!("cannot read the request body: {error}"),
-        ),
-        false => Failure::new(
-            ErrorCode::TooLarge,
-            format!("the request body exceeds {MAX_MULTIPART_BYTES} bytes"),
-        ),
-    })?;
-    let mut body = body.aggregate();
-    offload_if_large(body.remaining(), move || {
-        let mut content = body.copy_to_bytes(body.remaining());
+) -> Result<(BufferedRequest, Option<Vec<u8>>), Failure> {
+    offload_if_large(content.len(), move || {
         let (params, mut blobs) = match find_boundary(&head.headers)? {
             Some(boundary) => parse_multipart(content.clone(), boundary)?,
             None => (content.clone(), Blobs::new()),
         };
+        let mut chunks = vec![content];
         if add_named_blobs(&params, &mut blobs, parent_blobs) {
             let boundary = hex::encode(rand::random::<[u8; 16]>());
             let content_type = format!("multipart/form-data; boundary={boundary}").parse();
@@ -46,14 +42,24 @@ pub(crate) async fn attach_parent_blobs(
                 header::CONTENT_TYPE,
                 content_type.expect("the header is ASCII"),
             );
-            content = encode_multipart(&boundary, &params, &blobs);
+            chunks = encode_multipart(&boundary, &params, &blobs);
         }
-        head.headers.remove(header::EXPECT);
-        head.headers.remove(header::TRANSFER_ENCODING);
-        (head.headers).insert(header::CONTENT_LENGTH, content.len().into());
-        Ok((BufferedRequest::from_parts(head, content.into()), params))
+        let chunks = chunks.into_iter().map(|chunk| reservation.attach_to(chunk));
+        Ok((
+            build_request(head, chunks.collect()),
+            convert_params(&params),
+        ))
     })
     .await
+}
+
+pub(crate) fn build_request(mut head: Parts, chunks: Vec<Bytes>) -> BufferedRequest {
+    let length: usize = chunks.iter().map(Bytes::len).sum();
+    head.headers.remove(header::EXPECT);
+    head.headers.remove(header::TRANSFER_ENCODING);
+    head.headers.insert(header::CONTENT_LENGTH, length.into());
+    let frames = Vec::from_iter(chunks.into_iter().map(|chunk| Ok(Frame::data(chunk))));
+    BufferedRequest::from_parts(head, StreamBody::new(stream::iter(frames)))
 }
 
 /// Returns whether it has added a blob. The edge router reports invalid `params`.
@@ -88,15 +94,15 @@ fn collect_digests(value: Value<'_>, digests: &mut BTreeSet<Sha256Digest>) {
     }
 }
 
-fn encode_multipart(boundary: &str, params: &Bytes, blobs: &Blobs) -> Bytes {
-    let mut body = Vec::new();
+/// Returns the chunks of the body, which share the memory of `params` and `blobs`.
+fn encode_multipart(boundary: &str, params: &Bytes, blobs: &Blobs) -> Vec<Bytes> {
     let blobs = blobs.iter().map(|(_, content)| ("blob", content));
-    for (name, content) in [("params", params)].into_iter().chain(blobs) {
+    let parts = [("params", params)].into_iter().chain(blobs);
+    let chunks = parts.flat_map(|(name, content)| {
         let head = format!("--{boundary}\r\nContent-Disposition: form-data; name={name}\r\n\r\n");
-        for bytes in [head.as_bytes(), content, b"\r\n"] {
-            body.extend_from_slice(bytes);
-        }
-    }
-    body.extend_from_slice(format!("--{boundary}--\r\n").as_bytes());
-    body.into()
+        [head.into(), content.clone(), "\r\n".into()]
+    });
+    chunks
+        .chain([format!("--{boundary}--\r\n").into()])
+        .collect()
 }

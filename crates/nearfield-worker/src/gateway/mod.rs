@@ -7,6 +7,7 @@
 //!
 //! This module knows neither the scheduler nor how processes run.
 
+mod body_budget;
 mod child_request;
 mod edges;
 mod endpoint;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use nearfield_transport::LoopbackTls;
 
+use crate::gateway::body_budget::BodyBudget;
 pub use crate::gateway::child_request::ChildRequest;
 pub use crate::gateway::edges::Edges;
 pub use crate::gateway::endpoint::Endpoint;
@@ -32,6 +34,7 @@ pub use crate::gateway::parent::{ParentRun, UnsettledCall};
 
 pub struct Gateway {
     edges: Edges,
+    body_budget: BodyBudget,
     /// In a cluster with credentials: the listeners' certificate, and the file of its authority.
     tls: Option<(LoopbackTls, PathBuf)>,
     /// By execution ID. The members of a batch share one.
@@ -41,7 +44,12 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(edges: Edges, tls: Option<(LoopbackTls, PathBuf)>) -> Rc<Self> {
         let runs = RefCell::default();
-        Rc::new(Self { edges, tls, runs })
+        Rc::new(Self {
+            edges,
+            body_budget: BodyBudget::new(),
+            tls,
+            runs,
+        })
     }
 
     pub fn begin_run(&self, execution_ids: impl IntoIterator<Item = u64>, run: ParentRun) {

@@ -276,6 +276,10 @@ impl ChildCall {
         Weak::upgrade(&self.parent)
     }
 
+    pub fn get_remaining_time(&self) -> Duration {
+        self.timeout.saturating_sub(self.started_at.elapsed())
+    }
+
     /// Records that the call is no query, but waits for the work of `params`.
     pub fn record_work(&self, params: Bytes) {
         if let Some(parent) = self.get_parent()
