@@ -297,12 +297,14 @@ impl<O: Observer> Forwarder<O> {
                 self.relay_request(hop, &request, out);
             }
             (TransferMessage::Request(request), _) => {
+                self.replier.downloads.record_request(now, id, &request);
                 self.replier
                     .offers
                     .handle_request(now, id, &request, &mut send_to(out));
                 self.replier.backlog.record_send(face, out);
             }
             (TransferMessage::Close { transfer, reason }, _) => {
+                self.replier.end_download(now, id, transfer, out);
                 self.relay_close(id, transfer, reason, out)
             }
             _ => {
@@ -359,6 +361,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         self.handle_fetch_events(now, out);
         self.replier.offers.handle_timeout(now);
         self.replier.send_paced_replies(now, out);
+        self.replier.sweep_downloads(now, out);
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
@@ -382,6 +385,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         let transfer_times = [
             self.result_fetcher.poll_timeout(),
             self.replier.offers.poll_timeout(),
+            self.replier.downloads.next_sweep,
         ];
         let time = self
             .pit

@@ -98,6 +98,7 @@ impl<O: Observer> Forwarder<O> {
             }
         }
         self.replier.fail_paced_replies(now, &failure, out);
+        self.replier.fail_queued_downloads(now, &failure, out);
     }
 
     pub(super) fn record_route_change(&mut self, now: Time) {

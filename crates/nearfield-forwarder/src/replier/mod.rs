@@ -1,6 +1,7 @@
 //! Sends the one reply to each request, in the form that its requester understands.
 
 mod backlog;
+mod downloads;
 mod paced;
 mod packet_limit;
 mod packets;
@@ -18,6 +19,7 @@ use nearfield_wire::{
 };
 
 use self::backlog::ReplyBacklog;
+use self::downloads::DownloadTable;
 use self::paced::PacedReplies;
 pub use self::packet_limit::STANDARD_PACKET_BYTES;
 use crate::table::content_store::ResultContent;
@@ -59,7 +61,9 @@ pub struct Replier<O> {
     pub offers: Offers<FaceId>,
     pub local_events: VecDeque<LocalEvent>,
     pub backlog: ReplyBacklog,
+    pub downloads: DownloadTable,
     paced: PacedReplies,
+    max_transfer_bytes: usize,
     node_name: String,
     max_stock_packet_bytes: Option<usize>,
     name_buffer: Vec<u8>,
@@ -74,6 +78,8 @@ impl<O: Observer> Replier<O> {
             statistics: Statistics::default(),
             offers: Offers::new(config.limits.max_transfer_bytes as u64),
             local_events: VecDeque::new(),
+            downloads: DownloadTable::default(),
+            max_transfer_bytes: config.limits.max_transfer_bytes,
             paced: PacedReplies::new(config.limits.max_transfer_bytes),
             backlog: ReplyBacklog::new(config.limits.max_transfer_bytes),
             node_name: config.name.clone(),
@@ -108,18 +114,18 @@ impl<O: Observer> Replier<O> {
         {
             return self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
-        if let Reply::Result(ResultContent::Large(sha256, content), _) = reply
+        if let Reply::Result(ResultContent::Large(sha256, content), trace) = reply
             && waiter.face.is_open.get()
             && !waiter.omits_content()
         {
             if waiter.is_stock_client() {
                 return self.enqueue_paced_reply(now, waiter, request, (sha256, content), out);
             }
-            if let Some((face, token)) = waiter.get_link()
-                && !self.offers.insert(now, face, token, *sha256, content)
-            {
-                return self.refuse_large_result(now, waiter, request, out);
-            }
+            let content = (sha256, content, trace);
+            return match waiter.face.id.filter(|_| waiter.face.is_device()) {
+                Some(face) => self.enqueue_download(now, (face, waiter), request, content, out),
+                None => self.offer_result(now, waiter, request, content, out),
+            };
         }
         self.write_reply(now, waiter, request, reply, out);
     }
@@ -203,7 +209,7 @@ impl<O: Observer> Replier<O> {
     }
 
     pub fn get_held_bytes(&self) -> u64 {
-        self.offers.get_held_bytes() + self.paced.held_bytes as u64
+        self.offers.get_held_bytes() + (self.paced.held_bytes + self.downloads.held_bytes) as u64
     }
 
     fn refuse_large_result(

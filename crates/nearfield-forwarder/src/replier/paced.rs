@@ -25,15 +25,28 @@ const BURST_BYTES: usize = 512 << 10;
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
-struct LargeResult {
+pub(super) struct LargeResult {
     target: Rc<Target>,
     params: Box<[u8]>,
     sha256: Sha256Digest,
-    content: Bytes,
+    pub content: Bytes,
 }
 
 impl LargeResult {
-    fn get_request(&self) -> Request<'_> {
+    pub fn new(request: Request<'_>, sha256: &Sha256Digest, content: &Bytes) -> Self {
+        Self {
+            target: request.target.clone(),
+            params: request.params.into(),
+            sha256: *sha256,
+            content: content.clone(),
+        }
+    }
+
+    pub fn is_for(&self, request: Request<'_>) -> bool {
+        self.get_request().get_identity() == request.get_identity()
+    }
+
+    pub fn get_request(&self) -> Request<'_> {
         Request {
             target: &self.target,
             params: &self.params,
@@ -94,10 +107,7 @@ impl<O: Observer> Replier<O> {
         out: &mut impl Outbox,
     ) {
         let paced = &mut self.paced;
-        let is_same = |result: &LargeResult| {
-            result.sha256 == *sha256
-                && result.get_request().get_identity() == request.get_identity()
-        };
+        let is_same = |result: &LargeResult| result.sha256 == *sha256 && result.is_for(request);
         if let Some((_, waiters)) = paced.queue.iter_mut().rfind(|(result, _)| is_same(result)) {
             if waiters.len() >= MAX_WAITERS {
                 return self.refuse_large_result(now, waiter, request, out);
@@ -107,12 +117,7 @@ impl<O: Observer> Replier<O> {
         if paced.held_bytes + content.len() > paced.capacity_bytes {
             return self.refuse_large_result(now, waiter, request, out);
         }
-        let result = LargeResult {
-            target: request.target.clone(),
-            params: request.params.into(),
-            sha256: *sha256,
-            content: content.clone(),
-        };
+        let result = LargeResult::new(request, sha256, content);
         paced.held_bytes += content.len();
         paced.queue.push_back((result, vec![waiter]));
         paced.next_time = paced.next_time.min(now);

@@ -4,6 +4,7 @@ mod attachments;
 mod blobs;
 mod bounds;
 mod direct;
+mod downloads;
 mod failover;
 mod identity;
 mod large_results;
