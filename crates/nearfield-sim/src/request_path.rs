@@ -9,6 +9,7 @@ use std::time::Duration;
 use nearfield_client::CallResult;
 use nearfield_replication::classify_message;
 use nearfield_wire::link::LinkMessage;
+use nearfield_wire::transfer::WINDOW_BYTES;
 use nearfield_wire::{Channel, Packet, Role};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -68,7 +69,7 @@ pub struct PathReport {
     pub stored_results: Vec<PathCost>,
     /// Requests that reference a result of 400 kB, on an executor that is one of its replicas.
     pub local_references: Vec<PathCost>,
-    /// The same on any other executor.
+    /// The same on any other executor, and with results of 4 MB.
     pub remote_references: Vec<PathCost>,
 }
 
@@ -106,8 +107,10 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
     };
     let (image_requests, stored_results) = (measure_calls(0), measure_calls(1));
     let (mut local_references, mut remote_references) = (Vec::new(), Vec::new());
-    for _ in 0..SAMPLE_COUNT {
-        match simulation.measure_reference() {
+    for length in [400_000, 4_000_000].repeat(SAMPLE_COUNT) {
+        match simulation.measure_reference(length) {
+            // A holder pauses between the windows that it reads, which would count as a round trip.
+            (_, true) if length > WINDOW_BYTES as usize => {}
             (cost, true) => local_references.push(cost),
             (cost, false) => remote_references.push(cost),
         }
@@ -123,9 +126,9 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
 
 impl Simulation {
     /// Also returns whether the executor holds the referenced result.
-    fn measure_reference(&mut self) -> (PathCost, bool) {
+    fn measure_reference(&mut self, length: usize) -> (PathCost, bool) {
         let index = self.workload.test_requests.len();
-        let source = build_stage_request(SHORT_FUNCTION_INDEX, index, Vec::new(), 400_000);
+        let source = build_stage_request(SHORT_FUNCTION_INDEX, index, Vec::new(), length);
         self.add_test_request(source.clone(), SHORT_FUNCTION_INDEX);
         let result = self.measure_call(index, 1).result;
         let reference = result.expect("the call has a result").to_reference(&source);

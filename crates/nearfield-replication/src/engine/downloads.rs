@@ -1,4 +1,6 @@
 //! Windowed transfer of the segments of large outcomes, to this node's disk or into memory.
+//!
+//! It shares only its window with other transfers. See `journal/blob-transfer.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nearfield_membership::NodeId;
+use nearfield_wire::transfer::ReceiveWindow;
 use nearfield_wire::{Key, Time};
 
 use super::links::Links;
@@ -44,8 +47,8 @@ pub(super) struct Download {
     pub consumers: BTreeMap<Consumer, Arc<OutcomeRecord>>,
     /// The content so far, unless it goes to the disk.
     pub content: Vec<u8>,
-    /// The segments that are requested and have not arrived. All earlier ones have.
-    window: Range<u32>,
+    /// In segments.
+    window: ReceiveWindow,
     /// The store is behind, so the download takes one segment per pause. Otherwise the store would
     /// delay every sync, including those of small outcomes.
     is_throttled: bool,
@@ -62,23 +65,22 @@ pub(super) struct Downloads {
 
 impl Download {
     pub fn is_complete(&self, id: DownloadId) -> bool {
-        self.window.start == id.body.count_segments()
+        self.window.get_received_end() == u64::from(id.body.count_segments())
     }
 
-    /// Requests the segments from `start` to the end of the window.
-    fn request_segments(&mut self, id: DownloadId, start: u32, links: &mut Links) {
-        let window_size = if self.is_throttled { 1 } else { SEGMENT_WINDOW };
-        self.window.end = (self.window.start + window_size).min(id.body.count_segments());
-        if start < self.window.end {
-            links.send(
-                self.source,
-                Message::Segment(
-                    id.key,
-                    id.body,
-                    SegmentMessage::Fetch(start..self.window.end),
-                ),
-            );
+    /// Refills the window once half of it is free.
+    fn request_segments(&mut self, id: DownloadId, links: &mut Links) {
+        let size = u64::from(if self.is_throttled { 1 } else { SEGMENT_WINDOW });
+        let segment_count = id.body.count_segments().into();
+        if let Some(range) = (self.window).poll_range(size, size.div_ceil(2), segment_count) {
+            let request = SegmentMessage::Fetch(range.start as u32..range.end as u32);
+            links.send(self.source, Message::Segment(id.key, id.body, request));
         }
+    }
+
+    fn repeat_requests(&mut self, id: DownloadId, links: &mut Links) {
+        self.window.reset_requests();
+        self.request_segments(id, links);
     }
 }
 
@@ -129,12 +131,12 @@ impl Downloads {
             } else {
                 body.length as usize
             }),
-            window: 0..0,
+            window: ReceiveWindow::default(),
             is_throttled: false,
             deadline: shared.wakeup.schedule_retransmission(shared.now),
             retry_count: 0,
         };
-        download.request_segments(id, 0, &mut shared.links);
+        download.request_segments(id, &mut shared.links);
         self.active.insert(id, download);
         Ok(true)
     }
@@ -184,7 +186,7 @@ impl Downloads {
             .iter_mut()
             .filter(|(_, download)| download.source == node)
         {
-            download.request_segments(*id, download.window.start, &mut shared.links);
+            download.repeat_requests(*id, &mut shared.links);
         }
     }
 
@@ -198,9 +200,9 @@ impl Downloads {
                 failed_ids.push(*id);
             } else {
                 // A throttled download with an empty window has only paused.
-                download.retry_count += u32::from(!download.window.is_empty());
+                download.retry_count += u32::from(download.window.get_outstanding_length() > 0);
                 download.deadline = shared.wakeup.schedule_retransmission(shared.now);
-                download.request_segments(*id, download.window.start, &mut shared.links);
+                download.repeat_requests(*id, &mut shared.links);
             }
         }
         failed_ids
@@ -219,7 +221,8 @@ impl Downloads {
         let Some(download) = self.active.get_mut(&id) else {
             return Ok(false);
         };
-        if index != download.window.start || content.len() != id.body.get_segment_range(index).len()
+        if u64::from(index) != download.window.get_received_end()
+            || content.len() != id.body.get_segment_range(index).len()
         {
             return Ok(false);
         }
@@ -228,20 +231,18 @@ impl Downloads {
         } else {
             download.content.extend_from_slice(content);
         }
-        download.window.start += 1;
-        if download.window.start >= id.body.count_segments() {
+        download.window.record_arrival(1);
+        if download.is_complete(id) {
             self.finish_download(id);
             return Ok(true);
         }
         download.retry_count = 0;
         download.deadline = shared.wakeup.schedule_retransmission(shared.now);
         download.is_throttled = id.is_to_disk && database.storage.is_write_backlogged();
-        if download.is_throttled {
-            if download.window.is_empty() {
-                download.deadline = shared.wakeup.schedule(shared.now + BACKGROUND_PAUSE);
-            }
-        } else if download.window.len() <= SEGMENT_WINDOW as usize / 2 {
-            download.request_segments(id, download.window.end, &mut shared.links);
+        if !download.is_throttled {
+            download.request_segments(id, &mut shared.links);
+        } else if download.window.get_outstanding_length() == 0 {
+            download.deadline = shared.wakeup.schedule(shared.now + BACKGROUND_PAUSE);
         }
         Ok(true)
     }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::link::{RangeRequest, Segment};
+use crate::link::{RangeRequest, Segment, TransferMessage};
 use crate::transfer::assembly::{Assembly, WorkSpawner};
-use crate::transfer::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES, WINDOW_BYTES};
+use crate::transfer::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES, ReceiveWindow, WINDOW_BYTES};
 use crate::{Sha256Digest, Time};
 
 /// Why a fetch failed.
@@ -45,7 +45,6 @@ pub(crate) struct Transfer<L> {
     pub token: u64,
     /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
     pub start_offset: u64,
-    pub requested_end: u64,
     pub last_activity: Time,
 }
 
@@ -61,7 +60,8 @@ pub(crate) struct Fetch<L> {
     /// Reported if the sources run out.
     pub final_error: FetchError,
     pub discard_count: u32,
-    received_length: u64,
+    pub window: ReceiveWindow,
+    pub window_bytes: u32,
     /// Present from the first segment.
     assembly: Option<Assembly>,
 }
@@ -76,17 +76,18 @@ impl<L: Copy> Fetch<L> {
             last_advance: now,
             final_error: FetchError::Missing,
             discard_count: 0,
-            received_length: 0,
+            window: ReceiveWindow::default(),
+            window_bytes: WINDOW_BYTES,
             assembly: None,
         }
     }
 
     pub fn get_received_length(&self) -> u64 {
-        self.received_length
+        self.window.get_received_end()
     }
 
     pub fn is_fully_received(&self) -> bool {
-        self.total_length == Some(self.received_length)
+        self.total_length == Some(self.get_received_length())
     }
 
     /// Whether the fetch waits for another thread, and not for its source.
@@ -97,43 +98,45 @@ impl<L: Copy> Fetch<L> {
     /// How many bytes may be in flight, given the segments that await their assembly.
     fn get_credit_bytes(&self) -> u32 {
         let queued_bytes = self.assembly.as_ref().map_or(0, Assembly::get_queued_bytes);
-        (MAX_UNASSEMBLED_BYTES as usize).saturating_sub(queued_bytes) as u32
+        (MAX_UNASSEMBLED_BYTES.max(self.window_bytes) as usize).saturating_sub(queued_bytes) as u32
     }
 
-    /// Returns the request that refills the window. There is one if none is outstanding.
-    pub fn poll_request(&mut self, digest: Sha256Digest) -> Option<(L, RangeRequest)> {
-        let credit_bytes = self.get_credit_bytes();
-        let transfer = self.transfer.as_mut()?;
-        let offset = transfer.requested_end;
-        let window_bytes = u64::from(credit_bytes.clamp(REFILL_BYTES, WINDOW_BYTES));
-        let free_bytes = (self.received_length + window_bytes).saturating_sub(offset);
-        let end = (offset + free_bytes - free_bytes % u64::from(REFILL_BYTES))
-            .min(self.total_length.unwrap_or(u64::MAX));
-        if end <= offset {
-            return None;
+    /// Refills the window. It sends a request if none is outstanding.
+    pub fn send_requests(
+        &mut self,
+        digest: Sha256Digest,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let window_bytes = self
+            .get_credit_bytes()
+            .clamp(REFILL_BYTES, self.window_bytes);
+        let length = (self.total_length).unwrap_or(self.max_length.max(WINDOW_BYTES.into()));
+        if let Some(transfer) = self.transfer
+            && let Some(range) =
+                (self.window).poll_range(window_bytes.into(), REFILL_BYTES.into(), length)
+        {
+            for offset in range.clone().step_by(WINDOW_BYTES as usize) {
+                let request = RangeRequest {
+                    transfer: transfer.id,
+                    token: transfer.token,
+                    digest,
+                    offset,
+                    length: WINDOW_BYTES.min((range.end - offset) as u32),
+                };
+                send(transfer.link, TransferMessage::Request(request));
+            }
         }
-        transfer.requested_end = end;
-        let length = (end - offset) as u32;
-        Some((
-            transfer.link,
-            RangeRequest {
-                transfer: transfer.id,
-                token: transfer.token,
-                digest,
-                offset,
-                length,
-            },
-        ))
     }
 
     /// Whether `segment` was requested and continues the buffer.
-    pub fn is_continued_by(&self, transfer: &Transfer<L>, segment: &Segment<'_>) -> bool {
+    pub fn is_continued_by(&self, segment: &Segment<'_>) -> bool {
         let end = self.get_received_length() + segment.bytes.len() as u64;
         segment.offset == self.get_received_length()
             && self
                 .total_length
                 .is_none_or(|length| length == segment.total_length)
-            && end <= segment.total_length.min(transfer.requested_end)
+            && end <= segment.total_length
+            && segment.bytes.len() as u64 <= self.window.get_outstanding_length()
             && (!segment.bytes.is_empty() || segment.total_length == 0)
     }
 
@@ -146,7 +149,7 @@ impl<L: Copy> Fetch<L> {
         self.assembly
             .get_or_insert_with(|| Assembly::new(segment.total_length as usize, spawner))
             .append_segment(segment.bytes);
-        self.received_length += segment.bytes.len() as u64;
+        self.window.record_arrival(segment.bytes.len() as u64);
         self.last_advance = now;
         if let Some(transfer) = &mut self.transfer {
             transfer.last_activity = now;
@@ -162,6 +165,6 @@ impl<L: Copy> Fetch<L> {
     }
 
     pub fn discard_content(&mut self) {
-        (self.received_length, self.assembly) = (0, None);
+        (self.window, self.assembly) = (ReceiveWindow::default(), None);
     }
 }

@@ -8,6 +8,7 @@
 //!   one fails. A compute node fetches inputs with it; routers and clients fetch large results.
 //! - [`serve_range`] answers one request from bytes in memory. Devices serve their blobs with it.
 //! - [`Offers`] holds a large result until each requester has pulled it.
+//! - [`ReceiveWindow`] decides what to request, for a fetcher and for a replica that copies an outcome.
 //!
 //! The module is sans-IO. It is generic over the link
 //! identifier, and emits messages through a closure; [`send_to`] builds that closure from an
@@ -18,6 +19,7 @@ mod assembly;
 mod fetch;
 mod fetcher;
 mod source;
+mod window;
 
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ pub use assembly::WorkSpawner;
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
 pub use source::{Offers, serve_range};
+pub use window::ReceiveWindow;
 
 use crate::limits::PROGRESS_TIMEOUT;
 use crate::link::{LinkMessage, TransferMessage};
@@ -35,8 +38,8 @@ use crate::{FaceId, Outbox};
 /// With its headers it fits in one of the kernel's 64 KiB packets. A full 64 KiB would need two.
 pub const SEGMENT_BYTES: usize = (64 << 10) - 512;
 
-/// The most bytes of one transfer that are requested and not yet received. It bounds the queues of
-/// relaying routers.
+/// The most bytes of one request, and by default of one transfer's outstanding requests. It bounds
+/// the queues of relaying routers.
 pub const WINDOW_BYTES: u32 = 512 << 10;
 
 /// The most bytes of one fetch that are requested and not yet assembled.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use nearfield_membership::{ClusterMap, NodeId, QUORUM, REPLICA_COUNT};
 use nearfield_wire::link::{Segment, TransferMessage};
-use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WorkSpawner};
+use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, WorkSpawner};
 use nearfield_wire::{Capabilities, FaceId, Key, Peer, Time};
 
 pub(super) use self::holder::prefetch_range;
@@ -20,12 +20,18 @@ use crate::database::StorageResult;
 use crate::message::{Message, ReadMessage};
 use crate::{Event, ReadError, ReadEvent, ReadId, Storage};
 
+/// What a node's remote reads together may request beyond their ordinary windows, so that a larger
+/// result takes one round trip too. The holder copies all of it on its event loop.
+const SHARED_WINDOW_BYTES: u32 = 7 * WINDOW_BYTES;
+
 struct Read {
     id: ReadId,
     /// The replica that was asked last.
     source: NodeId,
     /// A saved result is on two replicas, so only two can show that there is none.
     has_quorum: bool,
+    /// Its part of [`SHARED_WINDOW_BYTES`].
+    extra_window_bytes: u32,
 }
 
 pub(super) struct Reads {
@@ -174,12 +180,24 @@ impl Reads {
             return shared.events.push_back(Event::Read(id, event));
         };
         let has_quorum = sources.len() >= QUORUM;
+        let mut extra_window_bytes = id.content.length.saturating_sub(WINDOW_BYTES);
+        if source == shared.topology.local.node {
+            extra_window_bytes = 0;
+        } else if extra_window_bytes > 0 {
+            let used_bytes: u32 = self
+                .active
+                .values()
+                .map(|read| read.extra_window_bytes)
+                .sum();
+            extra_window_bytes = extra_window_bytes.min(SHARED_WINDOW_BYTES - used_bytes);
+        }
         self.active.insert(
             token,
             Read {
                 id,
                 source,
                 has_quorum,
+                extra_window_bytes,
             },
         );
         self.fetcher.start(
@@ -188,6 +206,11 @@ impl Reads {
             id.content.sha256,
             id.content.length.into(),
             sources.into_iter().map(|node| (node, token)),
+            &mut create_sender(&mut self.active, &mut shared.links),
+        );
+        self.fetcher.widen_window(
+            &token,
+            extra_window_bytes,
             &mut create_sender(&mut self.active, &mut shared.links),
         );
         self.report_events(shared);

@@ -121,6 +121,20 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self.open_transfer(now, &id, send);
     }
 
+    /// Adds `extra_bytes` to the window of every fetch of `key`. No router may relay its transfers.
+    pub fn widen_window(
+        &mut self,
+        key: &K,
+        extra_bytes: u32,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        for id in self.list_fetches(key) {
+            let fetch = self.get_fetch(&id);
+            fetch.window_bytes += extra_bytes;
+            fetch.send_requests(id.1, send);
+        }
+    }
+
     /// Adds a source to every fetch of `key`, for example when another waiter joins.
     pub fn add_source(
         &mut self,

@@ -22,9 +22,6 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             .fetches
             .get_mut(&id)
             .expect("a transfer belongs to a fetch");
-        let transfer = fetch
-            .transfer
-            .expect("an indexed transfer is its fetch's current one");
         let (length, max_length) = (segment.total_length, fetch.max_length);
         if length > max_length {
             return self.discard_content(
@@ -34,7 +31,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
                 send,
             );
         }
-        if !fetch.is_continued_by(&transfer, segment) {
+        if !fetch.is_continued_by(segment) {
             return self.discard_content(now, id, FetchError::Corrupt, send);
         }
         if fetch.total_length.is_none() {
@@ -66,11 +63,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             None if fetch.is_waiting_for_assembly() => {
                 self.schedule_sweep(now + ASSEMBLY_POLL_INTERVAL)
             }
-            None => {
-                if let Some((link, request)) = fetch.poll_request(id.1) {
-                    send(link, TransferMessage::Request(request));
-                }
-            }
+            None => fetch.send_requests(id.1, send),
         }
     }
 

@@ -44,13 +44,10 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             link,
             token,
             start_offset,
-            requested_end: start_offset,
             last_activity: now,
         });
-        let (_, request) = fetch
-            .poll_request(id.1)
-            .expect("an incomplete fetch has bytes to request");
-        send(link, TransferMessage::Request(request));
+        fetch.window.reset_requests();
+        fetch.send_requests(id.1, send);
     }
 
     pub(super) fn close_transfer(
