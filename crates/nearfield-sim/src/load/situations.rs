@@ -25,6 +25,8 @@ pub enum Situation {
     NodeRestart,
     /// 80% and 90% of all workers are busy, and the zones get 45%, 33% and 22% of the requests
     HighUtilization,
+    /// The same, with 62% of the requests in one zone
+    BusyZone,
     /// Compute nodes and zone routers share a half-busy processor, and lose 95% of it for 3 s
     CpuShortage,
     /// All devices share an uplink that is 80% full, and lose 95% of it for 3 s
@@ -35,6 +37,8 @@ pub enum Situation {
     SlowEdgeCpu,
     /// One edge router in sixteen is 50 ms slower
     SlowEdgeNetwork,
+    /// One compute node's packets take 20 ms longer, and later only as long as before
+    SlowComputeNetwork,
     /// 80% of all workers are busy, and every compute node's packets take 20 ms longer
     SlowReplicas,
     /// The requests need twice the workers that the cluster has
@@ -45,6 +49,7 @@ impl Situation {
     pub(super) fn run_phases(self, options: LoadOptions) -> Vec<PhaseReport> {
         let zone_shares = match self {
             Self::HighUtilization => [45.0, 33.0, 22.0],
+            Self::BusyZone => [62.0, 19.0, 19.0],
             // One standard deviation of what `bench` gives 126 edge routers.
             Self::ZoneLoss => [31.0, 37.0, 32.0],
             _ => EVEN_ZONES,
@@ -53,11 +58,12 @@ impl Situation {
         match self {
             Self::ZoneLoss => run.cut_off_zone(),
             Self::NodeRestart => run.restart_and_add_nodes(),
-            Self::HighUtilization => {
+            Self::HighUtilization | Self::BusyZone => {
                 run.run_steady_phase();
                 run.run_phase("80% busy", 3, 1.5);
                 run.run_phase("90% busy", 4, 1.69);
             }
+            Self::SlowComputeNetwork => run.slow_down_compute_node(),
             Self::SlowReplicas => run.slow_down_replicas(),
             Self::WorkerOverload => {
                 run.run_steady_phase();
@@ -157,6 +163,17 @@ impl LoadRun {
         self.run_phase("slow 0-3 s", 3, 1.0);
         self.run_phase("slow 3-10 s", 7, 1.0);
         self.run_phase("slow 10-13 s", 3, 1.0);
+    }
+
+    fn slow_down_compute_node(&mut self) {
+        self.run_steady_phase();
+        let node = self.simulation.list_hosts(Role::Compute).start;
+        self.simulation.network.host_links[node].extra_delay = Duration::from_millis(20);
+        self.run_phase("slow 0-3 s", 3, 1.0);
+        self.run_phase("slow 3-13 s", 10, 1.0);
+        self.simulation.network.host_links[node].extra_delay = Duration::ZERO;
+        self.run_phase("after 0-5 s", 5, 1.0);
+        self.run_phase("after 5-7 s", 2, 1.0);
     }
 
     fn slow_down_replicas(&mut self) {
