@@ -1,5 +1,6 @@
 //! Bounds the time for which copying large content occupies the event loop.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
@@ -12,6 +13,12 @@ use tokio::task::{JoinHandle, yield_now};
 pub(crate) const BYTES_PER_TURN: usize = 128 << 10;
 /// The most streams that continue a long copy in one turn. Timers and replies wait for whole turns.
 const STREAMS_PER_TURN: usize = 4;
+/// While that many wait, any other stream waits after this much. A write of this size never waits.
+const SMALL_MESSAGE_BYTES: usize = 8 << 10;
+
+thread_local! {
+    static WAITING_STREAM_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Makes room for `additional_bytes` in a buffer that will hold at most `max_bytes`. A buffer
 /// above 128 KiB gets that capacity at once, which costs no memory until it is written.
@@ -27,16 +34,25 @@ pub fn grow_buffer(buffer: &mut Vec<u8>, additional_bytes: usize, max_bytes: usi
 /// A stream whose task yields after each 128 KiB, even if the peer keeps up with it.
 pub struct YieldingStream<S> {
     stream: S,
-    /// The bytes read and written since the last yield.
+    /// The bytes read and written since the last yield or small reply.
     byte_count: usize,
+    /// The stream has waited for the turn in which it copies those bytes.
+    has_turn: bool,
+    /// The next small write is a reply.
+    has_read: bool,
     /// A task, so that a stream that is no longer polled holds no other stream back.
     next_turn: Option<JoinHandle<()>>,
 }
 
-async fn wait_for_turn() {
+/// Counts the stream at once, since the task starts only after every other ready stream has run.
+fn spawn_turn_task() -> JoinHandle<()> {
     static PERMITS: Semaphore = Semaphore::const_new(STREAMS_PER_TURN);
-    let _permit = PERMITS.acquire().await;
-    yield_now().await;
+    WAITING_STREAM_COUNT.with(|count| count.update(|count| count + 1));
+    tokio::spawn(async {
+        let _permit = PERMITS.acquire().await;
+        yield_now().await;
+        WAITING_STREAM_COUNT.with(|count| count.update(|count| count.saturating_sub(1)));
+    })
 }
 
 impl<S: Unpin> YieldingStream<S> {
@@ -44,21 +60,32 @@ impl<S: Unpin> YieldingStream<S> {
         Self {
             stream,
             byte_count: 0,
+            has_turn: false,
+            has_read: false,
             next_turn: None,
         }
     }
 
+    fn get_byte_limit(&self) -> usize {
+        match self.has_turn || WAITING_STREAM_COUNT.get() < STREAMS_PER_TURN {
+            true => BYTES_PER_TURN,
+            false => SMALL_MESSAGE_BYTES,
+        }
+    }
+
+    /// `copy` gets the most bytes that it may copy.
     fn poll_copy(
         &mut self,
         context: &mut Context<'_>,
-        copy: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+        copy: impl FnOnce(Pin<&mut S>, &mut Context<'_>, usize) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        if self.byte_count >= BYTES_PER_TURN {
-            let next_turn = (self.next_turn).get_or_insert_with(|| tokio::spawn(wait_for_turn()));
+        if self.next_turn.is_some() || self.byte_count >= self.get_byte_limit() {
+            let next_turn = self.next_turn.get_or_insert_with(spawn_turn_task);
             ready!(Pin::new(next_turn).poll(context))?;
-            (self.byte_count, self.next_turn) = (0, None);
+            (self.byte_count, self.has_turn, self.next_turn) = (0, true, None);
         }
-        let count = ready!(copy(Pin::new(&mut self.stream), context))?;
+        let max_bytes = self.get_byte_limit();
+        let count = ready!(copy(Pin::new(&mut self.stream), context, max_bytes))?;
         self.byte_count += count;
         Poll::Ready(Ok(count))
     }
@@ -70,9 +97,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for YieldingStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.poll_copy(context, |stream, context| {
+        self.has_read = true;
+        self.poll_copy(context, |stream, context, max_bytes| {
             let start = buffer.filled().len();
-            ready!(pin!(stream.take(BYTES_PER_TURN as u64)).poll_read(context, buffer))?;
+            ready!(pin!(stream.take(max_bytes as u64)).poll_read(context, buffer))?;
             Poll::Ready(Ok(buffer.filled().len() - start))
         })
         .map_ok(drop)
@@ -81,12 +109,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for YieldingStream<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let bytes = &bytes[..bytes.len().min(BYTES_PER_TURN)];
-        self.poll_copy(context, |stream, context| stream.poll_write(context, bytes))
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -94,13 +121,21 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if slices.iter().map(|slice| slice.len()).sum::<usize>() > BYTES_PER_TURN
-            && let Some(first) = slices.iter().find(|slice| !slice.is_empty())
-        {
-            return self.poll_write(context, first);
+        let total_bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+        // A reply may be close to its deadline, and ends the request whose bytes were counted.
+        if total_bytes <= SMALL_MESSAGE_BYTES {
+            if std::mem::take(&mut self.has_read) {
+                (self.byte_count, self.has_turn) = (0, false);
+            }
+            return Pin::new(&mut self.stream).poll_write_vectored(context, slices);
         }
-        self.poll_copy(context, |stream, context| {
-            stream.poll_write_vectored(context, slices)
+        self.poll_copy(context, |stream, context, max_bytes| {
+            match slices.iter().find(|slice| !slice.is_empty()) {
+                Some(first) if total_bytes > max_bytes => {
+                    stream.poll_write(context, &first[..first.len().min(max_bytes)])
+                }
+                _ => stream.poll_write_vectored(context, slices),
+            }
         })
     }
 
@@ -120,6 +155,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
 #[cfg(test)]
 mod tests {
     use std::future::poll_fn;
+    use std::task::Waker;
 
     use tokio::io::AsyncWriteExt;
 
@@ -138,7 +174,7 @@ mod tests {
 
     #[test]
     fn stream_that_is_always_ready_yields_after_each_turn_and_loses_nothing() {
-        let content = Vec::from_iter((0..8 * BYTES_PER_TURN + 1).map(|index| (index % 251) as u8));
+        let content = Vec::from_iter((0..9 * BYTES_PER_TURN).map(|index| (index % 251) as u8));
         let (mut written, mut read) = (Vec::new(), vec![0; content.len()]);
         assert_eq!(
             count_polls(YieldingStream::new(&mut written).write_all(&content)),
@@ -151,11 +187,37 @@ mod tests {
         assert!(read == content);
     }
 
+    /// Starts `count` streams that each write `byte_count` bytes to a buffer of their own.
+    fn start_writes(count: usize, byte_count: usize) -> Vec<YieldingStream<Vec<u8>>> {
+        let (content, context) = (vec![0; byte_count], &mut Context::from_waker(Waker::noop()));
+        let start_write = |_| {
+            let mut stream = YieldingStream::new(Vec::new());
+            assert!(pin!(stream.write_all(&content)).poll(context).is_pending());
+            stream
+        };
+        Vec::from_iter((0..count).map(start_write))
+    }
+
+    #[tokio::test]
+    async fn burst_of_new_streams_copies_little_more_than_one_turn_allows() {
+        let streams = start_writes(80, 3 << 20);
+        let byte_count: usize = streams.iter().map(|stream| stream.stream.len()).sum();
+        assert!(byte_count <= 3 * STREAMS_PER_TURN * BYTES_PER_TURN);
+    }
+
+    #[tokio::test]
+    async fn small_write_does_not_wait_for_a_turn() {
+        let context = &mut Context::from_waker(Waker::noop());
+        for mut stream in start_writes(80, 3 << 20) {
+            assert!(pin!(stream.write_all(b"reply")).poll(context).is_ready());
+        }
+    }
+
     #[tokio::test]
     async fn many_long_copies_take_turns() {
         let copy_stream = |_| {
             tokio::spawn(async {
-                let content = vec![0; BYTES_PER_TURN + 1];
+                let content = vec![0; 2 * BYTES_PER_TURN];
                 YieldingStream::new(tokio::io::sink())
                     .write_all(&content)
                     .await
