@@ -14,8 +14,9 @@ const MAX_CLAIM_SAMPLE: Duration = Duration::from_millis(250);
 /// send it requests again.
 const CLAIM_TIME_HALF_LIFE: Duration = Duration::from_secs(1);
 
-/// A delay is reported again once it has changed by this much, and by a factor of two.
-const MIN_REPORTED_CHANGE_MS: u32 = 10;
+/// A delay is reported again once it has changed by this much, and by a quarter. Both must be well
+/// below what a zone router tolerates, or an old report would hide a delay that exceeds it.
+const MIN_REPORTED_CHANGE_MS: u32 = 5;
 
 /// The least time between two reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
@@ -66,7 +67,7 @@ impl LoadMonitor {
     pub fn update_report(&mut self, delays: &[(usize, u32)]) -> bool {
         let is_similar = |((index, new), (reported_index, old)): (&(usize, u32), &(usize, u32))| {
             index == reported_index
-                && new.abs_diff(*old) <= MIN_REPORTED_CHANGE_MS.max(*new.min(old))
+                && new.abs_diff(*old) <= MIN_REPORTED_CHANGE_MS.max(new.min(old) / 4)
         };
         let has_changed = delays.len() != self.reported_delays.len()
             || !delays.iter().zip(&self.reported_delays).all(is_similar);
