@@ -54,16 +54,17 @@ impl<O: Observer> Forwarder<O> {
         let Some(window) = self.find_window(waiter, target) else {
             return true;
         };
+        let timeout = match waiter.flags.contains(InterestFlags::DETACH) {
+            true => Duration::MAX,
+            false => waiter.deadline - waiter.arrived_at,
+        };
+        window.record_read_delay(now, now - waiter.arrived_at, timeout);
         let offer_count = &waiter.face.admitted_offer_count;
         if offer_count.get() > 0 && attachments.count_bytes() > 0 {
             offer_count.update(|count| count - 1);
             window.release_reservation();
             return true;
         }
-        let timeout = match waiter.flags.contains(InterestFlags::DETACH) {
-            true => Duration::MAX,
-            false => waiter.deadline - waiter.arrived_at,
-        };
         window.admit_request(now, (waiter.caller, waiter.priority), timeout)
     }
 

@@ -8,8 +8,6 @@ use nearfield_wire::Time;
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 /// It ends after this long without an overloaded sample or a rejection, or with only prompt samples.
 const MEMORY_DURATION: Duration = Duration::from_secs(1);
-/// It rises only this soon after one, since a limit that is not reached is not tested.
-const GROWTH_DURATION: Duration = Duration::from_millis(100);
 /// An overloaded sample adds its weight to the score, and any other subtracts 1.
 const MAX_SCORE: u32 = 8;
 /// An edge router with 20 requests/s has about one entry pending, so more would not drain a backlog.
@@ -89,10 +87,8 @@ impl AdaptiveLimit {
         } else if now > self.waited_at + MEMORY_DURATION {
             self.value = None;
         }
-        if now <= self.overloaded_at + GROWTH_DURATION {
-            let step = if has_waited { SMALL_STEP } else { LARGE_STEP };
-            self.adjust_value(step, pending_count);
-        }
+        let step = if has_waited { SMALL_STEP } else { LARGE_STEP };
+        self.adjust_value(step, pending_count);
     }
 
     fn adjust_value(&mut self, step: f32, pending_count: usize) {

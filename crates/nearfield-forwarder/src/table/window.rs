@@ -115,6 +115,15 @@ impl Window {
         (self.refusal_limit).record_overload(now, REFUSAL_WEIGHT, self.count_used());
     }
 
+    /// A request that has waited too long in its socket will be late, and shows that this router is
+    /// saturated long before its result does.
+    #[inline]
+    pub fn record_read_delay(&mut self, now: Time, delay: Duration, timeout: Duration) {
+        if delay > TARGET_DELAY && delay > self.get_tolerance(now, timeout) {
+            (self.backlog_limit).record_overload(now, LATE_WEIGHT, self.count_used());
+        }
+    }
+
     /// An overdue entry is a sample even if no result ever arrives.
     pub fn record_overdue_entry(&mut self, now: Time) {
         (self.backlog_limit).record_overload(now, OVERDUE_WEIGHT, self.count_used());
@@ -130,17 +139,22 @@ impl Window {
         queue_time: Duration,
         timeout: Duration,
     ) {
-        let tolerance = match self.backlog_limit.get_value(now) {
-            Some(_) => TARGET_DELAY,
-            None => (timeout / 8).clamp(TARGET_DELAY, MAX_TOLERATED_DELAY),
-        };
         let (excess, used_count) = (self.subtract_baseline(now, overhead), self.count_used());
         let has_waited = |delay| delay > TARGET_DELAY / 2;
-        match excess > tolerance {
+        match excess > self.get_tolerance(now, timeout) {
             true => (self.backlog_limit).record_overload(now, LATE_WEIGHT, used_count),
             false => (self.backlog_limit).record_success(now, has_waited(excess), used_count),
         }
         (self.refusal_limit).record_success(now, has_waited(excess + queue_time), used_count);
+    }
+
+    /// Returns the delay above which a request with `timeout` is late.
+    #[inline]
+    fn get_tolerance(&self, now: Time, timeout: Duration) -> Duration {
+        match self.backlog_limit.get_value(now) {
+            Some(_) => TARGET_DELAY,
+            None => (timeout / 8).clamp(TARGET_DELAY, MAX_TOLERATED_DELAY),
+        }
     }
 
     /// An overhead that the smallest window does not lower is no backlog of this router's making, so
