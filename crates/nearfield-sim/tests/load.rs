@@ -58,6 +58,20 @@ fn high_uneven_utilization_stays_near_steady() {
 }
 
 #[test]
+fn one_zone_with_most_requests_stays_near_steady() {
+    let (steady, phases) = measure_phases(Situation::BusyZone, 6);
+    (phases.iter()).for_each(|phase| assert_near_steady(phase, &steady, 0.9999));
+}
+
+#[test]
+fn routers_avoid_a_compute_node_with_a_slow_network() {
+    let (steady, phases) = measure_phases(Situation::SlowComputeNetwork, 12);
+    assert!(phases.iter().all(|phase| phase.failure_counts.is_empty()));
+    let max_latency = steady.latencies[1].mul_f64(1.2);
+    assert!((phases[1..].iter()).all(|phase| phase.latencies[1] <= max_latency));
+}
+
+#[test]
 fn claims_that_take_longer_than_runs_do_not_idle_the_workers() {
     let (_, phases) = measure_phases(Situation::SlowReplicas, 3);
     assert!(phases.iter().all(|phase| phase.failure_counts.is_empty()));
@@ -94,10 +108,12 @@ fn most_devices_leave_an_edge_router_that_is_short_of_cpu() {
     assert_near_steady(&phases[2], &steady, 1.0);
 }
 
-/// Release 0.4.0 served under 1%. Refusals take CPU time too: see `journal/simulated-load.md`.
+/// Release 0.4.0 served under 1%. The first seconds drain the backlog that precedes any refusal.
 #[test]
 fn cpu_overload_does_not_collapse() {
     let (highest, phases) = measure_phases(Situation::CpuOverload, 3);
-    assert!(phases[1].result_rate >= highest.result_rate / 2.0);
-    assert!(phases[3].result_rate >= highest.result_rate / 5.0);
+    for (phase, min_share) in phases.iter().zip([0.5, 0.8, 0.35, 0.8]) {
+        let share = phase.result_rate / highest.result_rate;
+        assert!(share >= min_share, "{share} in {}", phase.name);
+    }
 }

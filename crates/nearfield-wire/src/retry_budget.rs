@@ -4,8 +4,6 @@
 const RETRY_SHARE_DIVISOR: usize = 5;
 /// The cost of an Interest beyond its input bytes.
 const INTEREST_COST_BYTES: usize = 1 << 10;
-/// The cost of a dial. A TLS handshake takes about as much CPU time as an image request.
-const DIAL_COST_BYTES: usize = 64 << 10;
 
 /// A token bucket that one sender shares among all its requests and next hops.
 ///
@@ -32,9 +30,13 @@ impl RetryBudget {
         self.balance_bytes = (self.balance_bytes + deposit_bytes).min(self.capacity_bytes);
     }
 
-    /// Pays for sending a request with `input_bytes` of inputs again, or returns `false`.
+    /// Pays for sending a request with `input_bytes` of inputs again, or returns `false`. A cost
+    /// above the capacity takes a full budget, so that no request is too large to repeat.
     pub fn try_resend(&mut self, input_bytes: usize) -> bool {
-        self.try_withdraw(input_bytes + INTEREST_COST_BYTES)
+        let cost_bytes = (input_bytes + INTEREST_COST_BYTES).min(self.capacity_bytes);
+        let remainder = self.balance_bytes.checked_sub(cost_bytes);
+        self.balance_bytes = remainder.unwrap_or(self.balance_bytes);
+        remainder.is_some()
     }
 
     /// Like [`try_resend`](Self::try_resend), for a request that leaves a silent next hop for one
@@ -42,18 +44,6 @@ impl RetryBudget {
     /// free. `has_moved` belongs to the request.
     pub fn try_move(&mut self, input_bytes: usize, has_moved: &mut bool) -> bool {
         !std::mem::replace(has_moved, true) || self.try_resend(input_bytes)
-    }
-
-    /// Pays for a dial that replaces no closed connection, or returns `false`.
-    pub fn try_dial(&mut self) -> bool {
-        self.try_withdraw(DIAL_COST_BYTES)
-    }
-
-    /// A cost above the capacity takes a full budget, so that no request is too large to repeat.
-    fn try_withdraw(&mut self, cost_bytes: usize) -> bool {
-        let remainder = (self.balance_bytes).checked_sub(cost_bytes.min(self.capacity_bytes));
-        self.balance_bytes = remainder.unwrap_or(self.balance_bytes);
-        remainder.is_some()
     }
 }
 
@@ -68,7 +58,7 @@ mod tests {
         let mut budget = RetryBudget::new(10 * (IMAGE_BYTES + INTEREST_COST_BYTES));
         (0..1000).for_each(|_| budget.record_request(IMAGE_BYTES));
         let burst_count = (0..100).filter(|_| budget.try_resend(IMAGE_BYTES)).count();
-        assert_eq!((burst_count, budget.try_dial()), (10, false));
+        assert_eq!(burst_count, 10);
         let resends = (0..1000).filter(|_| {
             budget.record_request(IMAGE_BYTES);
             budget.try_resend(IMAGE_BYTES)

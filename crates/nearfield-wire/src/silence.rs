@@ -81,6 +81,11 @@ impl SilenceDetector {
         self.silent_since
     }
 
+    /// Returns by how much `round_trip` exceeds the link's shortest.
+    pub fn compute_queueing_delay(&self, round_trip: Duration) -> Duration {
+        round_trip.saturating_sub(self.min_round_trip)
+    }
+
     /// Returns whether the last reply is too recent for the neighbour to have become suspected.
     pub fn has_just_answered(&self, now: Time) -> bool {
         !self.is_suspected && (self.last_reply).is_some_and(|time| now - time <= self.min_timeout)
@@ -122,7 +127,7 @@ impl SilenceDetector {
     pub fn record_probe_reply(&mut self, now: Time, sent_at: Time) -> bool {
         // A longer back-off would delay a failover by more than the guaranteed 300 ms.
         let max_backoff = self.min_timeout * 3 / 2;
-        let queueing_delay = (now - sent_at).saturating_sub(self.min_round_trip);
+        let queueing_delay = self.compute_queueing_delay(now - sent_at);
         self.backoff_until = now + (PROBE_BACKOFF_MULTIPLIER * queueing_delay).min(max_backoff);
         // Later probes that waited in the same backlog must not shorten the timeout again.
         let sent_at = if self.probe.is_some() {

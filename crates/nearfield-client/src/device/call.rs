@@ -28,6 +28,10 @@ pub(super) struct Call {
     /// One bit per edge that owes a reply.
     pub pending_edges: u64,
     pub was_sent: bool,
+    /// When the last Interest was sent.
+    pub sent_at: Time,
+    /// The longest time that it can have taken, as the first probe behind it has shown.
+    pub max_transit_time: Option<Duration>,
     /// The attachments of the next Interest. After a failover the inputs are offered.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub has_sent_attachments: bool,
@@ -65,6 +69,8 @@ impl Call {
             edge: 0,
             pending_edges: 0,
             was_sent: false,
+            sent_at: now,
+            max_transit_time: None,
             attachments,
             has_sent_attachments: false,
             has_uploaded: false,
@@ -164,6 +170,7 @@ impl Call {
             _ => out.send_bulk(face, encode),
         }
         self.pending_edges |= 1 << edge;
+        (self.sent_at, self.max_transit_time) = (now, None);
         self.withhold_inputs();
         if std::mem::replace(&mut self.was_sent, true) {
             events.push_back(Event::Resent { id });

@@ -71,15 +71,13 @@ impl Links {
         }
     }
 
-    /// The probe reply arrived `input_delay` before `now`, which is the device's own delay.
     pub fn record_probe_reply(
         &mut self,
         now: Time,
         edge: usize,
         sent_at: Time,
-        input_delay: Duration,
+        round_trip: Duration,
     ) {
-        let round_trip = now - input_delay - sent_at;
         let other_sample = (self.pool.iter_connections())
             .filter(|&(other, _)| other != edge)
             .filter_map(|(_, open)| open.get_sample())
@@ -208,17 +206,11 @@ impl Links {
         self.keep_spares_until = now + RETENTION_PERIOD;
     }
 
-    /// The first dial away from a silent edge router is free, like any that replaces a connection.
     fn dial_next_edge(&mut self, now: Time, out: &mut impl Outbox) {
-        let active = self.pool.get_active();
-        let is_free =
-            active.is_none_or(|open| open.silence.is_suspected() && !self.pool.has_spares());
-        if active.is_some() && self.last_dial.is_some() {
+        if self.pool.get_active().is_some() && self.last_dial.is_some() {
             self.dial_interval = OVERLOAD_DIAL_INTERVAL.min(4 * self.dial_interval);
         }
-        if is_free || self.retry_budget.try_dial() {
-            self.pool.dial_next_edge(out);
-        }
+        self.pool.dial_next_edge(out);
         self.last_dial = Some(now);
     }
 

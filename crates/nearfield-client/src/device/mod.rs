@@ -93,7 +93,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplyOrigin {
     Network,
-    /// The device timed the call out, because it had lost its edge router or found none.
+    /// The device timed the call out, because it had lost its edge router, found none, or had a slow link to it.
     EdgeLost,
     /// The device timed the call out although its edge router was healthy throughout.
     EdgeOverdue,
@@ -306,16 +306,22 @@ impl Device {
                 self.uploads.record_upload_timeout(now);
             }
             let connection = self.links.pool.get_connection_mut(call.edge);
-            let connection = connection.filter(|open| !call.is_displaced && open.was_prompt());
+            // The edge router counts the deadline from the Interest's arrival.
+            let is_reply_due = !call.is_displaced
+                && call.max_transit_time <= Some(self.deadline_grace / 2)
+                && !(is_past_deadline && call.download.is_some());
+            let connection = connection.filter(|open| is_reply_due && open.was_prompt());
             let origin = if connection.is_none() {
                 ReplyOrigin::EdgeLost
             } else if let Some(open) = connection.filter(|_| call.grace < self.deadline_grace) {
-                // The edge router must still be answering when the grace period ends.
+                // A reply that is due by the middle of the grace period precedes that probe's answer.
                 open.send_probe(now, out);
                 open.silence.record_probe(now);
-                call.grace = self.deadline_grace;
+                if call.grace.is_zero() {
+                    self.events.push_back(Event::Overdue { id, code });
+                }
+                call.grace += self.deadline_grace / 2;
                 self.next_expiry = self.next_expiry.min(call.get_expiry());
-                self.events.push_back(Event::Overdue { id, code });
                 continue;
             } else {
                 ReplyOrigin::EdgeOverdue

@@ -236,8 +236,7 @@ impl Device {
             LinkMessage::Announcement(announcement) => open.is_draining = announcement.draining,
             LinkMessage::NotReady => open.has_not_ready_notice = true,
             LinkMessage::ProbeReply(sent_at) => {
-                let (sent_at, input_delay) = (Time::from_nanos(sent_at), out.get_input_delay());
-                (self.links).record_probe_reply(now, source.edge, sent_at, input_delay);
+                self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
             }
             LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
             LinkMessage::Progress(reports) => {
@@ -274,6 +273,25 @@ impl Device {
             }
             _ => {}
         }
+    }
+
+    fn handle_probe_reply(&mut self, now: Time, edge: usize, sent_at: Time, out: &impl Outbox) {
+        let Some(open) = self.links.pool.get_connection(edge) else {
+            return;
+        };
+        // The input delay is the device's own.
+        let round_trip = now - out.get_input_delay() - sent_at;
+        if open.silence.compute_queueing_delay(round_trip) > self.links.prober.probe_timeout {
+            self.uploads.record_overload();
+        }
+        if !self.deadline_grace.is_zero() {
+            let silence_start = open.silence.get_silence_start();
+            let calls = self.calls.values_mut();
+            for call in calls.filter(|call| call.edge == edge && call.sent_at < sent_at) {
+                (call.max_transit_time).get_or_insert(now - call.sent_at.max(silence_start));
+            }
+        }
+        (self.links).record_probe_reply(now, edge, sent_at, round_trip);
     }
 
     fn handle_progress(&mut self, now: Time, report: &ProgressReport) {

@@ -14,7 +14,8 @@ use crate::Request;
 
 /// The edge router probably still has this many of the device's latest blobs.
 const RECENT_BLOB_COUNT: usize = 64;
-/// After a busy reply or a missed deadline this many calls only offer their inputs, so that a refusal precedes the upload.
+/// After a busy reply, a missed deadline or a probe that has queued, this many calls only offer their
+/// inputs, so that a refusal precedes the upload.
 const OFFERS_AFTER_OVERLOAD: u32 = 8;
 /// After a call with attachments has timed out, inputs are left to be pulled for this long. A pull
 /// reports progress, so it also succeeds on an uplink too slow to send the inputs in 3 s.

@@ -29,6 +29,18 @@ fn edge_that_falls_silent_between_two_probes_is_not_reported_as_healthy() {
 }
 
 #[test]
+fn reply_is_missing_only_if_its_interest_arrived_promptly() {
+    for (transit_ms, origin) in [(0, ReplyOrigin::EdgeOverdue), (190, ReplyOrigin::EdgeLost)] {
+        let (mut harness, face) = Harness::start_with_grace(&["a"], Duration::from_millis(300));
+        harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
+        harness.advance_to(transit_ms);
+        harness.advance_responsively_to(face, 2_275);
+        let expected = (Err(ErrorCode::DeadlineExceeded), origin);
+        assert_eq!(harness.take_reply(), Some(expected));
+    }
+}
+
+#[test]
 fn rejects_result_with_other_function_or_parameters() {
     let (mut harness, face) = Harness::start();
     for id in [1, 2] {

@@ -183,6 +183,22 @@ fn small_blobs_are_attached_once_and_offered_after_that_or_after_busy() {
 }
 
 #[test]
+fn inputs_are_offered_after_a_probe_that_has_queued_but_not_on_a_long_link() {
+    for (shortest_ms, is_attached) in [(0, false), (140, true)] {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.close_face(face);
+        let face = harness.open_face("a");
+        harness.advance_with_delays(&[(face, shortest_ms)], 2_500);
+        harness.submit(1, build_request());
+        harness.advance_with_delays(&[(face, 150)], 2_700);
+        harness.out.frames.clear();
+        let blob = Blob::new(vec![7; 2000]).unwrap();
+        harness.submit(2, build_request().with_blob(blob).unwrap());
+        assert_eq!(harness.take_interest(face).len() > 2000, is_attached);
+    }
+}
+
+#[test]
 fn upload_behind_a_lasting_backlog_is_refused_on_the_device() {
     let (mut harness, face) = Harness::start();
     let build_upload = |byte| {

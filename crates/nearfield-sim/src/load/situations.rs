@@ -25,7 +25,7 @@ pub enum Situation {
     NodeRestart,
     /// 80% and 90% of all workers are busy, and the zones get 45%, 33% and 22% of the requests
     HighUtilization,
-    /// The same, with 62% of the requests in one zone
+    /// 80% and 90% of all workers are busy, and one zone gets 62% of the requests
     BusyZone,
     /// Compute nodes and zone routers share a half-busy processor, and lose 95% of it for 3 s
     CpuShortage,
@@ -37,7 +37,7 @@ pub enum Situation {
     SlowEdgeCpu,
     /// One edge router in sixteen is 50 ms slower
     SlowEdgeNetwork,
-    /// One compute node's packets take 20 ms longer, and later only as long as before
+    /// One compute node's packets take 20 ms longer for 9 s
     SlowComputeNetwork,
     /// 80% of all workers are busy, and every compute node's packets take 20 ms longer
     SlowReplicas,
@@ -170,10 +170,9 @@ impl LoadRun {
         let node = self.simulation.list_hosts(Role::Compute).start;
         self.simulation.network.host_links[node].extra_delay = Duration::from_millis(20);
         self.run_phase("slow 0-3 s", 3, 1.0);
-        self.run_phase("slow 3-13 s", 10, 1.0);
+        self.run_phase("slow 3-9 s", 6, 1.0);
         self.simulation.network.host_links[node].extra_delay = Duration::ZERO;
-        self.run_phase("after 0-5 s", 5, 1.0);
-        self.run_phase("after 5-7 s", 2, 1.0);
+        self.run_phase("after 0-3 s", 3, 1.0);
     }
 
     fn slow_down_replicas(&mut self) {
