@@ -1,6 +1,7 @@
 //! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
 use nearfield_replication::Storage;
+use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
     Attachments, ErrorCode, FaceId, IdentityRef, Interest, Key, Method, Outbox, Time, format_name,
 };
@@ -156,14 +157,14 @@ impl<S: Storage> Executor<S> {
         };
         let blob_fields = &self.catalog.get_installed(index).blobs;
         let inputs = are_references_valid
-            .then(|| (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced));
+            .then(|| (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced))
+            .flatten();
         let is_private = job.waiters.has_had_private_inputs();
-        let Some(mut inputs) = inputs.flatten() else {
-            if !is_private {
-                self.inputs.cache_valid_blobs(attachments.iter());
-            }
-            return None;
-        };
+        // Later requests bring only small inputs along again.
+        if !is_private && (inputs.is_none() || attachments.count_bytes() > MAX_REATTACHED_BYTES) {
+            self.inputs.cache_valid_blobs(attachments.iter());
+        }
+        let mut inputs = inputs?;
         inputs.is_private |= is_private;
         Some(Work::new(index, inputs))
     }

@@ -47,8 +47,7 @@ pub(crate) struct Inputs {
 
 impl Inputs {
     /// Hashes the blobs that came with the Interest, and returns whether all match their digests.
-    /// Only a job that has won its claim pays for this. They are not cached, because a later
-    /// request for them brings them along too.
+    /// Only a job that has won its claim pays for this.
     pub fn verify_attached_blobs(&mut self) -> bool {
         let is_valid = self.has_valid_blobs();
         self.unverified_count = 0;
@@ -136,9 +135,10 @@ impl InputStore {
         }
     }
 
-    /// Returns whether `inputs` are large and cached, so that another node may have them too.
+    /// Returns whether `inputs` are large and come from the cache, so that another node may have them too.
     pub fn are_shared(&self, inputs: &Inputs) -> bool {
         inputs.blob_bytes > MAX_REATTACHED_BYTES
+            && inputs.unverified_count == 0
             && (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_key(digest))
     }
 
@@ -146,7 +146,7 @@ impl InputStore {
         self.budget.get_used_bytes() + self.fetcher.get_reserved_bytes()
     }
 
-    /// Keeps the usable part of a job's attachments, so that its upload pulls only the rest.
+    /// Keeps the usable part of a job's attachments, so that no upload pulls it again.
     pub fn cache_valid_blobs<'a>(
         &mut self,
         blobs: impl Iterator<Item = (&'a Sha256Digest, &'a [u8])>,

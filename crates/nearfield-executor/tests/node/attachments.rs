@@ -1,6 +1,7 @@
 //! Inputs that arrive with their Interest.
 
 use bytes::Bytes;
+use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{Attachments, BlobReference, ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::cluster::*;
@@ -115,4 +116,17 @@ fn attached_parameters_run_only_if_they_match_their_reference() {
         ),
         (&params, 1)
     );
+}
+
+#[test]
+fn attached_blob_that_later_requests_do_not_bring_is_cached() {
+    let mut cluster = Cluster::new();
+    let content = Bytes::from(vec![7; MAX_REATTACHED_BYTES + 1]);
+    let digest = compute_sha256(&content);
+    let inputs = [(digest, content)];
+    cluster.send_call(0, &create_blob_identity(&[digest]), attach(&inputs));
+    cluster.finish_execution(0, Ok(b""));
+    cluster.send_interest(0, &create_blob_identity(&[digest; 2]));
+    assert_eq!(cluster.hosts[0].upload_count, 0);
+    assert!(cluster.hosts[0].executions[1].blobs == inputs);
 }
