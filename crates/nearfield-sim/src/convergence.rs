@@ -110,6 +110,7 @@ impl Simulation {
         self.wait_until("every outcome is replicated", Self::check_replication);
 
         self.check_edge_replies();
+        self.check_cancellation_effects();
         self.check_promises();
     }
 

@@ -93,9 +93,11 @@ impl Simulation {
             !self.is_running(key),
             "P4: {key:?} starts while it is running"
         );
-        let Some(test_request) = self.workload.find_test_request_mut(key) else {
+        let Some(&index) = self.workload.test_request_indexes.get(&key) else {
             return;
         };
+        self.check_run_after_cancellation(index);
+        let test_request = &mut self.workload.test_requests[index];
         let attempts = &mut test_request.attempts;
         assert!(
             !test_request.is_saved,
@@ -139,7 +141,10 @@ impl Simulation {
         match execution_result {
             // An outcome that wins the race with a cancellation is saved.
             ExecutionResult::Result(_) | ExecutionResult::Error(_) => {}
-            _ if function.is_cancelled => attempts.execution_ids.retain(|id| *id != execution_id),
+            _ if function.is_cancelled => {
+                attempts.execution_ids.retain(|id| *id != execution_id);
+                test_request.cancellations.killed_run_count += 1;
+            }
             ExecutionResult::Crashed(_) => {
                 attempts.worker_crash_count += 1;
                 attempts.last_worker_crash_us = Some(self.timeline.get_microseconds());

@@ -9,6 +9,7 @@
 
 mod activation;
 pub mod balancing;
+mod cancellations;
 mod clock;
 mod compute;
 mod consensus;

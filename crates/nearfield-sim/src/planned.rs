@@ -11,7 +11,6 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
-use crate::function::draw_request_with_runtime;
 use crate::host::{HostId, Input, Process};
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
@@ -159,17 +158,7 @@ impl Simulation {
 
     /// Calls a new identity now, and sometimes again during or just after its run.
     fn schedule_request(&mut self, is_long: bool, runtime: Duration) {
-        let serial_number = self.workload.test_requests.len();
-        let request = draw_request_with_runtime(
-            &mut self.timeline.rng,
-            serial_number,
-            is_long.into(),
-            runtime,
-            false,
-            false,
-            None,
-        );
-        let call = Call::new(self.add_test_request(request, is_long.into()));
+        let call = Call::new(self.add_timed_request(is_long, runtime));
         self.schedule_call(call, Duration::ZERO);
         if self.timeline.rng.random_ratio(1, 3) {
             let delay = self.timeline.rng.random_range(Duration::ZERO..=2 * runtime);

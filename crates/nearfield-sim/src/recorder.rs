@@ -129,9 +129,7 @@ impl Simulation {
             .increment("status", if is_cancelled { "cancelled" } else { "pending" });
         let test_request = &mut self.workload.test_requests[call.test_request_index];
         test_request.is_accepted |= call.method == Method::Submit;
-        if is_cancelled {
-            test_request.cancelled_us = Some(self.timeline.get_microseconds());
-        }
+        self.record_cancellation_reply(id, None);
         let outcome = Outcome::Failure(ErrorCode::NotFound);
         self.recorder.history.requests[id].record_reply(self.timeline.get_microseconds(), outcome);
         self.workload.unfinished_count -= 1;
@@ -175,15 +173,17 @@ impl Simulation {
         if let Some(cost) = &mut self.recorder.path_cost {
             cost.result = reply.clone().ok();
         }
-        self.workload.test_requests[call.test_request_index].may_be_cancelled |=
-            call.method == Method::Cancel && reply.as_ref().is_err_and(|failure| failure.retryable);
+        if let Err(failure) = &reply {
+            self.record_cancellation_reply(id, Some(failure));
+        }
         let transient_failure = reply.err().filter(|failure| {
             !matches!(
                 failure.code,
                 ErrorCode::FunctionError | ErrorCode::AttemptsExhausted
             )
         });
-        if transient_failure.is_some()
+        if (transient_failure.as_ref())
+            .is_some_and(|failure| failure.retryable || !call.obeys_retryable)
             && let Some(remaining_retries) = call.remaining_retries.checked_sub(1)
         {
             let delay = self.timeline.draw_duration(if call.is_final {

@@ -75,6 +75,8 @@ pub enum Suite {
     Jobs,
     /// Overlapping random faults, with `submit` in place of each detached call
     JobFaults,
+    /// Calls from several devices, cancelled around one fault and then repeated
+    Cancellations,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
     /// More load than the workers can run, checked for goodput and fairness
@@ -105,6 +107,7 @@ pub fn run_mutated_seed(
         Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
         Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
         Suite::Jobs => submissions::generate_scenario(&mut rng),
+        Suite::Cancellations => crate::cancellations::generate_scenario(&mut rng),
         Suite::JobFaults => Scenario {
             submits_detached_calls: true,
             ..Scenario::generate_random(&mut rng)
@@ -129,6 +132,7 @@ pub fn run_mutated_seed(
             simulation.run_scenario();
         }
         Suite::Jobs => simulation.run_submitted_jobs(),
+        Suite::Cancellations => simulation.run_cancellations(),
         Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
         Suite::Pipelines => simulation.run_scenario(),

@@ -4,16 +4,15 @@
 
 use std::time::Duration;
 
-use nearfield_wire::{Method, Role};
+use nearfield_wire::{ErrorCode, Method, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::faults::FaultKind;
-use crate::function::draw_request_with_runtime;
 use crate::host::Input;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::workload::{Call, TestRequest};
 
 const ROUND_COUNT: usize = 3;
 const JOBS_PER_ROUND: usize = 10;
@@ -47,6 +46,7 @@ impl Simulation {
         self.start_cluster();
         self.wait_until("the cluster starts", Self::check_membership);
         self.run_for(Duration::from_secs(1));
+        let mut unfinished_indexes = Vec::new();
         for _ in 0..ROUND_COUNT {
             let indexes = Vec::from_iter((0..JOBS_PER_ROUND).map(|_| self.submit_job()));
             let delay = self.timeline.draw_duration(0.0..=0.6);
@@ -59,9 +59,11 @@ impl Simulation {
                 self.apply_fault(kind, vec![host], duration);
             }
             self.poll_until(|simulation| simulation.workload.unfinished_count == 0);
-            for index in indexes.into_iter().step_by(3) {
+            for &index in indexes.iter().step_by(3) {
                 let call = Call {
                     method: Method::Cancel,
+                    remaining_retries: u32::MAX,
+                    obeys_retryable: true,
                     ..Call::new(index)
                 };
                 let delay = self.timeline.draw_duration(0.0..=6.0);
@@ -71,9 +73,14 @@ impl Simulation {
                 self.restart_compute_nodes();
             }
             self.wait_for_recovery();
-            self.check_submitted_jobs();
+            unfinished_indexes.extend(indexes.into_iter().filter(|index| !self.check_job(*index)));
         }
         self.verify_final_state();
+        // The final call of an exhausted request fails. That of a lost one runs it.
+        for index in unfinished_indexes {
+            let TestRequest { key, is_saved, .. } = self.workload.test_requests[index];
+            assert!(!is_saved, "the accepted job {key:?} was lost");
+        }
     }
 
     /// Submits a new identity from one or two devices, and returns its test request's index.
@@ -82,17 +89,7 @@ impl Simulation {
         let runtime = self
             .timeline
             .draw_duration(0.01..=if is_long { 8.0 } else { 0.3 });
-        let (rng, serial_number) = (&mut self.timeline.rng, self.workload.test_requests.len());
-        let request = draw_request_with_runtime(
-            rng,
-            serial_number,
-            is_long.into(),
-            runtime,
-            false,
-            false,
-            None,
-        );
-        let index = self.add_test_request(request, is_long.into());
+        let index = self.add_timed_request(is_long, runtime);
         for _ in 0..choose_value(&mut self.timeline.rng, &[1, 1, 2]) {
             let delay = self.timeline.draw_duration(0.0..=0.2);
             self.schedule_call(
@@ -130,50 +127,39 @@ impl Simulation {
         }
     }
 
-    /// Checks the jobs of the latest round.
-    fn check_submitted_jobs(&mut self) {
-        for test_request in self
-            .workload
-            .test_requests
-            .iter()
-            .rev()
-            .take(JOBS_PER_ROUND)
-        {
-            let key = test_request.key;
+    /// Returns false if the job was accepted, and has neither an outcome nor a cancellation.
+    fn check_job(&mut self, index: usize) -> bool {
+        let test_request = &self.workload.test_requests[index];
+        let (key, cancellations) = (test_request.key, &test_request.cancellations);
+        let executors = (self.list_hosts(Role::Compute))
+            .filter_map(|host| self.hosts[host].get_compute_process()?.node.get_executor());
+        let copy_count = executors
+            .filter(|executor| executor.get_engine().has_local_outcome(key))
+            .count();
+        let reply = cancellations.final_reply;
+        let is_ended = |code| {
+            code == ErrorCode::Cancelled || code == ErrorCode::NotFound && test_request.is_accepted
+        };
+        if let Some(reply) = reply.filter(|reply| is_ended(reply.code)) {
             let mut executions = self.recorder.history.executions.iter().flatten();
-            let last_execution =
-                executions.rfind(|execution| execution.identity == test_request.identity);
-            let hosts = self.list_hosts(Role::Compute);
-            let is_saved = hosts
-                .filter(|host| self.hosts[*host].disk.has_outcome(&key))
-                .count()
-                >= 2;
-            let ending = match test_request.cancelled_us {
-                Some(cancelled_us) => {
-                    assert!(
-                        last_execution.is_none_or(|execution| execution.started_us <= cancelled_us),
-                        "{key:?} started after its cancellation"
-                    );
-                    // A disk counts the tombstone of a crash as an outcome.
-                    assert!(
-                        !is_saved || test_request.attempts.worker_crash_count > 0,
-                        "{key:?} was cancelled, and has an outcome"
-                    );
-                    "cancelled"
-                }
-                None if !test_request.is_accepted => "not accepted",
-                None if is_saved => "finished",
-                None if test_request.may_be_cancelled => "cancellation in doubt",
-                None => {
-                    // One fault of a node uses at most one of the two attempts.
-                    assert!(
-                        test_request.attempts.worker_crash_count > 0,
-                        "the accepted job {key:?} was lost"
-                    );
-                    "exhausted"
-                }
-            };
-            self.recorder.coverage.increment("submitted job", ending);
+            assert!(
+                !executions.any(|execution| execution.identity == test_request.identity
+                    && execution.started_us > reply.received_us),
+                "{key:?} started after its cancellation was answered with {}",
+                reply.code.as_str()
+            );
         }
+        let state = match reply.map(|reply| reply.code) {
+            Some(ErrorCode::Cancelled) => {
+                assert_eq!(copy_count, 0, "{key:?} was cancelled, and has an outcome");
+                "cancelled"
+            }
+            _ if !test_request.is_accepted => "not accepted",
+            _ if copy_count >= 2 => "finished",
+            Some(ErrorCode::NotFound) if cancellations.is_in_doubt => "cancelled by an earlier try",
+            _ => "exhausted",
+        };
+        self.recorder.coverage.increment("submitted job", state);
+        state != "exhausted"
     }
 }

@@ -8,9 +8,10 @@ use nearfield_client::Request;
 use nearfield_wire::{Failure, Identity, IdentityRef, Key, Method, Priority, Role};
 use rand::Rng;
 
+use crate::cancellations::Cancellations;
 use crate::deletions::DeletionRequest;
 use crate::executions::ExecutionHistory;
-use crate::function::{FUNCTION_VERSION, draw_request};
+use crate::function::{FUNCTION_VERSION, draw_request, draw_request_with_runtime};
 use crate::host::{HostId, Input};
 use crate::pipelines::Stage;
 use crate::scenario::choose_value;
@@ -29,10 +30,7 @@ pub struct TestRequest {
     pub is_saved: bool,
     /// A `submit` has been answered with the state of the job.
     pub is_accepted: bool,
-    /// When a cancellation last succeeded.
-    pub cancelled_us: Option<u64>,
-    /// A cancellation has had a retryable failure, which does not exclude its effect.
-    pub may_be_cancelled: bool,
+    pub cancellations: Cancellations,
     /// The distinct executions whose outcomes devices have received.
     pub delivered_execution_ids: Vec<u64>,
     pub deletions: Vec<DeletionRequest>,
@@ -52,6 +50,8 @@ pub struct Call {
     pub is_detached: bool,
     pub deadline: Duration,
     pub remaining_retries: u32,
+    /// Any failure that is not retryable ends the retries.
+    pub obeys_retryable: bool,
     /// A device had seen the outcome when the call started.
     pub follows_save: bool,
     /// The call was made after every fault had healed.
@@ -64,7 +64,7 @@ pub struct Call {
 pub struct Workload {
     /// The distinct identities.
     pub test_requests: Vec<TestRequest>,
-    test_request_indexes: BTreeMap<Key, usize>,
+    pub test_request_indexes: BTreeMap<Key, usize>,
     /// Indexed by call ID, like the requests of the history.
     pub calls: Vec<Call>,
     /// Calls that are scheduled or await their reply.
@@ -83,6 +83,7 @@ impl Call {
             is_detached: false,
             deadline: LONG_DEADLINE,
             remaining_retries: 0,
+            obeys_retryable: false,
             follows_save: false,
             is_final: false,
             is_repeat: false,
@@ -131,6 +132,15 @@ impl Simulation {
         self.add_test_request(request, function)
     }
 
+    /// Adds a request that runs for `runtime` and succeeds, and returns its index.
+    pub fn add_timed_request(&mut self, is_long: bool, runtime: Duration) -> usize {
+        let (rng, serial_number) = (&mut self.timeline.rng, self.workload.test_requests.len());
+        let function = is_long.into();
+        let request =
+            draw_request_with_runtime(rng, serial_number, function, runtime, false, false, None);
+        self.add_test_request(request, function)
+    }
+
     /// Returns the index of the new test request. `function` is the index of the request's function.
     pub fn add_test_request(&mut self, request: Request, function: u16) -> usize {
         let index = self.workload.test_requests.len();
@@ -153,8 +163,7 @@ impl Simulation {
             key,
             is_saved: false,
             is_accepted: false,
-            cancelled_us: None,
-            may_be_cancelled: false,
+            cancellations: Cancellations::default(),
             delivered_execution_ids: Vec::new(),
             deletions: Vec::new(),
             attempts: ExecutionHistory::default(),
@@ -243,6 +252,9 @@ impl Simulation {
         self.workload.test_requests[call.test_request_index]
             .attempts
             .has_cancellation |= call.method == Method::Cancel;
+        self.workload.test_requests[call.test_request_index]
+            .cancellations
+            .effective_count += usize::from(call.method == Method::Cancel);
         let follows_save = self.workload.test_requests[call.test_request_index].is_saved;
         self.workload.calls.push(Call {
             follows_save,

@@ -1,0 +1,173 @@
+//! Checks that each cancellation's reply matches its effect, and cancels calls around a fault.
+
+use std::time::Duration;
+
+use nearfield_wire::{ErrorCode, Failure, Method, Role};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::faults::FaultKind;
+use crate::scenario::{Scenario, choose_value};
+use crate::simulation::Simulation;
+use crate::workload::Call;
+
+const ROUND_COUNT: usize = 4;
+const REQUESTS_PER_ROUND: usize = 6;
+
+/// Each strikes one compute node or router.
+const FAULT_KINDS: &[Option<FaultKind>] = &[
+    Some(FaultKind::Crash),
+    Some(FaultKind::Kill),
+    Some(FaultKind::PowerLoss),
+    Some(FaultKind::Pause),
+    Some(FaultKind::Partition),
+    Some(FaultKind::OneWayPartition),
+    None,
+];
+
+/// What has happened to the cancellations of one identity.
+#[derive(Default)]
+pub struct Cancellations {
+    /// Those that have been sent, without those whose reply excludes an effect.
+    pub effective_count: usize,
+    /// One has had a reply that leaves its effect open.
+    pub is_in_doubt: bool,
+    /// The latest reply that was `cancelled` or not retryable.
+    pub final_reply: Option<FinalReply>,
+    pub killed_run_count: usize,
+    /// A call has failed with `cancelled`.
+    pub has_cancelled_call: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FinalReply {
+    pub code: ErrorCode,
+    pub sent_us: u64,
+    pub received_us: u64,
+}
+
+pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
+    let mut scenario = crate::planned::generate_scenario(rng);
+    scenario.topology.spare_count = 0;
+    scenario.compute.long_slots = choose_value(rng, &[1, 2, 8]);
+    scenario.has_direct_links = rng.random();
+    (scenario.fault_count, scenario.allows_failures) = (ROUND_COUNT, true);
+    scenario
+}
+
+impl Simulation {
+    /// Several devices call each request, and call it again once it has been cancelled.
+    pub fn run_cancellations(&mut self) {
+        self.start_cluster();
+        self.wait_until("the cluster starts", Self::check_membership);
+        self.run_for(Duration::from_secs(1));
+        for _ in 0..ROUND_COUNT {
+            let cancellation_delay = self.timeline.draw_duration(0.05..=1.0);
+            for _ in 0..REQUESTS_PER_ROUND {
+                self.schedule_cancelled_calls(cancellation_delay);
+            }
+            let fault_delay = self.timeline.draw_duration(0.0..=0.3);
+            self.run_for(
+                (cancellation_delay + fault_delay).saturating_sub(Duration::from_millis(200)),
+            );
+            if let Some(kind) = choose_value(&mut self.timeline.rng, FAULT_KINDS) {
+                let roles = [Role::Compute, Role::Compute, Role::ZoneRouter, Role::Edge];
+                let role = choose_value(&mut self.timeline.rng, &roles);
+                let hosts = self.list_hosts(role);
+                let host = self.timeline.rng.random_range(hosts);
+                let duration = self.timeline.draw_duration(0.2..=12.0);
+                self.record_edge_fault(host, duration);
+                self.apply_fault(kind, vec![host], duration);
+            }
+            self.wait_for_recovery();
+        }
+        self.verify_final_state();
+    }
+
+    fn schedule_cancelled_calls(&mut self, cancellation_delay: Duration) {
+        let runtime = self.timeline.draw_duration(0.2..=3.0);
+        let index = self.add_timed_request(true, runtime);
+        let remaining_retries = choose_value(&mut self.timeline.rng, &[0, 4]);
+        for _ in 0..choose_value(&mut self.timeline.rng, &[1, 2, 4]) {
+            let call = Call {
+                remaining_retries,
+                is_detached: self.timeline.rng.random_ratio(1, 4),
+                ..Call::new(index)
+            };
+            let delay = self.timeline.draw_duration(0.0..=0.04);
+            self.schedule_call(call, delay);
+        }
+        let call = Call {
+            method: Method::Cancel,
+            ..Call::new(index)
+        };
+        let delay = cancellation_delay + self.timeline.draw_duration(0.0..=0.1);
+        self.schedule_call(call, delay);
+        if remaining_retries > 0 {
+            let delay = delay + self.timeline.draw_duration(0.0..=0.5);
+            self.schedule_call(Call::new(index), delay);
+        }
+    }
+
+    /// Notes the reply to the call `id`. A successful cancellation has no `failure`.
+    pub fn record_cancellation_reply(&mut self, id: usize, failure: Option<&Failure>) {
+        let call = self.workload.calls[id];
+        let state = &mut self.workload.test_requests[call.test_request_index].cancellations;
+        let code = failure.map_or(ErrorCode::Cancelled, |failure| failure.code);
+        if call.method != Method::Cancel {
+            state.has_cancelled_call |= failure.is_some() && code == ErrorCode::Cancelled;
+            return;
+        }
+        match code {
+            ErrorCode::Cancelled => {}
+            ErrorCode::Unavailable | ErrorCode::DeadlineExceeded | ErrorCode::ProgressTimeout => {
+                state.is_in_doubt = true
+            }
+            _ => state.effective_count -= 1,
+        }
+        if failure.is_none_or(|failure| !failure.retryable) {
+            state.final_reply = Some(FinalReply {
+                code,
+                sent_us: self.recorder.history.requests[id].sent_us,
+                received_us: self.timeline.get_microseconds(),
+            });
+        }
+    }
+
+    /// Requires that a run which starts after a successful cancellation has a call whose reply came
+    /// after that was sent, and was not `cancelled`.
+    pub fn check_run_after_cancellation(&self, test_request_index: usize) {
+        let test_request = &self.workload.test_requests[test_request_index];
+        let reply = test_request.cancellations.final_reply;
+        let Some(reply) = reply.filter(|reply| reply.code == ErrorCode::Cancelled) else {
+            return;
+        };
+        let cancelled = nearfield_checker::Outcome::Failure(ErrorCode::Cancelled);
+        let mut calls = (self.workload.calls.iter()).zip(&self.recorder.history.requests);
+        let has_caller = calls.any(|(call, record)| {
+            call.test_request_index == test_request_index
+                && call.method.may_start_work()
+                && record.reply.is_none_or(|call_reply| {
+                    call_reply.received_us >= reply.sent_us && call_reply.outcome != cancelled
+                })
+        });
+        let key = test_request.key;
+        assert!(has_caller, "{key:?} starts after its cancellation");
+    }
+
+    pub fn check_cancellation_effects(&self) {
+        for test_request in &self.workload.test_requests {
+            let (key, state) = (test_request.key, &test_request.cancellations);
+            assert!(
+                state.killed_run_count <= state.effective_count,
+                "P4: {} cancellations have killed {} runs of {key:?}",
+                state.effective_count,
+                state.killed_run_count
+            );
+            assert!(
+                !state.has_cancelled_call || state.effective_count > 0,
+                "a call of {key:?} was cancelled, although every cancellation was refused"
+            );
+        }
+    }
+}
