@@ -5,6 +5,7 @@ use std::time::Duration;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
+use crate::cancellations::Cancellation;
 use crate::inputs::{BlobFetch, Inputs, ReferencedResults};
 use crate::queries::Requester;
 use crate::scheduler::{RunId, Ticket};
@@ -75,8 +76,13 @@ pub(crate) enum Phase {
     /// Has left its queue and keeps its ticket: its callers have left and may retry, or it is
     /// detached and waits for a fault to pass.
     Parked(Box<Work>),
-    /// Has left its queue or its upload, keeps its ticket, and starts nothing.
-    Suspended(Suspension, Option<Box<Work>>),
+    /// Is blocked by a cancellation. It has left its queue, and keeps its ticket.
+    Suspended(Option<Box<Work>>),
+    /// Is blocked, and its operation settles dead holders' grants for the query `query_id`.
+    Settling {
+        work: Option<Box<Work>>,
+        query_id: u64,
+    },
     /// Has been forwarded to an idle node, as an Interest with `token`.
     HandedOff {
         work: Box<Work>,
@@ -107,15 +113,6 @@ pub(crate) enum Phase {
     },
     /// Clears a saved failure for an operator.
     Resetting,
-}
-
-/// What a suspended job waits for.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Suspension {
-    /// The last round of a cancellation.
-    Cancellation,
-    /// An edge router's confirmation that a call is still pending.
-    Confirmation,
 }
 
 /// How far a job is from having the inputs that did not come with its Interest. A `failure` says
@@ -152,8 +149,10 @@ pub(crate) struct Running {
     pub attempt: u8,
     pub execution_id: u64,
     pub run_id: RunId,
+    /// That of the latest cancellation that this node knew when the execution started.
+    pub epoch: u64,
     /// Those who have asked to cancel the execution, and wait for its end.
-    pub cancellers: Vec<Requester>,
+    pub cancellers: Vec<(Requester, Cancellation)>,
 }
 
 impl Phase {
@@ -161,7 +160,8 @@ impl Phase {
         match self {
             Self::LookingUp(work)
             | Self::Attached(work)
-            | Self::Suspended(_, work)
+            | Self::Suspended(work)
+            | Self::Settling { work, .. }
             | Self::Overflowing { work, .. } => work,
             Self::Queued(work)
             | Self::Parked(work)
@@ -184,7 +184,8 @@ impl Phase {
         match self {
             Self::LookingUp(work)
             | Self::Attached(work)
-            | Self::Suspended(_, work)
+            | Self::Suspended(work)
+            | Self::Settling { work, .. }
             | Self::Overflowing { work, .. } => work.as_deref(),
             Self::Queued(work)
             | Self::Parked(work)
@@ -210,7 +211,7 @@ impl Phase {
     /// Returns whether the job is on its way to a run on this node, and can be stopped at once.
     pub fn is_waiting(&self) -> bool {
         match self {
-            Self::Suspended(..) => false,
+            Self::Suspended(..) | Self::Settling { .. } => false,
             Self::Attached(_) => true,
             _ => matches!(
                 self.get_stage(),
@@ -231,6 +232,7 @@ impl Phase {
             | Self::Overflowing { .. }
             | Self::Parked(_)
             | Self::Suspended(..)
+            | Self::Settling { .. }
             | Self::Granted { .. }
             | Self::Deferred(_) => Stage::Queue,
             Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
@@ -262,6 +264,10 @@ pub(crate) struct Job {
     pub has_deferred_lookup: bool,
     /// The job does not stem from a delayed copy of a call that was cancelled.
     pub has_confirmed_caller: bool,
+    /// When the routers were last asked for that confirmation.
+    pub callers_checked_at: Time,
+    /// Until when the job is cancelled if its callers leave, because a parent has been cancelled.
+    pub orphan_deadline: Time,
     /// Until when the job may be in overflow, once it has been.
     pub overflow_deadline: Option<Time>,
     /// When to tell the replicas of the job, unless this node is one.
@@ -289,6 +295,8 @@ impl Job {
             is_looking_up: false,
             has_deferred_lookup: false,
             has_confirmed_caller: false,
+            callers_checked_at: now,
+            orphan_deadline: Time::ZERO,
             overflow_deadline: None,
             advanced_at: None,
             fraction: None,

@@ -20,6 +20,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod action;
+mod cancellations;
 mod catalog;
 mod executor;
 mod inputs;
@@ -31,7 +32,7 @@ mod node;
 mod peer_message;
 mod peers;
 mod queries;
-mod recent_set;
+mod recent_map;
 mod reply;
 mod rerun_gate;
 mod scheduler;

@@ -9,6 +9,7 @@ use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
 use serde::{Deserialize, Serialize};
 
+use crate::cancellations::Fence;
 use crate::queries::{Answer, JobQuery, QueryKind, QueryResult};
 use crate::submission_message::SubmissionMessage;
 
@@ -86,8 +87,8 @@ pub(crate) enum PeerMessage<'a> {
         key: Key,
         directory_key: Key,
     },
-    /// Answers the registration of an identity whose work has been cancelled before.
-    EarlierCancellation(Key),
+    /// The latest cancellation of an identity of which the receiver has a job or a submission.
+    Fence(Key, Fence),
     /// Concerns the submission with this identifier.
     Submission(u64, SubmissionMessage),
 }

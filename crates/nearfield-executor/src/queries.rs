@@ -6,17 +6,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_membership::Incarnation;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{FaceId, Identity, Key, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::cancellations::{Cancellation, LockedJob};
 use crate::waiters::Waiter;
 
-/// A node that has not answered a lookup by then counts as not having the work.
-const LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
+/// A node that has not answered by then counts as silent.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// The answer to a cancellation waits until the worker has been reaped.
-pub(crate) const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each node that relays a query answers this much earlier than the one that it has it from.
+const RELAY_MARGIN: Duration = Duration::from_millis(100);
+
+/// The answer to [`QueryKind::Stop`] waits until the worker has been reaped.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
@@ -24,20 +29,20 @@ const MAX_QUERY_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum QueryKind {
     Lookup,
-    /// Precedes a cancellation, names the jobs that it may end, and changes nothing. Several nodes
-    /// may have queued the work for different devices, and a refusal by one leaves all alone.
+    /// This and the next are the two rounds of a cancellation in release 0.4.0. The others require
+    /// `REPLICA_QUERIES`.
     MayCancel {
         caller: u64,
     },
-    /// Stops a run, and suspends and names the work that has not started.
     Cancel {
         caller: u64,
         is_privileged: bool,
     },
-    /// Ends and names the suspended work, once no node has refused. Requires `REPLICA_QUERIES`.
-    EndSuspended,
-    /// Finds the run of a cancelled parent's child, or with `job_ids` stops it.
-    StopOrphan,
+    Prepare,
+    Stop,
+    Commit,
+    /// Releases the locks of a cancellation that does not commit.
+    Abort,
 }
 
 /// One node's answer. The greatest of all nodes' answers is the reply.
@@ -53,9 +58,8 @@ pub(crate) enum Answer {
     },
     /// Other devices have requested the queued work too.
     Shared,
-    /// Outranks `Shared`, which can then only be due to a request that came after `MayCancel`.
     Cancelled,
-    /// The work runs, and either the caller may cancel only queued work or it has batch mates.
+    /// The work runs. As the answer to `Stop`: the caller lacks the right, or it has batch mates.
     Started,
     /// The outcome is being saved.
     Finished,
@@ -76,20 +80,40 @@ impl Answer {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct QueryResult {
     pub answer: Answer,
-    /// The jobs and submissions that the answers have named.
-    pub job_ids: Vec<u64>,
+    pub jobs: Vec<LockedJob>,
+    pub submission_ids: Vec<u64>,
+    /// That of the latest cancellation.
+    pub epoch: u64,
+    pub answered_nodes: Vec<Incarnation>,
+    /// The live and dead nodes that have a grant from one of `answered_nodes`.
+    pub claim_holders: Vec<Incarnation>,
     /// Some answer was [`Answer::Silent`].
     pub has_silent_node: bool,
-    pub has_submission: bool,
+    /// Some node has a caller of an orphan.
+    pub has_caller: bool,
+    /// Some disk has an outcome.
+    pub has_outcome: bool,
     /// The state and the version of pending work that differs only in its version.
     pub other_version: Option<(Answer, Vec<u8>)>,
 }
 
 impl QueryResult {
+    /// Makes `cancellation` end the work that the answers have named.
+    pub fn complete_cancellation(&self, cancellation: &mut Cancellation) {
+        cancellation.fence.epoch = self.epoch + 1;
+        cancellation.jobs.clone_from(&self.jobs);
+        cancellation.submission_ids.clone_from(&self.submission_ids);
+    }
+
     pub fn merge(&mut self, other: Self) {
-        self.job_ids.extend(other.job_ids);
+        self.jobs.extend(other.jobs);
+        self.submission_ids.extend(other.submission_ids);
+        self.epoch = self.epoch.max(other.epoch);
+        self.answered_nodes.extend(other.answered_nodes);
+        self.claim_holders.extend(other.claim_holders);
         self.has_silent_node |= other.has_silent_node;
-        self.has_submission |= other.has_submission;
+        self.has_caller |= other.has_caller;
+        self.has_outcome |= other.has_outcome;
         if other.answer > self.answer {
             self.answer = other.answer;
         }
@@ -116,15 +140,26 @@ pub(crate) struct JobQuery {
     pub directory_key: Key,
     pub kind: QueryKind,
     pub includes_other_versions: bool,
-    /// The only jobs that a cancellation may end, or `None` for any.
-    pub job_ids: Option<Vec<u64>>,
+    /// Unused in a lookup.
+    pub cancellation: Cancellation,
     /// The receiver also asks the nodes that have registered a job with it.
     pub includes_directory: bool,
 }
 
 impl JobQuery {
-    pub fn covers_id(&self, id: u64) -> bool {
-        self.job_ids.as_ref().is_none_or(|ids| ids.contains(&id))
+    /// Returns what a node of release 0.4.0 is asked instead, if anything.
+    pub fn to_legacy_kind(&self) -> Option<QueryKind> {
+        let caller = self.cancellation.fence.caller.unwrap_or_default();
+        let is_privileged = self.cancellation.is_privileged();
+        match self.kind {
+            QueryKind::Prepare => Some(QueryKind::MayCancel { caller }),
+            QueryKind::Stop => Some(QueryKind::Cancel {
+                caller,
+                is_privileged,
+            }),
+            QueryKind::Commit | QueryKind::Abort => None,
+            kind => Some(kind),
+        }
     }
 }
 
@@ -140,26 +175,32 @@ pub(crate) struct Requester {
 pub(crate) enum Purpose {
     /// Passes it on to the node that asked.
     Relay(Requester),
-    /// Stops the run that was found, unless some node has a caller for it.
-    OrphanSearch(Identity),
-    OrphanStop,
-    /// Continues a router's lookup or cancellation.
-    Request(Identity, Waiter, Round),
+    /// Ignores it.
+    Notification,
+    Lookup(Identity, Waiter),
+    Cancellation(Box<CancellationRequest>, Round),
 }
 
+/// A cancellation that this node coordinates.
 #[derive(Debug)]
+pub(crate) struct CancellationRequest {
+    pub identity: Identity,
+    /// `None` for an orphan.
+    pub waiter: Option<Waiter>,
+    pub cancellation: Cancellation,
+    /// The rounds that are still to come, last first.
+    pub remaining_rounds: Vec<Round>,
+}
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Round {
-    /// Finds the work.
-    Search,
+    Prepare,
     /// Asks the waiter's router whether a device still waits for the cancellation.
     Confirmation,
-    /// Stops or suspends `job_ids`.
-    Suspension { job_ids: Vec<u64> },
-    /// Ends `job_ids`. The cancellation has succeeded if all of `suspended_ids` have ended.
-    Completion {
-        job_ids: Vec<u64>,
-        suspended_ids: Vec<u64>,
-    },
+    Stop,
+    /// Settles the grants of dead holders, whose disks may return with an outcome.
+    Settlement,
+    Commit,
 }
 
 #[derive(Debug)]
@@ -169,6 +210,8 @@ pub(crate) struct Query {
     /// The nodes that have not answered, with `None` for this one.
     pending_faces: Vec<Option<FaceId>>,
     deadline: Time,
+    /// Only the node that has the run answers with more than `Absent`.
+    is_stop: bool,
 }
 
 #[derive(Debug, Default)]
@@ -190,19 +233,38 @@ impl Queries {
         &mut self,
         now: Time,
         purpose: Purpose,
-        kind: QueryKind,
+        query: &JobQuery,
         faces: impl Iterator<Item = FaceId>,
     ) -> u64 {
-        let timeout = match kind {
-            QueryKind::Cancel { .. } => CANCEL_TIMEOUT,
-            _ => LOOKUP_TIMEOUT,
+        let timeout = match query.kind {
+            QueryKind::Cancel { .. } | QueryKind::Stop => STOP_TIMEOUT,
+            _ => QUERY_TIMEOUT,
         };
-        let query = Query {
+        let relay_count = match purpose {
+            Purpose::Relay(_) => 2 - u32::from(query.includes_directory),
+            _ => 0,
+        };
+        self.insert_query(Query {
             purpose,
             query_result: QueryResult::default(),
             pending_faces: faces.map(Some).chain([None]).collect(),
-            deadline: now + timeout,
-        };
+            deadline: now + (timeout - relay_count * RELAY_MARGIN),
+            is_stop: matches!(query.kind, QueryKind::Stop) && query.includes_directory,
+        })
+    }
+
+    /// Starts a query that waits only for the router behind `face`, or else for this node's engine.
+    pub fn start_single_query(&mut self, now: Time, purpose: Purpose, face: Option<FaceId>) -> u64 {
+        self.insert_query(Query {
+            purpose,
+            query_result: QueryResult::default(),
+            pending_faces: vec![face],
+            deadline: now + face.map_or(STOP_TIMEOUT, |_| QUERY_TIMEOUT),
+            is_stop: false,
+        })
+    }
+
+    fn insert_query(&mut self, query: Query) -> u64 {
         self.last_id += 1;
         self.pending.insert(self.last_id, query);
         self.last_id
@@ -213,34 +275,27 @@ impl Queries {
             return;
         };
         query.pending_faces.retain(|pending| *pending != face);
-        let is_decided = matches!(query_result.answer, Answer::Running { fraction: Some(_) });
+        let is_decided = matches!(query_result.answer, Answer::Running { fraction: Some(_) })
+            || query.is_stop && query_result.answer > Answer::Silent;
         query.query_result.merge(query_result);
-        let has_ended_all = matches!(
-            &query.purpose,
-            Purpose::Request(_, _, Round::Completion { suspended_ids, .. })
-                if suspended_ids.iter().all(|id| query.query_result.job_ids.contains(id))
-        );
-        if has_ended_all {
-            query.query_result.answer = Answer::Cancelled;
-        }
-        if is_decided || has_ended_all || query.pending_faces.is_empty() {
+        if is_decided || query.pending_faces.is_empty() {
             self.finished.extend(self.pending.remove(&id));
         }
     }
 
-    /// Must precede every answer to the query `id`.
-    pub fn record_unreachable_node(&mut self, id: u64) {
-        (self.pending.entry(id))
-            .and_modify(|query| query.query_result.merge(Answer::Silent.into()));
+    /// Adds `query_result` without waiting for it. Must precede every answer to the query `id`.
+    pub fn record_implied_answer(&mut self, id: u64, query_result: QueryResult) {
+        (self.pending.entry(id)).and_modify(|query| query.query_result.merge(query_result));
     }
 
     /// The router behind `face` has confirmed its cancellation with the PIT token `token`.
     pub fn record_confirmation(&mut self, face: FaceId, token: u64) {
         let confirmed = self.pending.iter().find(|(_, query)| {
-            matches!(&query.purpose, Purpose::Request(_, waiter, Round::Confirmation) if (waiter.face, waiter.token) == (face, token))
+            matches!(&query.purpose, Purpose::Cancellation(request, Round::Confirmation)
+                if request.waiter.as_ref().is_some_and(|waiter| (waiter.face, waiter.token) == (face, token)))
         });
         if let Some((id, _)) = confirmed {
-            self.record_answer(*id, Some(face), Answer::Queued.into());
+            self.record_answer(*id, Some(face), QueryResult::default());
         }
     }
 

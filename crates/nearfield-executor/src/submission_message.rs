@@ -42,6 +42,8 @@ pub(crate) struct Announcement {
     /// On the sender's clock.
     pub sent_at_ns: u64,
     pub has_job: bool,
+    /// That of the latest cancellation of the identity that the sender knows.
+    pub epoch: u64,
     pub is_shared: bool,
     /// Omitted once the receiver is known to have it.
     pub description: Option<Box<Description>>,

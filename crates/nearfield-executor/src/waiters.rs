@@ -83,6 +83,11 @@ impl Waiter {
         self.flags.contains(InterestFlags::MAY_CANCEL_RUNNING)
     }
 
+    /// Returns whether no device but `caller` is behind the Interest.
+    pub fn is_only_for(&self, caller: u64) -> bool {
+        self.caller == caller && !self.flags.contains(InterestFlags::SHARED)
+    }
+
     /// An overloaded edge router has sent the call only in case it needs no run.
     pub fn is_shed(&self) -> bool {
         self.flags.contains(InterestFlags::NO_NEW_WORK)
@@ -252,9 +257,12 @@ impl Waiters {
     /// Returns whether no device but `caller` has requested the work.
     pub fn is_requested_only_by(&self, caller: u64) -> bool {
         self.detached_flow.is_none_or(|flow| flow.caller == caller)
-            && self.iter_calls().all(|waiter| {
-                waiter.caller == caller && !waiter.flags.contains(InterestFlags::SHARED)
-            })
+            && self.iter_calls().all(|waiter| waiter.is_only_for(caller))
+    }
+
+    /// Returns whether the job is detached for a device other than `caller`. `None` is every device.
+    pub fn has_other_detached_caller(&self, caller: Option<u64>) -> bool {
+        (self.detached_flow.zip(caller)).is_some_and(|(flow, caller)| flow.caller != caller)
     }
 
     /// Detaches a job that has no waiter, on behalf of the device that submitted it.

@@ -60,8 +60,10 @@ impl Simulation {
             }
             self.poll_until(|simulation| simulation.workload.unfinished_count == 0);
             for &index in indexes.iter().step_by(3) {
+                let devices = self.list_hosts(Role::Device);
                 let call = Call {
                     method: Method::Cancel,
+                    device: Some(self.timeline.rng.random_range(devices)),
                     remaining_retries: u32::MAX,
                     obeys_retryable: true,
                     ..Call::new(index)

@@ -60,7 +60,7 @@ fn overload_keeps_goodput_and_fairness() {
 
 #[test]
 fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled() {
-    let coverage = run_seeds(Suite::Jobs, 40);
+    let coverage = run_seeds(Suite::Jobs, 400);
     for (category, name) in [
         ("submitted job", "finished"),
         ("submitted job", "cancelled"),
@@ -68,6 +68,18 @@ fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled()
         ("execution", "rerun"),
     ] {
         assert!(coverage.get_count(category, name) >= 10, "{coverage}");
+    }
+}
+
+#[test]
+fn cancellation_around_a_fault_kills_one_run_and_only_a_later_call_restarts_it() {
+    let coverage = run_seeds(Suite::Cancellations, 400);
+    for (category, name) in [
+        ("status", "cancelled"),
+        ("reply", "cancelled"),
+        ("reply", "unavailable"),
+    ] {
+        assert!(coverage.get_count(category, name) >= 100, "{coverage}");
     }
 }
 

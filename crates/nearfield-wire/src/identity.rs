@@ -113,6 +113,15 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Returns the same request of another version.
+    pub fn with_version(&self, version: &[u8]) -> Self {
+        let identity = IdentityRef {
+            version,
+            ..self.as_ref()
+        };
+        identity.to_identity()
+    }
+
     #[inline]
     pub fn as_ref(&self) -> IdentityRef<'_> {
         let (name, params) = self.bytes.split_at(self.params_start as usize);

@@ -53,8 +53,9 @@ pub enum LinkMessage<'a> {
     /// From a zone router to the other routers, when a face opens and after a change. It replaces the
     /// sender's previous one. Requires the same capability.
     ZoneLoad(ZoneLoad),
-    /// Asks downstream whether the edge router still has the Interest with this PIT token. Requires
-    /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES).
+    /// Asks downstream whether a device still waits for the Interest with this PIT token. Requires
+    /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES), or of a device
+    /// [`InterestFlags::CONFIRMS_CALL`].
     CheckWaiter(u64),
     /// Answers that it does. Otherwise there is no answer.
     ConfirmWaiter(u64),

@@ -16,7 +16,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::transfer::{Fetcher, WorkSpawner, send_to};
 use nearfield_wire::{
-    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Outbox, Peer, Priority, Time,
+    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Method, Outbox, Peer, Priority, Time,
 };
 
 use self::call::Call;
@@ -241,13 +241,17 @@ impl Device {
         let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
         (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
         let routes = self.links.pool.get_routes();
+        let mut lost_cancellation_ids = Vec::new();
         if self.routes.replace(routes) != Some(routes) {
             for (&id, call) in &mut self.calls {
                 if routes.responsive_edges & (1 << call.edge) == 0 {
                     call.is_displaced = true;
                     self.next_expiry = self.next_expiry.min(call.get_expiry());
                 }
-                if routes.serving_edges & (1 << call.edge) == 0
+                if call.was_sent && call.request.method == Method::Cancel {
+                    // A second copy could end the work of a later call.
+                    lost_cancellation_ids.extend((!call.is_pending_at(call.edge)).then_some(id));
+                } else if routes.serving_edges & (1 << call.edge) == 0
                     || !(call.is_pending_at(call.edge) || call.is_upload_queued)
                 {
                     if routes
@@ -259,6 +263,11 @@ impl Device {
                     call.send_interest(now, id, &self.links, &mut self.events, out);
                 }
             }
+        }
+        for id in lost_cancellation_ids {
+            let message = "the edge router was lost during the cancellation; repeat it";
+            let failure = Failure::new(ErrorCode::Unavailable, message);
+            self.finish_call(id, Err(failure), ReplyOrigin::EdgeLost, out);
         }
         self.send_uploads(now, out);
     }

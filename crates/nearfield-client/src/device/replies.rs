@@ -239,6 +239,15 @@ impl Device {
                 self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
             }
             LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
+            LinkMessage::CheckWaiter(id) => {
+                if let Some(call) = self.calls.get_mut(&id)
+                    && call.edge == source.edge
+                {
+                    // An earlier edge router may still deliver `cancelled`.
+                    call.pending_edges &= 1 << source.edge;
+                    LinkMessage::ConfirmWaiter(id).send(source.face, out)
+                }
+            }
             LinkMessage::Progress(reports) => {
                 reports
                     .iter()

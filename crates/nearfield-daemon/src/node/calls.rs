@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::Context;
 use nearfield_transport::security::CredentialsDirectory;
@@ -17,9 +16,6 @@ use crate::process::NodeContext;
 
 /// A node uses at most this many edge routers.
 const MAX_EDGE_COUNT: usize = 8;
-
-/// The delay before each attempt to cancel a child. Its parent's abandonment must reach it first.
-const CHILD_CANCELLATION_DELAYS_MS: [u64; 3] = [20, 200, 1000];
 
 /// Nodes start at different edge routers, and prefer those of their zone. An open listener would
 /// ignore the node's token.
@@ -87,10 +83,7 @@ pub(crate) async fn cancel_child(reactor: Reactor<Driver>, child: ChildRequest) 
     let Some(identity) = child.compute_identity().await else {
         return;
     };
-    for delay_ms in CHILD_CANCELLATION_DELAYS_MS {
-        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-        update_executor(&reactor, |executor, now, links| {
-            executor.cancel_orphan(now, &identity, links)
-        });
-    }
+    update_executor(&reactor, |executor, now, links| {
+        executor.cancel_orphan(now, identity, links)
+    });
 }

@@ -43,12 +43,13 @@ impl<S: Storage> Executor<S> {
             .find_complete(key)
             .map(|submission| submission.id);
         let id = match (id, job.phase.get_work()) {
-            _ if !is_admitted(job) => return Ok(()),
+            _ if !is_admitted(job) || self.is_blocked(now, key) => return Ok(()),
             (Some(id), _) => id,
             (None, Some(_)) => self.create_submission(now, key)?,
             (None, None) => return self.upload_for_submitter(now, key, out),
         };
         let (job, faces) = (self.jobs.get_job(key), self.list_replica_faces(key));
+        let epoch = self.cancellations.get_epoch(key);
         let submission = self
             .submissions
             .find_submission(id)
@@ -64,7 +65,7 @@ impl<S: Storage> Executor<S> {
         }
         // Earlier acknowledgements may predate a cancellation that this node has missed.
         if submission.announced_at < latest_arrival {
-            submission.send_announcements(now, &faces, true, out);
+            submission.send_announcements(now, &faces, (true, epoch), out);
         }
         let required_count = QUORUM - usize::from(self.engine.is_replica(key));
         let replicas = submission
@@ -94,6 +95,7 @@ impl<S: Storage> Executor<S> {
             };
             let is_accepted =
                 |waiter: &Waiter| waiter.is_submitter() && waiter.received_at <= confirmed_at;
+            submission.is_unaccepted = false;
             self.answer_waiters(now, key, is_accepted, &reply, out);
         }
         match (candidate_count >= required_count, refusal_count) {
@@ -128,10 +130,9 @@ impl<S: Storage> Executor<S> {
             depth: lineage.depth,
             has_private_inputs: lineage.has_private_inputs,
         };
-        match self.submissions.try_insert(now, id, description, contents) {
-            true => Ok(id),
-            false => Err(Refusal::NoSubmissionMemory.into()),
-        }
+        let submission = self.submissions.try_insert(now, id, description, contents);
+        submission.ok_or(Refusal::NoSubmissionMemory)?.is_unaccepted = true;
+        Ok(id)
     }
 
     /// The node that runs the work may crash, so a job that only follows it needs the inputs too.

@@ -72,9 +72,7 @@ impl<S: Storage> Executor<S> {
                     interest.options.attachments,
                     out,
                 );
-                if self.cancelled_keys.contains(key) {
-                    self.check_callers(now, key, out);
-                }
+                self.check_callers(now, key, out);
             }
             Method::Lookup => self.handle_lookup(now, identity, waiter, out),
             Method::Cancel => self.start_request_query(now, identity.to_identity(), waiter, out),

@@ -1,239 +1,214 @@
-//! What the three rounds of a cancellation do on one node, and what keeps the work from restarting.
+//! What each round of a cancellation does on one node.
 //!
-//! The first round names the jobs and submissions. The second stops a run, but only suspends the
-//! rest, because another node may yet refuse. The third ends what was suspended.
+//! *Prepare* locks the identity, so that no run starts, and names its jobs and submissions. *Stop*
+//! kills the run, if there is one. *Commit* ends what was named, and records the fence.
 
-use std::time::Duration;
-
-use nearfield_replication::Storage;
-use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
+use nearfield_replication::{MAX_ATTEMPTS, Notice, Storage};
+use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
 use crate::Action;
-use crate::job::{Phase, Suspension};
-use crate::queries::{Answer, CANCEL_TIMEOUT, JobQuery, QueryKind, QueryResult, Requester};
+use crate::cancellations::{Cancellation, LockedJob};
+use crate::job::{Job, Phase, Work};
+use crate::queries::{Answer, QueryResult, Requester};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
 
-/// Work resumes after this long if the third round of its cancellation does not follow.
-const SUSPENSION_TIMEOUT: Duration = CANCEL_TIMEOUT.saturating_add(Duration::from_secs(1));
-
-/// A call of cancelled work fails if its edge router has not confirmed it within this time.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
-
 impl<S: Storage> Executor<S> {
-    /// Answers the first or the second round. Returns `None` if the end of a run will answer.
-    pub(super) fn prepare_cancellation(
-        &mut self,
-        now: Time,
-        query: &JobQuery,
-        (caller, is_privileged): (u64, bool),
-        requester: Requester,
-        out: &mut impl Outbox,
-    ) -> Option<QueryResult> {
-        let is_first_round = matches!(query.kind, QueryKind::MayCancel { .. });
-        let mut query_result = self.prepare_submissions(now, query, (caller, is_privileged));
-        let job = self.jobs.find_job_mut(query.key);
-        let Some(job) = job.filter(|job| query.covers_id(job.id)) else {
-            if !is_first_round {
-                self.cancelled_keys.insert(query.key);
-                self.check_callers(now, query.key, out);
-            }
-            return Some(query_result);
-        };
-        let job_id = job.id;
-        let answer = match &mut job.phase {
-            Phase::Running(running)
-                if is_privileged
-                    && !(self.scheduler)
-                        .has_batch_mates(running.work.function_index, running.run_id) =>
-            {
-                if running.cancellers.is_empty() {
-                    (self.actions).push_back(Action::CancelExecution(running.execution_id));
+    /// Describes this node's work, and changes nothing. `caller` is as in a fence.
+    pub(super) fn inspect_work(&self, now: Time, key: Key, caller: Option<u64>) -> QueryResult {
+        let mut result = self.inspect_replica(key);
+        if let Some(job) = self.jobs.find_job(key) {
+            result.answer = match classify_job(job) {
+                Answer::Queued
+                    if caller.is_some_and(|id| !job.waiters.is_requested_only_by(id)) =>
+                {
+                    Answer::Shared
                 }
-                running.cancellers.push(requester);
-                return None;
-            }
-            Phase::Running(_) => Answer::Started,
-            // The caller may repeat the cancellation once the crash has been recorded.
-            Phase::Crashed { .. } => Answer::Silent,
-            Phase::Saving | Phase::Hashing { .. } => Answer::Finished,
-            // The node that runs the work answers, and tells this one.
-            Phase::Attached(_) | Phase::HandedOff { .. } | Phase::Resetting => Answer::Absent,
-            Phase::LookingUp(None) if !job.waiters.has_call() => Answer::Absent,
-            _ if query_result.answer == Answer::Shared => Answer::Shared,
-            _ if !is_privileged && !job.waiters.is_requested_only_by(caller) => Answer::Shared,
-            _ if is_first_round => Answer::Queued,
-            _ => {
-                self.suspend_job(now, query.key, Suspension::Cancellation, out);
-                Answer::Cancelled
-            }
-        };
-        query_result.merge(answer.into());
-        if is_first_round || answer == Answer::Cancelled {
-            query_result.job_ids.push(job_id);
+                answer => answer,
+            };
+            result.jobs.push(LockedJob {
+                id: job.id,
+                locked_at_ns: now.as_nanos(),
+            });
         }
-        Some(query_result)
+        for submission in self.submissions.iter_by_key(key) {
+            result.submission_ids.push(submission.id);
+            result.merge(
+                match caller.is_none_or(|id| submission.is_requested_only_by(id)) {
+                    true => Answer::Queued.into(),
+                    false => Answer::Shared.into(),
+                },
+            );
+        }
+        result
     }
 
-    fn prepare_submissions(
-        &mut self,
-        now: Time,
-        query: &JobQuery,
-        (caller, is_privileged): (u64, bool),
-    ) -> QueryResult {
-        let mut query_result = QueryResult::default();
-        let mut ids = self.submissions.list_ids(query.key);
-        ids.retain(|id| query.covers_id(*id) && !self.engine.has_local_outcome(query.key));
-        let is_first_round = matches!(query.kind, QueryKind::MayCancel { .. });
-        let has_job = (self.jobs.find_job(query.key)).is_some_and(|job| job.waiters.has_call());
-        for &id in &ids {
-            let submission = self
-                .submissions
-                .find_submission(id)
-                .expect("the copy exists");
-            if !is_first_round {
-                submission.postpone_start(now + SUSPENSION_TIMEOUT);
-            }
-            // Only the node that has the job knows whether it can be cancelled.
-            let answer = match (has_job || submission.has_recent_job(now), is_first_round) {
-                _ if !is_privileged && !submission.is_requested_only_by(caller) => Answer::Shared,
-                (true, true) => Answer::Silent,
-                (true, false) => Answer::Absent,
-                (false, true) => Answer::Queued,
-                (false, false) => Answer::Cancelled,
-            };
-            query_result.merge(answer.into());
-        }
+    fn inspect_replica(&self, key: Key) -> QueryResult {
         QueryResult {
-            answer: query_result.answer,
-            has_submission: !ids.is_empty(),
-            job_ids: ids,
+            epoch: self.cancellations.get_epoch(key),
+            has_outcome: self.engine.has_local_outcome(key),
+            claim_holders: self.engine.iter_claim_holders(key).collect(),
             ..QueryResult::default()
         }
     }
 
-    /// Answers the third round with those of `job_ids` that have ended.
-    pub(super) fn complete_cancellation(
+    /// A node that refuses takes no lock, so that a device cannot delay the work of others.
+    pub(super) fn prepare_cancellation(
         &mut self,
         now: Time,
         key: Key,
-        job_ids: &[u64],
+        cancellation: &Cancellation,
         out: &mut impl Outbox,
     ) -> QueryResult {
-        self.cancelled_keys.insert(key);
-        for id in self.submissions.list_ids(key) {
-            if job_ids.contains(&id) {
-                self.end_submission(now, id, out);
-            }
+        if cancellation.is_for_orphan && self.refuse_orphan_cancellation(now, key) {
+            return QueryResult {
+                has_caller: true,
+                ..QueryResult::default()
+            };
         }
-        let mut query_result = QueryResult::default();
-        (query_result.job_ids).extend(job_ids.iter().filter(|id| self.submissions.has_ended(**id)));
-        if !query_result.job_ids.is_empty()
-            && (self.jobs.find_job(key)).is_some_and(|job| job_ids.contains(&job.id))
-        {
-            self.abort_submitted_job(now, key, out);
+        let result = self.inspect_work(now, key, cancellation.fence.caller);
+        if result.answer <= Answer::Queued || cancellation.is_privileged() {
+            self.cancellations.acquire_lock(now, key, cancellation.id);
+            self.update_suspension(now, key, out);
         }
-        if let Some(job) = self.jobs.find_job(key)
-            && job_ids.contains(&job.id)
-            && matches!(job.phase, Phase::Suspended(Suspension::Cancellation, _))
-        {
-            query_result.job_ids.push(job.id);
-            // The second round has not checked the caller's right to cancel later calls.
-            let suspended_at = job.phase_started_at;
-            let is_cancelled = |waiter: &Waiter| waiter.received_at <= suspended_at;
-            if job.waiters.iter_all().all(is_cancelled) {
-                self.finish_job(now, key, Reply::new_cancelled(), out);
-            } else {
-                self.answer_waiters(now, key, is_cancelled, &Reply::new_cancelled(), out);
-                let job = self.jobs.get_job_mut(key);
-                job.waiters.reset_detached_flow();
-                job.has_confirmed_caller = false;
-                self.readmit_job(now, key, out);
-            }
-        }
-        self.check_callers(now, key, out);
-        query_result
+        result
     }
 
-    /// Suspends a job of work that has been cancelled before, until an edge router confirms one of
-    /// its calls. A copy of a cancelled call that a router has delayed would otherwise restart it.
-    pub(super) fn check_callers(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        let Some(job) = self.jobs.find_job(key) else {
-            return;
-        };
-        let is_checked = matches!(job.phase, Phase::Suspended(Suspension::Confirmation, _));
-        let can_ask = |waiter: &Waiter| {
-            !waiter.is_handoff && !self.queries.legacy_faces.contains(&waiter.face)
-        };
-        if job.has_confirmed_caller
-            || !is_checked && !job.phase.is_waiting()
-            || job.waiters.iter_calls().next().is_none()
-        {
-            return;
-        } else if !job.waiters.iter_calls().all(can_ask) || self.engine.has_local_outcome(key) {
-            return self.confirm_caller(now, key, out);
-        }
-        for waiter in job.waiters.iter_calls() {
-            LinkMessage::CheckWaiter(waiter.token).send(waiter.face, out);
-        }
-        if !is_checked {
-            self.suspend_job(now, key, Suspension::Confirmation, out);
-        }
-    }
-
-    /// The router behind `face` has confirmed that its Interest with `token` is still pending.
-    pub(super) fn handle_confirmation(
+    /// Returns `None` if the end of the run will answer.
+    pub(super) fn stop_run(
         &mut self,
-        now: Time,
-        face: FaceId,
-        token: u64,
-        out: &mut impl Outbox,
-    ) {
-        match self.jobs.find_key(face, token) {
-            Some(key) => self.confirm_caller(now, key, out),
-            None => self.queries.record_confirmation(face, token),
-        }
+        key: Key,
+        cancellation: &Cancellation,
+        requester: Requester,
+    ) -> Option<QueryResult> {
+        let is_needed = cancellation.is_for_orphan && self.has_caller(key);
+        let job = self.jobs.find_job_mut(key);
+        let Some(job) = job.filter(|job| cancellation.find_lock_time(job.id).is_some()) else {
+            return Some(self.inspect_replica(key));
+        };
+        let is_finished = classify_job(job) == Answer::Finished;
+        let answer = match &mut job.phase {
+            Phase::Running(running) if running.epoch < cancellation.fence.epoch => {
+                let (index, run_id) = (running.work.function_index, running.run_id);
+                if is_needed
+                    || !cancellation.is_privileged()
+                    || self.scheduler.has_batch_mates(index, run_id)
+                {
+                    return Some(Answer::Started.into());
+                } else if running.cancellers.is_empty() {
+                    (self.actions).push_back(Action::CancelExecution(running.execution_id));
+                }
+                running.cancellers.push((requester, cancellation.clone()));
+                return None;
+            }
+            _ if is_finished => Answer::Finished,
+            _ => Answer::Absent,
+        };
+        Some(answer.into())
     }
 
-    pub(super) fn review_suspended_job(
+    /// Answers `Started` or `Finished` if a run has escaped the cancellation.
+    pub(super) fn commit_cancellation(
         &mut self,
         now: Time,
         key: Key,
-        suspension: Suspension,
+        cancellation: &Cancellation,
+        out: &mut impl Outbox,
+    ) -> QueryResult {
+        let (fence, mut result) = (cancellation.fence, self.inspect_replica(key));
+        let mut lock_time = None;
+        if let Some(job) = self.jobs.find_job(key) {
+            match (&job.phase, classify_job(job)) {
+                (Phase::Running(running), _) if running.epoch >= fence.epoch => {}
+                (_, answer @ (Answer::Started | Answer::Finished)) => result.answer = answer,
+                _ => lock_time = cancellation.find_lock_time(job.id),
+            }
+        }
+        if let Some(lock_time) = lock_time.filter(|_| !cancellation.is_for_orphan) {
+            let is_cancelled = |waiter: &Waiter| {
+                waiter.is_call()
+                    && waiter.received_at <= lock_time
+                    && fence.caller.is_none_or(|caller| waiter.is_only_for(caller))
+            };
+            self.answer_waiters(now, key, is_cancelled, &Reply::new_cancelled(), out);
+        }
+        for id in &cancellation.submission_ids {
+            self.end_submission(now, *id, out);
+        }
+        if self.cancellations.record_fence(key, fence) || lock_time.is_some() {
+            self.apply_fence(now, key, fence, out);
+        }
+        self.release_cancellation_lock(now, key, cancellation, out);
+        result
+    }
+
+    /// The worker of `key` is dead. Calls that came after the cancellation get a new run.
+    pub(super) fn end_stopped_run(
+        &mut self,
+        now: Time,
+        key: Key,
+        work: Box<Work>,
+        cancellers: &[(Requester, Cancellation)],
         out: &mut impl Outbox,
     ) {
+        // A node of release 0.4.0 that follows the run gets no commit.
+        match self.has_legacy_peer() {
+            true => self.engine.release_claim(now, key, Notice::Cancelled),
+            false => self.engine.cancel_operation(now, key),
+        }
         let job = self.jobs.get_job_mut(key);
-        let duration = now - job.phase_started_at;
-        match suspension {
-            Suspension::Cancellation if duration < SUSPENSION_TIMEOUT => {
-                job.record_advance(now, None)
-            }
-            Suspension::Cancellation => self.readmit_job(now, key, out),
-            Suspension::Confirmation if duration < CONFIRMATION_TIMEOUT => {}
-            Suspension::Confirmation => {
-                let message =
-                    "the work was cancelled, and no edge router has confirmed a later call";
-                let reply = Reply::new_failure(ErrorCode::Unavailable, message);
-                self.finish_job(now, key, reply, out);
-            }
+        (job.source, job.fraction) = (Source::Stored, None);
+        self.set_phase(key, Phase::Suspended(Some(work)));
+        // The coordinator may fail before its commit.
+        for (_, cancellation) in cancellers {
+            self.commit_cancellation(now, key, cancellation, out);
         }
     }
 
-    fn confirm_caller(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        let job = self.jobs.get_job_mut(key);
-        job.has_confirmed_caller = true;
-        if matches!(job.phase, Phase::Suspended(Suspension::Confirmation, _)) {
-            self.readmit_job(now, key, out);
-        }
+    pub(super) fn release_cancellation_lock(
+        &mut self,
+        now: Time,
+        key: Key,
+        cancellation: &Cancellation,
+        out: &mut impl Outbox,
+    ) {
+        self.cancellations.release_lock(key, cancellation.id);
+        self.update_suspension(now, key, out);
     }
 
-    fn suspend_job(&mut self, now: Time, key: Key, suspension: Suspension, out: &mut impl Outbox) {
-        self.engine.cancel_operation(now, key);
-        self.engine.leave_upload_election(key, false);
-        let work = self.leave_phase(now, key, out).into_work();
-        self.jobs.get_job_mut(key).end_lookup();
-        self.set_phase(key, Phase::Suspended(suspension, work));
+    /// A coordinator of release 0.4.0 names no jobs, so each node stops or commits by itself.
+    pub(super) fn cancel_local_work(
+        &mut self,
+        now: Time,
+        key: Key,
+        mut cancellation: Cancellation,
+        requester: Requester,
+        out: &mut impl Outbox,
+    ) -> Option<QueryResult> {
+        let result = self.inspect_work(now, key, cancellation.fence.caller);
+        result.complete_cancellation(&mut cancellation);
+        match result.answer {
+            Answer::Started => self.stop_run(key, &cancellation, requester),
+            Answer::Queued => {
+                self.commit_cancellation(now, key, &cancellation, out);
+                Some(Answer::Cancelled.into())
+            }
+            answer => Some(answer.into()),
+        }
+    }
+}
+
+fn classify_job(job: &Job) -> Answer {
+    match job.phase {
+        Phase::Running(_) => Answer::Started,
+        Phase::Saving
+        | Phase::Hashing { .. }
+        | Phase::Crashed {
+            attempt: MAX_ATTEMPTS..,
+            ..
+        } => Answer::Finished,
+        _ if job.waiters.has_call() => Answer::Queued,
+        _ => Answer::Absent,
     }
 }

@@ -45,7 +45,11 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
-        if let Event::NotFound { key } = event {
+        if let Some(key) = event.get_key()
+            && let Phase::Settling { query_id, .. } = self.jobs.get_job(key).phase
+        {
+            return self.finish_settlement(now, (key, query_id), &event, out);
+        } else if let Event::NotFound { key } = event {
             self.jobs.get_job_mut(key).end_lookup();
         }
         match event {
@@ -99,7 +103,11 @@ impl<S: Storage> Executor<S> {
                 }
             }
             Event::Failed { key, reason } => self.handle_operation_failure(now, key, reason, out),
-            Event::Released { key, notice } => self.finish_job(now, key, notice.into(), out),
+            Event::Released { key, notice } => {
+                // A submitted job is still queued after a transient error.
+                self.query_peers_for_lookups(now, key, out);
+                self.finish_job(now, key, notice.into(), out)
+            }
             Event::Reset { key, result } => {
                 let result = Ok(result);
                 self.actions.push_back(Action::FinishReset { key, result });

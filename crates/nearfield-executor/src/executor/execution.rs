@@ -68,16 +68,16 @@ impl<S: Storage> Executor<S> {
         let (retention, error_retention) = (function.retention, function.get_error_retention());
         // An outcome that has won the race with a cancellation is saved.
         let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
-        for canceller in cancellers {
+        for (canceller, _) in &cancellers {
             let answer = if is_cancelled {
                 Answer::Cancelled
             } else {
                 Answer::Finished
             };
-            self.send_answer(canceller, answer.into(), out);
+            self.send_answer(*canceller, answer.into(), out);
         }
         match result {
-            _ if is_cancelled => self.release_claim(now, key, Notice::Cancelled, out),
+            _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellers, out),
             ExecutionResult::Result(content) => {
                 self.set_phase(key, Phase::Saving);
                 (self.engine).save_outcome(now, key, Outcome::Result(content), retention);
@@ -88,15 +88,12 @@ impl<S: Storage> Executor<S> {
             }
             ExecutionResult::Transient(message) => {
                 let retry_after = duration.max(MIN_TRANSIENT_RETRY_DELAY);
-                self.release_claim(
-                    now,
-                    key,
-                    Notice::TransientError {
-                        message,
-                        retry_after,
-                    },
-                    out,
-                );
+                let notice = Notice::TransientError {
+                    message,
+                    retry_after,
+                };
+                self.engine.release_claim(now, key, notice.clone());
+                self.finish_job(now, key, notice.into(), out);
             }
             ExecutionResult::Crashed(message) => {
                 work.exempted_at = Some(now);
@@ -123,12 +120,6 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.process_events(now, out);
-    }
-
-    /// Ends a job without an outcome and without an attempt, and tells the nodes that follow it.
-    fn release_claim(&mut self, now: Time, key: Key, notice: Notice, out: &mut impl Outbox) {
-        self.engine.release_claim(now, key, notice.clone());
-        self.finish_job(now, key, notice.into(), out);
     }
 
     fn release_slot(
@@ -242,6 +233,7 @@ impl<S: Storage> Executor<S> {
             attempt,
             execution_id: id,
             run_id,
+            epoch: self.cancellations.get_epoch(key),
             cancellers: Vec::new(),
         };
         self.set_phase(key, Phase::Running(Box::new(running)));

@@ -17,7 +17,7 @@ use nearfield_wire::{
 use super::Executor;
 use crate::job::Phase;
 use crate::peer_message::{PeerMessage, VersionName};
-use crate::queries::JobQuery;
+use crate::queries::{JobQuery, QueryResult};
 use crate::reply::Reply;
 use crate::submissions::FIRST_COPY_TRANSFER_ID;
 use crate::work_stealer::Offer;
@@ -54,6 +54,15 @@ impl<S: Storage> Executor<S> {
                             (self.jobs.get_job_mut(key)).record_advance(now - age, report.fraction);
                         }
                     }
+                }
+                // A job that is blocked has ended its hand-off.
+                Ok(LinkMessage::CheckWaiter(token))
+                    if self.find_handoff(face, Some(token)).is_some() =>
+                {
+                    LinkMessage::ConfirmWaiter(token).send(face, out)
+                }
+                Ok(LinkMessage::ConfirmWaiter(token)) => {
+                    self.handle_confirmation(now, face, token, out)
                 }
                 Ok(LinkMessage::Transfer(message))
                     if message.get_transfer() >= FIRST_COPY_TRANSFER_ID =>
@@ -109,14 +118,16 @@ impl<S: Storage> Executor<S> {
                     kind,
                     directory_key: key,
                     includes_other_versions: false,
-                    job_ids: None,
+                    cancellation: Default::default(),
                     includes_directory: false,
                 };
                 self.relay_query(now, face, id, query, out);
             }
             PeerMessage::JobQuery { id, query } => self.relay_query(now, face, id, query, out),
             PeerMessage::Answer { id, answer } => {
-                self.queries.record_answer(id, Some(face), answer.into())
+                let mut query_result = QueryResult::from(answer);
+                (query_result.answered_nodes).extend(self.engine.find_incarnation(face));
+                self.queries.record_answer(id, Some(face), query_result)
             }
             PeerMessage::JobAnswer { id, query_result } => {
                 self.queries.record_answer(id, Some(face), query_result)
@@ -125,11 +136,9 @@ impl<S: Storage> Executor<S> {
                 if let Some(node) = self.engine.find_node(face) {
                     self.directory.register_job(now, directory_key, node);
                 }
-                if self.cancelled_keys.contains(key) {
-                    PeerMessage::EarlierCancellation(key).send(face, out);
-                }
+                self.send_fence(key, face, out);
             }
-            PeerMessage::EarlierCancellation(key) => self.check_callers(now, key, out),
+            PeerMessage::Fence(key, fence) => self.handle_fence(now, key, fence, out),
             PeerMessage::Submission(id, message) => {
                 self.handle_submission_message(now, face, id, message, out)
             }

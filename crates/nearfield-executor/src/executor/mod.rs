@@ -6,8 +6,10 @@
 mod acceptance;
 mod admission;
 mod cancellation;
+mod cancellation_rounds;
 mod claims;
 mod execution;
+mod fencing;
 mod handoff;
 mod load;
 mod orphans;
@@ -31,6 +33,7 @@ use nearfield_wire::link::Announcement;
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
+use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
 use crate::inputs::{InputStore, SharedReads};
 use crate::job::Phase;
@@ -38,7 +41,6 @@ use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
 use crate::queries::Queries;
-use crate::recent_set::RecentSet;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
@@ -61,8 +63,7 @@ pub struct Executor<S> {
     work_stealer: WorkStealer,
     queries: Queries,
     directory: JobDirectory,
-    /// A call of one of these needs its edge router's confirmation.
-    cancelled_keys: RecentSet<Key>,
+    cancellations: CancellationTable,
     submissions: SubmissionTable,
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
@@ -109,7 +110,7 @@ impl<S: Storage> Executor<S> {
             reads: SharedReads::default(),
             queries: Queries::default(),
             directory: JobDirectory::default(),
-            cancelled_keys: RecentSet::default(),
+            cancellations: CancellationTable::default(),
             submissions: SubmissionTable::new(
                 settings.submission_memory_bytes,
                 config.work_spawner.clone(),
@@ -273,6 +274,7 @@ impl<S: Storage> Executor<S> {
         self.answer_submitters(now, out);
         self.process_events(now, out);
         self.report_load(now, out);
+        self.send_fences_to_requesters(out);
         self.engine.handle_batch_end(now, out);
     }
 }

@@ -1,16 +1,14 @@
 //! Takes a query to the nodes that may have a job of an identity, and answers for this node's.
 
 use nearfield_replication::Storage;
-use nearfield_wire::{
-    Channel, FaceId, Identity, InterestFlags, Key, Method, Outbox, Time, encode_message,
-};
+use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
 
 use super::Executor;
+use crate::cancellations::Cancellation;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester, Round};
-use crate::waiters::Waiter;
+use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message
@@ -33,59 +31,43 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Asks this node and the replicas of `identity`. While some node keeps no directory, it asks all.
+    /// Returns whether a compute node of release 0.4.0 is connected.
+    pub(super) fn has_legacy_peer(&self) -> bool {
+        let legacy_faces = &self.queries.legacy_faces;
+        !legacy_faces.is_empty()
+            && (self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face))
+    }
+
+    pub(super) fn create_query(
+        &self,
+        identity: &Identity,
+        kind: QueryKind,
+        cancellation: Cancellation,
+    ) -> JobQuery {
+        JobQuery {
+            key: identity.compute_key(),
+            directory_key: compute_directory_key(identity.as_ref()),
+            kind,
+            includes_other_versions: false,
+            cancellation,
+            includes_directory: !self.has_legacy_peer(),
+        }
+    }
+
+    /// Asks this node and the identity's replicas. While some node keeps no directory, it asks all.
     pub(super) fn query_replicas(
         &mut self,
         now: Time,
-        identity: Identity,
-        waiter: Waiter,
-        round: Round,
+        purpose: Purpose,
+        query: JobQuery,
         out: &mut impl Outbox,
     ) {
-        let (key, caller) = (identity.compute_key(), waiter.caller);
-        let (kind, job_ids) = match &round {
-            Round::Suspension { job_ids } => {
-                let is_privileged = waiter.may_cancel_running();
-                (
-                    QueryKind::Cancel {
-                        caller,
-                        is_privileged,
-                    },
-                    Some(job_ids.clone()),
-                )
-            }
-            Round::Completion { job_ids, .. } => (QueryKind::EndSuspended, Some(job_ids.clone())),
-            _ if waiter.method == Method::Cancel => (QueryKind::MayCancel { caller }, None),
-            _ => (QueryKind::Lookup, None),
-        };
-        let (faces, includes_directory) = self.list_query_faces(key);
-        let query = JobQuery {
-            key,
-            directory_key: compute_directory_key(identity.as_ref()),
-            kind,
-            includes_other_versions: job_ids.is_none()
-                && waiter.flags.contains(InterestFlags::ANY_VERSION),
-            job_ids,
-            includes_directory,
-        };
-        let purpose = Purpose::Request(identity, waiter, round);
+        let replicas = self.engine.iter_other_replicas(query.key);
+        let mut faces = Vec::from_iter(replicas.map(|node| self.engine.find_face(node)));
+        if !query.includes_directory {
+            faces.extend(self.work_stealer.iter_peers().map(Some));
+        }
         self.spread_query(now, purpose, query, faces, out);
-    }
-
-    /// Returns the nodes to ask about `key`, and whether they keep a directory.
-    pub(super) fn list_query_faces(&self, key: Key) -> (Vec<Option<FaceId>>, bool) {
-        let legacy_faces = &self.queries.legacy_faces;
-        let includes_directory = legacy_faces.is_empty()
-            || !(self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face));
-        let faces = match includes_directory {
-            true => self
-                .engine
-                .iter_other_replicas(key)
-                .map(|node| self.engine.find_face(node))
-                .collect(),
-            false => self.work_stealer.iter_peers().map(Some).collect(),
-        };
-        (faces, includes_directory)
     }
 
     /// Answers the query `query_id` of the node behind `face`.
@@ -106,7 +88,7 @@ impl<S: Storage> Executor<S> {
 
     /// Puts `query` to this node, to `replica_faces`, and to the other nodes that this one knows to
     /// have a job. `None` stands for a node without a link.
-    pub(super) fn spread_query(
+    fn spread_query(
         &mut self,
         now: Time,
         purpose: Purpose,
@@ -114,9 +96,12 @@ impl<S: Storage> Executor<S> {
         replica_faces: Vec<Option<FaceId>>,
         out: &mut impl Outbox,
     ) {
-        let JobQuery { key, kind, .. } = query;
+        let (key, local) = (query.key, self.engine.get_incarnation());
+        let holders =
+            (self.engine.iter_claim_holders(key)).filter(|holder| !self.engine.is_dead(*holder));
         let registered = (self.directory.iter_nodes(now, query.directory_key))
-            .filter(|_| query.includes_directory);
+            .chain(holders.map(|holder| holder.node))
+            .filter(|node| query.includes_directory && *node != local.node);
         let mut faces = Vec::from_iter(registered.map(|node| self.engine.find_face(node)));
         // The receiver of a hand-off may not have registered yet.
         if let Some(Phase::HandedOff { face, .. }) = self.jobs.find_job(key).map(|job| &job.phase) {
@@ -125,16 +110,17 @@ impl<S: Storage> Executor<S> {
         faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
-        if matches!(kind, QueryKind::EndSuspended) {
-            faces.retain(|face| face.is_none_or(|face| !self.queries.legacy_faces.contains(&face)));
-        }
-        let id = (self.queries).start_query(now, purpose, kind, faces.iter().flatten().copied());
-        for &face in faces.iter().flatten() {
+        let is_legacy = |face: &FaceId| self.queries.legacy_faces.contains(face);
+        let legacy_kind = query.to_legacy_kind();
+        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) =
+            (faces.iter().flatten()).partition(|face| legacy_kind.is_none() && is_legacy(face));
+        let id = (self.queries).start_query(now, purpose, &query, queried_faces.iter().copied());
+        for face in queried_faces {
             let includes_directory =
                 query.includes_directory && replica_faces.contains(&Some(face));
-            let message = match self.queries.legacy_faces.contains(&face) {
-                true => PeerMessage::Query { id, key, kind },
-                false => PeerMessage::JobQuery {
+            let message = match legacy_kind.filter(|_| self.queries.legacy_faces.contains(&face)) {
+                Some(kind) => PeerMessage::Query { id, key, kind },
+                None => PeerMessage::JobQuery {
                     id,
                     query: JobQuery {
                         includes_directory,
@@ -144,9 +130,14 @@ impl<S: Storage> Executor<S> {
             };
             message.send(face, out);
         }
-        if faces.contains(&None) {
-            self.queries.record_unreachable_node(id);
-        }
+        let mut implied_result = match faces.contains(&None) {
+            true => QueryResult::from(Answer::Silent),
+            false => QueryResult::default(),
+        };
+        let omitted_nodes =
+            (omitted_faces.iter()).filter_map(|face| self.engine.find_incarnation(*face));
+        implied_result.answered_nodes = omitted_nodes.chain([local]).collect();
+        self.queries.record_implied_answer(id, implied_result);
         let requester = Requester {
             face: None,
             query_id: id,
@@ -162,32 +153,25 @@ impl<S: Storage> Executor<S> {
         requester: Requester,
         out: &mut impl Outbox,
     ) {
+        let (key, cancellation) = (query.key, &query.cancellation);
         let query_result = match query.kind {
-            QueryKind::Lookup => Some(self.find_local_state(query.key).into()),
-            QueryKind::MayCancel { caller } => {
-                self.prepare_cancellation(now, query, (caller, false), requester, out)
-            }
+            QueryKind::Lookup => Some(self.find_local_state(key).into()),
+            QueryKind::MayCancel { caller } => Some(self.inspect_work(now, key, Some(caller))),
             QueryKind::Cancel {
                 caller,
                 is_privileged,
-            } => self.prepare_cancellation(now, query, (caller, is_privileged), requester, out),
-            QueryKind::StopOrphan => self.answer_orphan_query(now, query, requester, out),
-            QueryKind::EndSuspended => {
-                let job_ids = query.job_ids.as_deref().unwrap_or_default();
-                Some(self.complete_cancellation(now, query.key, job_ids, out))
+            } => {
+                let cancellation = Cancellation::new(0, caller, is_privileged);
+                self.cancel_local_work(now, key, cancellation, requester, out)
+            }
+            QueryKind::Prepare => Some(self.prepare_cancellation(now, key, cancellation, out)),
+            QueryKind::Stop => self.stop_run(key, cancellation, requester),
+            QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
+            QueryKind::Abort => {
+                self.release_cancellation_lock(now, key, cancellation, out);
+                Some(QueryResult::default())
             }
         };
-        // A node of release 0.4.0 names no jobs, and has no third round.
-        if matches!(query.kind, QueryKind::Cancel { .. })
-            && query.job_ids.is_none()
-            && query_result
-                .as_ref()
-                .is_none_or(|query_result| query_result.answer == Answer::Cancelled)
-        {
-            let mut job_ids = self.submissions.list_ids(query.key);
-            job_ids.extend(self.jobs.find_job(query.key).map(|job| job.id));
-            self.complete_cancellation(now, query.key, &job_ids, out);
-        }
         if let Some(mut query_result) = query_result {
             if query.includes_other_versions {
                 self.search_other_versions(query, &mut query_result);

@@ -35,6 +35,9 @@ impl<S: Storage> Executor<S> {
 
     /// Returns whether a queued job should still run here. Otherwise it has left the queue.
     pub(super) fn review_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> bool {
+        if self.suspend_blocked_job(now, key, out) {
+            return false;
+        }
         let job = self.jobs.get_job(key);
         let index = self.find_runnable_function(now, job.identity.as_ref()).ok();
         let Some(index) = index.filter(|_| index == job.phase.get_function_index()) else {

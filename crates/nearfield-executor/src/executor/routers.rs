@@ -191,6 +191,8 @@ impl<S: Storage> Executor<S> {
                 Ok(LinkMessage::Update(update)) => {
                     if let Some(key) = self.jobs.apply_update(now, face, &update) {
                         self.handle_options_change(now, key, out);
+                        self.check_callers(now, key, out);
+                        self.review_orphan(now, key, out);
                     }
                 }
                 Ok(LinkMessage::ConfirmWaiter(token)) => {

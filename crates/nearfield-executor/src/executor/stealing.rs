@@ -92,7 +92,9 @@ impl<S: Storage> Executor<S> {
                 break false;
             };
             let is_queued = matches!(self.jobs.get_job(key).phase, Phase::Queued(_));
-            if is_queued && !self.review_queued_job(now, key, out) {
+            if self.suspend_blocked_job(now, key, out)
+                || is_queued && !self.review_queued_job(now, key, out)
+            {
                 continue;
             }
             let max_overhead = self.load.get_overhead(now).saturating_add(wait);

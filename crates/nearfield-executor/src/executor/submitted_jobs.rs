@@ -50,7 +50,16 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match message {
-            SubmissionMessage::Announcement(announcement) => {
+            SubmissionMessage::Announcement(mut announcement) => {
+                // A new copy may stem from a `submit` that predates a cancellation.
+                if let Some(description) = &announcement.description
+                    && let key = description.identity.compute_key()
+                    && (announcement.epoch < self.cancellations.get_epoch(key)
+                        || self.cancellations.is_locked(now, key))
+                {
+                    self.send_fence(key, face, out);
+                    announcement.description = None;
+                }
                 let accepts_copies = !self.announcement.draining;
                 (self.submissions).handle_announcement(
                     now,
@@ -79,11 +88,12 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Ends a job that has not started, and has neither a submission left nor a router's call.
-    pub(super) fn abort_submitted_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+    fn abort_submitted_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         if let Some(job) = self.jobs.find_job(key)
             && self.submissions.iter_by_key(key).next().is_none()
             && job.waiters.iter_calls().all(|waiter| waiter.is_handoff)
-            && (job.phase.is_waiting() || matches!(job.phase, Phase::HandedOff { .. }))
+            && (job.phase.is_waiting()
+                || matches!(job.phase, Phase::HandedOff { .. } | Phase::Suspended(_)))
         {
             // A node that has handed the job off queues it again if it has another caller.
             let reply = Reply::new_failure(ErrorCode::Unavailable, "the submitted job has ended");
@@ -131,8 +141,9 @@ impl<S: Storage> Executor<S> {
                     && job.get_request_state().is_some()
                     && !matches!(job.phase, Phase::Parked(_))
             });
+            let epoch = self.cancellations.get_epoch(key);
             if let Some(submission) = self.submissions.find_submission(id) {
-                submission.send_announcements(now, &faces, has_job, out);
+                submission.send_announcements(now, &faces, (has_job, epoch), out);
             }
         }
     }
@@ -209,7 +220,8 @@ impl<S: Storage> Executor<S> {
                 .find_submission(id)
                 .expect("the copy exists");
             submission.awaits_offer = false;
-            submission.send_announcements(now, &[face], false, out);
+            let epoch = self.cancellations.get_epoch(submission.key);
+            submission.send_announcements(now, &[face], (false, epoch), out);
         }
     }
 }

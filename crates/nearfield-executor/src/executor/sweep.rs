@@ -76,9 +76,7 @@ impl<S: Storage> Executor<S> {
                     self.drop_abandoned_job(now, key, out);
                 }
                 Phase::Parked(_) | Phase::Granted { .. } => job.record_advance(now, None),
-                Phase::Suspended(suspension, _) => {
-                    self.review_suspended_job(now, key, suspension, out)
-                }
+                Phase::Suspended(_) => self.review_suspended_job(now, key, out),
                 Phase::HandedOff { .. } if is_stalled(now, job, HANDOFF_TIMEOUT) => {
                     self.look_up_handoff(now, key, out);
                 }

@@ -14,7 +14,7 @@ use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 pub(crate) use self::submission::{ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Submission};
-use crate::recent_set::RecentSet;
+use crate::recent_map::RecentMap;
 use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
 /// Transfers of copies have at least this identifier, and those of a job's inputs a lower one.
@@ -28,7 +28,7 @@ pub(crate) struct SubmissionTable {
     submissions: BTreeMap<u64, Submission>,
     ids_by_key: BTreeSet<(Key, u64)>,
     /// Keeps a holder that has missed the end of a submission from spreading it again.
-    ended_ids: RecentSet<u64>,
+    ended_ids: RecentMap<u64, ()>,
     capacity_bytes: u64,
 }
 
@@ -39,7 +39,7 @@ impl SubmissionTable {
                 .with_first_transfer_id(FIRST_COPY_TRANSFER_ID),
             submissions: BTreeMap::new(),
             ids_by_key: BTreeSet::new(),
-            ended_ids: RecentSet::default(),
+            ended_ids: RecentMap::default(),
             capacity_bytes,
         }
     }
@@ -73,8 +73,8 @@ impl SubmissionTable {
         self.submissions.get_mut(&id)
     }
 
-    pub fn has_ended(&self, id: u64) -> bool {
-        self.ended_ids.contains(id)
+    fn has_ended(&self, id: u64) -> bool {
+        self.ended_ids.get(id).is_some()
     }
 
     /// Returns whether `caller` may add a copy with inputs of `byte_count`. A caller that already
@@ -89,26 +89,34 @@ impl SubmissionTable {
         OVERHEAD_BYTES + byte_count <= free_bytes && caller_bytes < free_bytes
     }
 
-    /// Returns false, and does nothing, if the table has no capacity for the copy.
+    /// Returns `None`, and does nothing, if the table has no capacity for the copy.
     pub fn try_insert(
         &mut self,
         now: Time,
         id: u64,
         description: Description,
         contents: Vec<Bytes>,
-    ) -> bool {
-        let has_capacity = self.has_capacity(description.caller, description.byte_count);
-        if has_capacity {
-            let submission = Submission::new(now, id, description, contents);
-            self.ids_by_key.insert((submission.key, id));
-            self.submissions.insert(id, submission);
+    ) -> Option<&mut Submission> {
+        if !self.has_capacity(description.caller, description.byte_count) {
+            return None;
         }
-        has_capacity
+        let submission = Submission::new(now, id, description, contents);
+        self.ids_by_key.insert((submission.key, id));
+        Some(self.submissions.entry(id).or_insert(submission))
+    }
+
+    /// Other holders keep theirs, because one of them may have accepted the submission.
+    pub fn remove_unaccepted_copies(&mut self, key: Key, out: &mut impl Outbox) {
+        for id in self.list_ids(key) {
+            if self.submissions[&id].is_unaccepted {
+                self.remove_copy(id, out);
+            }
+        }
     }
 
     /// Ends the submission `id` on every holder, and returns its key if this node was one.
     pub fn end_submission(&mut self, id: u64, out: &mut impl Outbox) -> Option<Key> {
-        self.ended_ids.insert(id);
+        self.ended_ids.insert(id, ());
         let submission = self.remove_copy(id, out)?;
         for holder in &submission.holders {
             SubmissionMessage::End.send(id, holder.face, out);
@@ -134,7 +142,7 @@ impl SubmissionTable {
             None => Some(CopyState::Missing),
             Some(description) => {
                 let is_accepted =
-                    accepts_copies && self.try_insert(now, id, *description, Vec::new());
+                    accepts_copies && self.try_insert(now, id, *description, Vec::new()).is_some();
                 (!is_accepted).then_some(CopyState::Refused)
             }
         };

@@ -52,6 +52,8 @@ pub(crate) struct Submission {
     pub contents: Vec<Bytes>,
     /// More than one device has submitted the request.
     pub is_shared: bool,
+    /// This node has created the submission, and has not yet told a device that it is accepted.
+    pub is_unaccepted: bool,
     /// This node cannot run the function, and has asked the others for an offer.
     pub awaits_offer: bool,
     pub holders: SmallVec<[Holder; 3]>,
@@ -71,6 +73,7 @@ impl Submission {
             description,
             contents,
             is_shared: false,
+            is_unaccepted: false,
             awaits_offer: false,
             holders: SmallVec::new(),
             created_at: now,
@@ -94,7 +97,7 @@ impl Submission {
     }
 
     /// Returns whether some holder has had a job so recently that it may still have it.
-    pub fn has_recent_job(&self, now: Time) -> bool {
+    fn has_recent_job(&self, now: Time) -> bool {
         now < self.last_job_at + TAKEOVER_DELAY
     }
 
@@ -106,14 +109,10 @@ impl Submission {
             && self.holders.iter().any(is_reachable)
     }
 
-    pub fn postpone_start(&mut self, time: Time) {
-        self.earliest_start = self.earliest_start.max(time);
-    }
-
     /// This node's job has ended without an outcome.
     pub fn record_failure(&mut self, now: Time) {
         let exponent = self.failure_count.min(MAX_BACKOFF_EXPONENT);
-        self.postpone_start(now + Duration::from_secs(1 << exponent));
+        self.earliest_start = now + Duration::from_secs(1 << exponent);
         self.failure_count += 1;
         self.last_job_at = Time::ZERO;
     }
@@ -137,7 +136,7 @@ impl Submission {
         &mut self,
         now: Time,
         faces: &[FaceId],
-        has_job: bool,
+        (has_job, epoch): (bool, u64),
         out: &mut impl Outbox,
     ) {
         self.announced_at = now;
@@ -149,6 +148,7 @@ impl Submission {
             let announcement = Announcement {
                 sent_at_ns: now.as_nanos(),
                 has_job,
+                epoch,
                 is_shared: self.is_shared,
                 description: (!holder.has_copy()).then(|| self.description.clone().into()),
             };

@@ -131,13 +131,13 @@ fn refused_cancellation_leaves_the_callers_own_copy_queued() {
 fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt() {
     let mut cluster = Cluster::new();
     let identity = create_plain_identity(1);
-    let first = cluster.send_interest(0, &identity);
+    let earlier_calls = [0, 1].map(|node| cluster.send_interest(node, &identity));
     let cancel = send_cancel(&mut cluster, 1, 7, InterestFlags::MAY_CANCEL_RUNNING);
     assert_eq!(
         cluster.hosts[0].cancelled_ids,
         [cluster.hosts[0].executions[0].id]
     );
-    let second = cluster.send_interest(1, &identity);
+    let later_call = cluster.send_interest(2, &identity);
     cluster.advance_time(500);
     assert_eq!(
         (cluster.get_reply(cancel), cluster.count_executions()),
@@ -146,15 +146,21 @@ fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt(
 
     cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
     assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
-    for token in [first, second] {
+    for token in earlier_calls {
         assert_eq!(
             cluster.get_reply(token),
             Some(Reply::Failure(ErrorCode::Cancelled))
         );
     }
+    cluster.advance_time(500);
+    assert_eq!(cluster.count_executions(), 2);
+    assert_eq!(cluster.hosts[2].executions[0].attempt, 1);
+    cluster.finish_execution(2, Ok(b"one"));
+    assert_eq!(
+        cluster.get_reply(later_call),
+        Some(Reply::Result(b"one".into()))
+    );
     cluster.assert_idle();
-    cluster.send_interest(1, &identity);
-    assert_eq!(cluster.hosts[1].executions[0].attempt, 1);
 }
 
 #[test]
@@ -272,23 +278,113 @@ fn call_of_cancelled_work_starts_only_once_its_router_confirms_it() {
     assert_eq!(cluster.count_executions(), 2);
 }
 
+/// Queues request 3 on nodes 0 and 1, and frees node 1's slot while a cancellation awaits its
+/// confirmation. Returns the tokens of the two calls and of the cancellation.
+fn free_slot_between_rounds() -> (Cluster, [u64; 2], u64) {
+    let (mut cluster, tokens) = create_busy_cluster();
+    let second_call = cluster.send_call(1, &create_plain_identity(3), Call::new());
+    cluster.hosts[2].confirms_cancellations = false;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.finish_execution(1, Ok(b""));
+    (cluster, [tokens[3], second_call], cancel)
+}
+
 #[test]
-fn cancellation_that_one_node_refuses_in_its_second_round_ends_no_job() {
+fn no_run_starts_between_the_rounds_of_a_cancellation() {
+    let (mut cluster, calls, cancel) = free_slot_between_rounds();
+    let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+    cluster.advance_time(4000);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+    for token in calls {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::Cancelled))
+        );
+    }
+    assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
+fn cancellation_that_fails_after_its_first_round_ends_no_job() {
+    let (mut cluster, calls, cancel) = free_slot_between_rounds();
+    cluster.advance_time(400);
+    assert_eq!(
+        cluster.get_reply(cancel),
+        Some(Reply::Failure(ErrorCode::Unavailable))
+    );
+    cluster.end_execution(
+        1,
+        &create_plain_identity(3),
+        ExecutionResult::Result("three".into()),
+    );
+    cluster.advance_time(1000);
+    for token in calls {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Result(b"three".into()))
+        );
+    }
+}
+
+#[test]
+fn node_that_has_missed_a_cancellation_learns_of_it_before_its_claim_is_granted() {
+    let (mut cluster, _) = create_busy_cluster();
+    let identity = create_plain_identity(3);
+    cluster.send_call(1, &identity, Call::new());
+    cluster.hosts[1].is_paused = true;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+    drop(cluster.network.hold_inputs(1));
+    cluster.hosts[1].is_paused = false;
+    cluster.hosts[1].confirms_cancellations = false;
+    cluster.finish_execution(1, Ok(b""));
+    cluster.advance_time(4000);
+    assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
+fn cancellation_is_unavailable_while_a_silent_node_has_a_grant() {
     let (mut cluster, tokens) = create_busy_cluster();
     let identity = create_plain_identity(3);
     cluster.send_call(1, &identity, Call::new());
-    cluster.hosts[2].confirms_cancellations = false;
-    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
-    // Node 1 starts the work between the rounds.
     cluster.finish_execution(1, Ok(b""));
-    let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
-    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
-    cluster.advance_time(0);
-    assert_eq!(cluster.get_reply(cancel), Some(FORBIDDEN));
-    cluster.finish_execution(1, Ok(b"three"));
-    cluster.advance_time(4000);
+    assert_eq!(cluster.hosts[1].executions[1].identity, identity);
+    cluster.hosts[1].is_paused = true;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    cluster.advance_time(1000);
     assert_eq!(
-        cluster.get_reply(tokens[3]),
-        Some(Reply::Result(b"three".into()))
+        cluster.get_reply(cancel),
+        Some(Reply::Failure(ErrorCode::Unavailable))
     );
+    assert_eq!(cluster.get_reply(tokens[3]), None);
+}
+
+#[test]
+fn orphan_is_stopped_once_its_caller_leaves_and_reruns_for_a_later_caller() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let call = cluster.send_interest(0, &identity);
+    let host = &mut cluster.hosts[1];
+    (host.node.get_executor_mut().unwrap()).cancel_orphan(
+        cluster.now,
+        identity.clone(),
+        &mut host.out,
+    );
+    cluster.advance_time(500);
+    assert!(cluster.hosts[0].cancelled_ids.is_empty());
+    cluster.send_update(0, call, InterestFlags::ABANDONED);
+    assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
+
+    // A router has merged a new call into the abandoned entry.
+    cluster.send_update(0, call, InterestFlags::empty());
+    let later_call = cluster.send_interest(0, &identity);
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    cluster.advance_time(100);
+    assert_eq!(cluster.count_executions(), 2);
+    cluster.finish_execution(0, Ok(b"one"));
+    for token in [call, later_call] {
+        assert_eq!(cluster.get_reply(token), Some(Reply::Result(b"one".into())));
+    }
 }

@@ -110,7 +110,10 @@ impl<O: Observer> Forwarder<O> {
             let waiter = Waiter::new(
                 received_at,
                 face.clone(),
-                interest.flags & (InterestFlags::NATIVE | InterestFlags::PROGRESS),
+                interest.flags
+                    & (InterestFlags::NATIVE
+                        | InterestFlags::PROGRESS
+                        | InterestFlags::CONFIRMS_CALL),
                 interest.token,
                 name_digest,
             );

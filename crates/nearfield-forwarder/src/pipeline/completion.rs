@@ -110,6 +110,7 @@ impl<O: Observer> Forwarder<O> {
             entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - MAX_NOTICE_LEAD;
         let is_stale = entry.is_stale(now);
         match failure.code {
+            _ if entry.is_pinned() => self.finish_entry(now, id, Reply::Failure(&failure), out),
             // The node dropped abandoned work before it heard of a new waiter.
             ErrorCode::DeadlineExceeded if is_current_hop && !is_stale => {
                 self.send_interest(now, id, &digest, hop, out);

@@ -70,6 +70,14 @@ impl<O: Observer> Forwarder<O> {
 
     fn reroute_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let entry = self.pit.get(id);
+        if entry.is_pinned() {
+            if cause == Cause::NoNextHop {
+                let message = "the link closed during the cancellation; repeat it";
+                let failure = self.replier.create_failure(ErrorCode::Unavailable, message);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
+            }
+            return;
+        }
         // A request that has waited for its first route may start work whatever its deadline.
         if entry.is_stale(now) && !entry.awaits_first_route {
             // A retry creates a new entry, and does not join one that nothing moves.

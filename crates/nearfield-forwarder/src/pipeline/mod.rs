@@ -272,9 +272,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
             (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(hop, token, out),
-            (LinkMessage::ConfirmWaiter(token), _) if !face.is_device() => {
-                self.confirm_waiter(face, token, out)
-            }
+            (LinkMessage::ConfirmWaiter(token), _) => self.confirm_waiter(face, token, out),
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,
         }

@@ -118,6 +118,8 @@ pub struct Retries {
     pub last_refusal: Option<Failure>,
     /// The entry has used its one move outside the retry budget.
     pub has_moved: bool,
+    /// The current next hop may be applying the entry's cancellation, so no other is asked.
+    pub is_pinned: bool,
     /// A next hop without a route has been asked for the saved outcome.
     pub has_queried_storage: bool,
 }
@@ -318,6 +320,10 @@ impl Entry {
     pub fn iter_unanswered_faces(&self) -> impl Iterator<Item = FaceId> {
         let records = self.get_out_records().iter();
         records.filter_map(|record| (!record.is_refused).then_some(record.face))
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.get_retries().is_some_and(|retries| retries.is_pinned)
     }
 
     pub fn get_last_refusal(&self) -> Option<&Failure> {

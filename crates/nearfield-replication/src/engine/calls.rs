@@ -36,6 +36,15 @@ impl<S: Storage> Engine<S> {
         self.start_operation(now, key, identity, OperationKind::RESET)
     }
 
+    /// Settles the grants of dead holders, so that an outcome on one of their disks can no longer be
+    /// saved later. The operation finds the outcome, or replaces the grants with a tombstone that
+    /// keeps their attempts. It also returns false while missing disks may hold further attempts.
+    pub fn start_settlement(&mut self, now: Time, key: Key, identity: Identity) -> bool {
+        let stamp = Box::new(self.acceptor.replica.lifetimes.create_stamp(None));
+        !(self.shared.topology).may_have_unknown_attempts(key.get_shard())
+            && self.start_operation(now, key, identity, OperationKind::RecordAttempts(stamp))
+    }
+
     /// Saves the outcome of the execution that [`Granted`](crate::Event::Granted) allowed, retrying until it is
     /// saved. It expires after `retention`, if there is one.
     pub fn save_outcome(

@@ -34,7 +34,7 @@ impl<S: Storage> Engine<S> {
                         return self.start_or_park(
                             key,
                             identity,
-                            OperationKind::RecordExhaustion(Box::new(stamp)),
+                            OperationKind::RecordAttempts(Box::new(stamp)),
                         );
                     }
                 }

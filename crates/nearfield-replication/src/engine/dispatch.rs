@@ -64,6 +64,11 @@ impl<S: Storage> Engine<S> {
         {
             return Ok(());
         }
+        if matches!(request, Request::Lookup(_) | Request::Claim { .. })
+            && sender != self.shared.topology.local.node
+        {
+            self.requesters.push((key, sender));
+        }
         if let Some(outcome) =
             self.acceptor
                 .handle_request(&mut self.shared, sender, key, request)?

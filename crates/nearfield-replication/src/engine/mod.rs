@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::{ClusterMap, Incarnation, NodeId};
-use nearfield_wire::{FaceId, Outbox, Time, decode_message};
+use nearfield_wire::{FaceId, Key, Outbox, Time, decode_message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -67,6 +67,8 @@ pub struct Engine<S> {
     uploads: Uploads,
     reads: Reads,
     parking: Parking,
+    /// The other nodes whose lookups and claims the acceptor has answered in this batch.
+    requesters: Vec<(Key, NodeId)>,
     next_maintenance: Time,
     next_deletion: Time,
     storage_error: Option<StorageError>,
@@ -102,6 +104,7 @@ impl<S: Storage> Engine<S> {
             uploads: Uploads::default(),
             reads: Reads::new(None),
             parking: Parking::default(),
+            requesters: Vec::new(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
             storage_error: None,
@@ -194,6 +197,7 @@ impl<S: Storage> Engine<S> {
     /// Writes the log, then sends the messages of the batch.
     pub fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.process_input(now, |engine| {
+            engine.requesters.clear();
             engine.coordinator.send_overdue_requests(&mut engine.shared);
             for (observer, message) in engine.repair.polls.drain_announcements() {
                 engine
@@ -213,6 +217,12 @@ impl<S: Storage> Engine<S> {
 
     pub fn poll_event(&mut self) -> Option<Event> {
         self.shared.events.pop_front()
+    }
+
+    /// Returns another node that has looked up or claimed a key in this batch. A message that is
+    /// sent to it before the batch ends precedes this replica's vote.
+    pub fn poll_requester(&mut self) -> Option<(Key, NodeId)> {
+        self.requesters.pop()
     }
 
     /// Returns the failure that has stopped the engine. The process must then exit.

@@ -95,6 +95,27 @@ impl<S: Storage> Engine<S> {
             .map(|member| member.node)
     }
 
+    /// Lists the live and dead holders that have this replica's grant for `key`.
+    pub fn iter_claim_holders(&self, key: Key) -> impl Iterator<Item = Incarnation> {
+        let record = self.acceptor.replica.get_record(key);
+        (record.filter(|_| self.is_replica(key)).into_iter())
+            .flat_map(|record| record.iter_grants())
+            .map(|grant| grant.ballot.owner)
+    }
+
+    pub fn is_dead(&self, incarnation: Incarnation) -> bool {
+        self.shared.topology.is_dead(incarnation)
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.shared.topology.local
+    }
+
+    /// Returns the live incarnation of the node behind `face`.
+    pub fn find_incarnation(&self, face: FaceId) -> Option<Incarnation> {
+        self.shared.topology.map[self.find_node(face)?].get_live_incarnation()
+    }
+
     pub fn is_replica(&self, key: Key) -> bool {
         let topology = &self.shared.topology;
         (topology.get_configuration(key.get_shard()).members).contains(&topology.local)

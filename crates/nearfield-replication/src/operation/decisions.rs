@@ -221,7 +221,7 @@ impl Operation {
                     source: local,
                 })
             }
-            OperationKind::RecordExhaustion(stamp) if highest.is_none() => {
+            OperationKind::RecordAttempts(stamp) if highest.is_none() => {
                 // No deletion that precedes the refusal may clear it.
                 let map_version = stamp.map_version.max(self.latest_deletion_number);
                 let stamp = Stamp {
@@ -291,7 +291,7 @@ impl Operation {
                 })
             }
             (OperationKind::Claim { .. }, true) => return self.start_round(context),
-            (OperationKind::RecordExhaustion(_), true)
+            (OperationKind::RecordAttempts(_), true)
                 if outcome.record.header.attempt >= MAX_ATTEMPTS =>
             {
                 OperationResult::ExhaustionRecorded

@@ -116,8 +116,8 @@ impl Operation {
             return self
                 .emit_operation_result(context, OperationResult::Reset(ResetResult::Running));
         }
-        if matches!(self.kind, OperationKind::RecordExhaustion(_)) {
-            // A reset has allowed that run.
+        if matches!(self.kind, OperationKind::RecordAttempts(_)) {
+            // That run has an attempt left, or a reset has allowed it.
             self.kind = OperationKind::Lookup;
         }
         self.downgrade_to_lookup(context);

@@ -27,9 +27,9 @@ pub(crate) enum OperationKind {
         /// Set once a tombstone is sent. A retry must not clear the runs that it has allowed.
         store: Option<Box<ResetStore>>,
     },
-    /// Replaces the grants of the crashed nodes that have exhausted the identity with a tombstone.
+    /// Replaces the grants of crashed nodes with a tombstone that counts their attempts.
     /// Unlike a grant it has this stamp, so that deletions and retention apply to it.
-    RecordExhaustion(Box<Stamp>),
+    RecordAttempts(Box<Stamp>),
 }
 
 impl OperationKind {

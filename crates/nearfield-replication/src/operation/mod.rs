@@ -171,7 +171,7 @@ impl Operation {
             },
             OperationKind::Save(_)
             | OperationKind::Reset { .. }
-            | OperationKind::RecordExhaustion(_) => self.create_prepare(ballot),
+            | OperationKind::RecordAttempts(_) => self.create_prepare(ballot),
         };
         self.broadcast_request(context, request);
     }

@@ -1,0 +1,101 @@
+//! What a node knows of each identity's cancellations: those in progress, and the latest committed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_wire::{Key, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::recent_map::RecentMap;
+
+/// A lock ends after this long if its coordinator has failed. It exceeds the timeouts of all rounds
+/// before the commit.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Marks the work of an identity that was requested before a cancellation as cancelled.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    /// Exceeds that of every earlier cancellation of the identity.
+    pub epoch: u64,
+    /// The only device whose work is cancelled, or `None` if the token may cancel any.
+    pub caller: Option<u64>,
+}
+
+/// A job, and the time on its node's clock at which a cancellation has locked it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LockedJob {
+    pub id: u64,
+    pub locked_at_ns: u64,
+}
+
+/// One cancellation. Its first round determines the epoch, the jobs and the submissions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cancellation {
+    pub id: u64,
+    /// It concerns the child of a cancelled parent. Any caller refuses it, and it fails no call.
+    pub is_for_orphan: bool,
+    pub fence: Fence,
+    pub jobs: Vec<LockedJob>,
+    pub submission_ids: Vec<u64>,
+}
+
+impl Cancellation {
+    pub fn new(id: u64, caller: u64, is_privileged: bool) -> Self {
+        let caller = (!is_privileged).then_some(caller);
+        Self {
+            id,
+            fence: Fence { epoch: 0, caller },
+            ..Self::default()
+        }
+    }
+
+    pub fn is_privileged(&self) -> bool {
+        self.fence.caller.is_none()
+    }
+
+    pub fn find_lock_time(&self, job_id: u64) -> Option<Time> {
+        let jobs = self.jobs.iter().filter(|job| job.id == job_id);
+        jobs.map(|job| Time::from_nanos(job.locked_at_ns)).max()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct CancellationTable {
+    fences: RecentMap<Key, Fence>,
+    /// When the lock of each identity and cancellation expires.
+    locks: BTreeMap<(Key, u64), Time>,
+}
+
+impl CancellationTable {
+    pub fn find_fence(&self, key: Key) -> Option<Fence> {
+        self.fences.get(key).copied()
+    }
+
+    /// Returns 0 if this node knows of no cancellation of `key`.
+    pub fn get_epoch(&self, key: Key) -> u64 {
+        self.find_fence(key).map_or(0, |fence| fence.epoch)
+    }
+
+    /// Returns whether `fence` is later than any that this node knew.
+    pub fn record_fence(&mut self, key: Key, fence: Fence) -> bool {
+        let is_new = fence.epoch > self.get_epoch(key);
+        if is_new {
+            self.fences.insert(key, fence);
+        }
+        is_new
+    }
+
+    pub fn is_locked(&self, now: Time, key: Key) -> bool {
+        let mut locks = self.locks.range((key, 0)..=(key, u64::MAX));
+        locks.any(|(_, expiry)| now < *expiry)
+    }
+
+    pub fn acquire_lock(&mut self, now: Time, key: Key, cancellation_id: u64) {
+        self.locks.retain(|_, expiry| now < *expiry);
+        (self.locks).insert((key, cancellation_id), now + LOCK_TIMEOUT);
+    }
+
+    pub fn release_lock(&mut self, key: Key, cancellation_id: u64) {
+        self.locks.remove(&(key, cancellation_id));
+    }
+}

@@ -1,0 +1,272 @@
+//! Coordinates a cancellation. No round is ever repeated, so it kills at most one run.
+//!
+//! A refusal precedes every effect. Once there may be one, the reply is `cancelled` or `unavailable`.
+
+use nearfield_membership::QUORUM;
+use nearfield_replication::{Event, FailureReason, Storage};
+use nearfield_wire::link::{LinkMessage, RequestState};
+use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
+
+use super::Executor;
+use crate::cancellations::Cancellation;
+use crate::job::Phase;
+use crate::queries::{Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round};
+use crate::reply::Reply;
+use crate::waiters::Waiter;
+
+impl<S: Storage> Executor<S> {
+    /// Without `waiter`, `identity` is an orphan.
+    pub(super) fn start_cancellation(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        waiter: Option<Waiter>,
+        out: &mut impl Outbox,
+    ) {
+        let id = self.jobs.allocate_id();
+        let cancellation = match &waiter {
+            Some(waiter) => Cancellation::new(id, waiter.caller, waiter.may_cancel_running()),
+            None => Cancellation {
+                id,
+                is_for_orphan: true,
+                ..Cancellation::default()
+            },
+        };
+        let request = CancellationRequest {
+            identity,
+            waiter,
+            cancellation,
+            remaining_rounds: vec![Round::Prepare],
+        };
+        self.start_next_round(now, Box::new(request), out);
+    }
+
+    fn start_next_round(
+        &mut self,
+        now: Time,
+        mut request: Box<CancellationRequest>,
+        out: &mut impl Outbox,
+    ) {
+        let round = (request.remaining_rounds.pop()).expect("the commit ends a cancellation");
+        let kind = match round {
+            Round::Prepare => QueryKind::Prepare,
+            Round::Confirmation => return self.request_confirmation(now, request, out),
+            Round::Stop => QueryKind::Stop,
+            Round::Settlement => return self.start_settlement(now, request, out),
+            Round::Commit => QueryKind::Commit,
+        };
+        let mut query = self.create_query(&request.identity, kind, request.cancellation.clone());
+        query.includes_other_versions = matches!(round, Round::Prepare)
+            && (request.waiter.iter())
+                .any(|waiter| waiter.flags.contains(InterestFlags::ANY_VERSION));
+        self.query_replicas(now, Purpose::Cancellation(request, round), query, out);
+    }
+
+    pub(super) fn finish_round(
+        &mut self,
+        now: Time,
+        mut request: Box<CancellationRequest>,
+        round: Round,
+        result: QueryResult,
+        out: &mut impl Outbox,
+    ) {
+        let refusal = match (round, result.answer) {
+            (Round::Prepare, Answer::Absent | Answer::Silent)
+                if let Some((_, version)) = &result.other_version =>
+            {
+                self.send_abort(now, &request, out);
+                let identity = request.identity.with_version(version);
+                (request.waiter.iter_mut())
+                    .for_each(|waiter| waiter.flags.remove(InterestFlags::ANY_VERSION));
+                return self.start_cancellation(now, identity, request.waiter, out);
+            }
+            (Round::Prepare, _) => self.plan_rounds(&mut request, &result).err(),
+            (Round::Commit, answer) => {
+                let has_escaped = answer >= Answer::Started || result.has_outcome;
+                let reply = match self.is_conclusive(&request, &result) && !has_escaped {
+                    true => Reply::Status(RequestState::Cancelled, None),
+                    false => describe_refusal(Answer::Silent, false),
+                };
+                return self.answer_canceller(now, *request, &reply, out);
+            }
+            (Round::Stop, Answer::Absent) if result.has_outcome => Some(Answer::Finished),
+            (_, Answer::Absent | Answer::Cancelled) => None,
+            (_, answer) => Some(answer),
+        };
+        let Some(answer) = refusal else {
+            return self.start_next_round(now, request, out);
+        };
+        self.send_abort(now, &request, out);
+        let reply = describe_refusal(answer, request.cancellation.is_privileged());
+        self.answer_canceller(now, *request, &reply, out);
+    }
+
+    /// Selects the rounds that follow the first, or returns the reason for a refusal.
+    fn plan_rounds(
+        &self,
+        request: &mut CancellationRequest,
+        result: &QueryResult,
+    ) -> Result<(), Answer> {
+        let cancellation = &request.cancellation;
+        let needs_stop = match result.answer {
+            _ if result.has_caller => return Err(Answer::Shared),
+            // A silent node may have a caller.
+            _ if cancellation.is_for_orphan && result.has_silent_node => {
+                return Err(Answer::Silent);
+            }
+            Answer::Started | Answer::Shared if cancellation.is_privileged() => true,
+            answer if result.has_outcome && answer != Answer::Started => {
+                return Err(Answer::Finished);
+            }
+            // A node of release 0.4.0 ends its queued job in that round too.
+            Answer::Queued => self.has_legacy_peer(),
+            // The orphan's call may still be on its way.
+            Answer::Absent if cancellation.is_for_orphan => false,
+            answer => return Err(answer),
+        };
+        if !self.is_conclusive(request, result) {
+            return Err(Answer::Silent);
+        }
+        let mut holders = result.claim_holders.iter();
+        let rounds = [
+            (Round::Commit, true),
+            (
+                Round::Settlement,
+                holders.any(|holder| self.engine.is_dead(*holder)),
+            ),
+            (Round::Stop, needs_stop),
+            (Round::Confirmation, request.waiter.is_some()),
+        ];
+        let rounds = rounds.into_iter().filter(|(_, is_needed)| *is_needed);
+        request.remaining_rounds = rounds.map(|(round, _)| round).collect();
+        result.complete_cancellation(&mut request.cancellation);
+        Ok(())
+    }
+
+    /// Returns whether no silent node can run the work without a further vote of a node that has
+    /// answered. A silent holder of a submission would also copy it to replicas that restart.
+    fn is_conclusive(&self, request: &CancellationRequest, result: &QueryResult) -> bool {
+        let (key, answered_nodes) = (request.identity.compute_key(), &result.answered_nodes);
+        let replica_count = (self.engine.iter_other_replicas(key))
+            .filter(|node| answered_nodes.iter().any(|other| other.node == *node))
+            .count();
+        let has_submission =
+            !result.submission_ids.is_empty() || !request.cancellation.submission_ids.is_empty();
+        replica_count + usize::from(self.engine.is_replica(key)) >= QUORUM
+            && (result.claim_holders.iter())
+                .all(|holder| answered_nodes.contains(holder) || self.engine.is_dead(*holder))
+            && !(has_submission && result.has_silent_node)
+    }
+
+    /// A copy of a cancellation that arrives after its reply would end the work of a later call. So
+    /// the device must still be waiting once the jobs are known. Routers confirm only one copy.
+    fn request_confirmation(
+        &mut self,
+        now: Time,
+        request: Box<CancellationRequest>,
+        out: &mut impl Outbox,
+    ) {
+        let waiter = (request.waiter.as_ref()).expect("an orphan needs no confirmation");
+        let (face, token) = (waiter.face, waiter.token);
+        let purpose = Purpose::Cancellation(request, Round::Confirmation);
+        self.queries.start_single_query(now, purpose, Some(face));
+        match self.queries.legacy_faces.contains(&face) {
+            true => self.queries.record_confirmation(face, token),
+            false => LinkMessage::CheckWaiter(token).send(face, out),
+        }
+    }
+
+    /// The operation belongs to this node's job, like every other.
+    fn start_settlement(
+        &mut self,
+        now: Time,
+        request: Box<CancellationRequest>,
+        out: &mut impl Outbox,
+    ) {
+        let (key, identity) = (request.identity.compute_key(), request.identity.clone());
+        let purpose = Purpose::Cancellation(request, Round::Settlement);
+        let query_id = self.queries.start_single_query(now, purpose, None);
+        let work = match self.jobs.find_job(key).map(|job| &job.phase) {
+            None => {
+                self.jobs.insert_job(now, key, identity.clone());
+                None
+            }
+            Some(phase) if phase.is_waiting() || matches!(phase, Phase::Suspended(_)) => {
+                self.interrupt_job(now, key, out)
+            }
+            Some(_) => return (self.queries).record_answer(query_id, None, Answer::Silent.into()),
+        };
+        self.set_phase(key, Phase::Settling { work, query_id });
+        self.schedule_sweep(now);
+        if !self.engine.start_settlement(now, key, identity) {
+            let reason = FailureReason::InDoubt;
+            self.finish_settlement(now, (key, query_id), &Event::Failed { key, reason }, out);
+        }
+    }
+
+    pub(super) fn finish_settlement(
+        &mut self,
+        now: Time,
+        (key, query_id): (Key, u64),
+        event: &Event,
+        out: &mut impl Outbox,
+    ) {
+        let answer = match event {
+            Event::NotFound { .. }
+            | Event::Failed {
+                reason: FailureReason::Exhausted,
+                ..
+            } => Answer::Absent,
+            _ => Answer::Silent,
+        };
+        self.queries.record_answer(query_id, None, answer.into());
+        let work = self.interrupt_job(now, key, out);
+        self.set_phase(key, Phase::Suspended(work));
+        self.update_suspension(now, key, out);
+    }
+
+    fn send_abort(&mut self, now: Time, request: &CancellationRequest, out: &mut impl Outbox) {
+        let cancellation = request.cancellation.clone();
+        let query = self.create_query(&request.identity, QueryKind::Abort, cancellation);
+        self.query_replicas(now, Purpose::Notification, query, out);
+    }
+
+    fn answer_canceller(
+        &mut self,
+        now: Time,
+        request: CancellationRequest,
+        reply: &Reply,
+        out: &mut impl Outbox,
+    ) {
+        if let Some(waiter) = request.waiter {
+            self.answer_waiter(now, request.identity.as_ref(), waiter, reply, out);
+        }
+    }
+}
+
+fn describe_refusal(answer: Answer, is_privileged: bool) -> Reply {
+    let (code, message) = match answer {
+        Answer::Absent => (
+            ErrorCode::NotFound,
+            "the request is neither queued nor running",
+        ),
+        Answer::Finished => (ErrorCode::NotFound, "the request has finished"),
+        Answer::Shared => (
+            ErrorCode::Forbidden,
+            "other devices have requested the same work; this token may not cancel it",
+        ),
+        Answer::Started if is_privileged => (
+            ErrorCode::Forbidden,
+            "the request is running in a batch, which cannot stop without its other requests",
+        ),
+        Answer::Started => (
+            ErrorCode::Forbidden,
+            "the request is running; this token may cancel only queued work",
+        ),
+        _ => (
+            ErrorCode::Unavailable,
+            "a node that may have the request has not answered; repeat the cancellation",
+        ),
+    };
+    Reply::new_failure(code, message)
+}

@@ -1,0 +1,189 @@
+//! Keeps cancelled work from starting.
+//!
+//! A job is *blocked* while a cancellation locks its identity, and after one until a device
+//! has confirmed that a call is still pending. A replica sends its [`Fence`] ahead of each vote, so a
+//! node that has missed a cancellation learns of it before it is granted a claim.
+
+use std::time::Duration;
+
+use nearfield_replication::Storage;
+use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
+
+use super::Executor;
+use super::admission::Preparation;
+use crate::cancellations::Fence;
+use crate::job::{Phase, Work};
+use crate::peer_message::PeerMessage;
+use crate::reply::Reply;
+
+/// A call of cancelled work fails if its device has not confirmed it within this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl<S: Storage> Executor<S> {
+    pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
+        if let Some(fence) = self.cancellations.find_fence(key)
+            && !self.queries.legacy_faces.contains(&face)
+        {
+            PeerMessage::Fence(key, fence).send(face, out);
+        }
+    }
+
+    /// Must precede the engine's batch end, which sends the votes.
+    pub(super) fn send_fences_to_requesters(&mut self, out: &mut impl Outbox) {
+        while let Some((key, node)) = self.engine.poll_requester() {
+            if let Some(face) = self.engine.find_face(node) {
+                self.send_fence(key, face, out);
+            }
+        }
+    }
+
+    pub(super) fn handle_fence(
+        &mut self,
+        now: Time,
+        key: Key,
+        fence: Fence,
+        out: &mut impl Outbox,
+    ) {
+        if self.cancellations.record_fence(key, fence) {
+            self.apply_fence(now, key, fence, out);
+        }
+    }
+
+    /// Any call that this node has of `key` may predate the cancellation of `fence`.
+    pub(super) fn apply_fence(&mut self, now: Time, key: Key, fence: Fence, out: &mut impl Outbox) {
+        self.submissions.remove_unaccepted_copies(key, out);
+        let Some(job) = self.jobs.find_job_mut(key) else {
+            return;
+        };
+        let may_run = job.phase.is_waiting()
+            || matches!(
+                job.phase,
+                Phase::Suspended(_)
+                    | Phase::Settling { .. }
+                    | Phase::HandedOff { .. }
+                    | Phase::Crashed { .. }
+            );
+        job.has_confirmed_caller = !may_run || job.waiters.has_other_detached_caller(fence.caller);
+        if job.has_confirmed_caller {
+            return self.update_suspension(now, key, out);
+        }
+        job.waiters.reset_detached_flow();
+        self.check_callers(now, key, out);
+    }
+
+    pub(super) fn is_blocked(&self, now: Time, key: Key) -> bool {
+        self.cancellations.is_locked(now, key) || self.needs_confirmation(key)
+    }
+
+    fn needs_confirmation(&self, key: Key) -> bool {
+        self.cancellations.find_fence(key).is_some()
+            && !self.jobs.get_job(key).has_confirmed_caller
+            && !self.engine.has_local_outcome(key)
+    }
+
+    /// Asks whether the calls of a cancelled identity are still pending. A copy of a cancelled call
+    /// that a router or another node has delayed would otherwise restart the work.
+    pub(super) fn check_callers(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        if self.jobs.find_job(key).is_some() && self.needs_confirmation(key) {
+            let mut is_confirmed = false;
+            for waiter in self.jobs.get_job(key).waiters.iter_calls() {
+                if self.queries.legacy_faces.contains(&waiter.face) {
+                    is_confirmed = true;
+                    continue;
+                } else if waiter.is_handoff {
+                    self.send_fence(key, waiter.face, out);
+                }
+                LinkMessage::CheckWaiter(waiter.token).send(waiter.face, out);
+            }
+            let job = self.jobs.get_job_mut(key);
+            (job.has_confirmed_caller, job.callers_checked_at) = (is_confirmed, now);
+        }
+        self.update_suspension(now, key, out);
+    }
+
+    /// The node behind `face` has confirmed that its Interest with `token` is still pending.
+    pub(super) fn handle_confirmation(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        token: u64,
+        out: &mut impl Outbox,
+    ) {
+        match self.jobs.find_key(face, token) {
+            Some(key) => {
+                self.jobs.get_job_mut(key).has_confirmed_caller = true;
+                self.update_suspension(now, key, out);
+            }
+            None => self.queries.record_confirmation(face, token),
+        }
+    }
+
+    /// Suspends a blocked job that has reached its queue, or resumes one that is no longer blocked.
+    pub(super) fn update_suspension(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let Some(job) = self.jobs.find_job(key) else {
+            return;
+        };
+        let is_suspended = matches!(job.phase, Phase::Suspended(_));
+        if is_suspended && !job.waiters.has_call() {
+            self.leave_phase(now, key, out);
+            self.admit_job(now, key, None, Preparation::None, out);
+        } else if is_suspended && !self.is_blocked(now, key) {
+            self.readmit_job(now, key, out);
+        } else if !is_suspended && self.suspend_blocked_job(now, key, out) {
+            self.update_suspension(now, key, out);
+        }
+    }
+
+    /// Returns whether the job was blocked and about to run. Earlier phases lead to the queue.
+    pub(super) fn suspend_blocked_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> bool {
+        let is_blocked = self.is_blocked(now, key)
+            && matches!(
+                self.jobs.get_job(key).phase,
+                Phase::Queued(_)
+                    | Phase::Overflowing { .. }
+                    | Phase::Parked(_)
+                    | Phase::HandedOff { .. }
+                    | Phase::Claiming(_)
+                    | Phase::Granted { .. }
+            );
+        if is_blocked {
+            let work = self.interrupt_job(now, key, out);
+            self.set_phase(key, Phase::Suspended(work));
+        }
+        is_blocked
+    }
+
+    /// Ends the operation and the phase of a job that has not started, and returns its inputs.
+    pub(super) fn interrupt_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> Option<Box<Work>> {
+        self.engine.cancel_operation(now, key);
+        self.engine.leave_upload_election(key, false);
+        self.jobs.get_job_mut(key).end_lookup();
+        self.leave_phase(now, key, out).into_work()
+    }
+
+    pub(super) fn review_suspended_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let is_locked = self.cancellations.is_locked(now, key);
+        let is_unconfirmed = self.needs_confirmation(key);
+        let job = self.jobs.get_job_mut(key);
+        if is_locked {
+            job.record_advance(now, None);
+        } else if is_unconfirmed && now - job.callers_checked_at >= CONFIRMATION_TIMEOUT {
+            let message = "the work was cancelled, and no device has confirmed a later call";
+            let reply = Reply::new_failure(ErrorCode::Unavailable, message);
+            self.finish_job(now, key, reply, out);
+        } else {
+            self.update_suspension(now, key, out);
+        }
+    }
+}

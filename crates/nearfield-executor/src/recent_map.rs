@@ -1,0 +1,40 @@
+//! A map that keeps only its latest keys.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+
+use crate::HashMap;
+
+const MAX_ENTRY_COUNT: usize = 65_536;
+
+#[derive(Debug)]
+pub(crate) struct RecentMap<K, V> {
+    entries: HashMap<K, V>,
+    insertion_order: VecDeque<K>,
+}
+
+impl<K, V> Default for RecentMap<K, V> {
+    fn default() -> Self {
+        Self {
+            entries: HashMap::default(),
+            insertion_order: VecDeque::new(),
+        }
+    }
+}
+
+impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
+    pub fn get(&self, key: K) -> Option<&V> {
+        self.entries.get(&key)
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        if self.entries.insert(key, value).is_none() {
+            self.insertion_order.push_back(key);
+        }
+        if self.entries.len() > MAX_ENTRY_COUNT
+            && let Some(oldest) = self.insertion_order.pop_front()
+        {
+            self.entries.remove(&oldest);
+        }
+    }
+}
