@@ -38,6 +38,8 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn sweep_jobs(&mut self, now: Time, out: &mut impl Outbox) {
+        // A lookup whose end is still among the events must not start again.
+        self.process_events(now, out);
         self.start_deferred_lookups(now);
         self.review_waiting_jobs(now, out);
         self.sweep_submissions(now, out);

@@ -1,5 +1,6 @@
 //! A node reports its expected delay to its zone router, and in its replies.
 
+use nearfield_wire::ErrorCode;
 use nearfield_wire::link::CANNOT_SERVE;
 
 use crate::cluster::*;
@@ -86,4 +87,22 @@ fn queued_job_defers_its_lookup_to_the_sweep_unless_its_deadline_is_near() {
         cluster.advance_time(200);
         assert!(cluster.claim_message_count > message_count);
     }
+}
+
+#[test]
+fn deferred_lookup_that_fails_just_before_a_sweep_is_not_repeated() {
+    let mut cluster = Cluster::without_handoffs();
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    cluster.advance_time(100);
+    (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = true);
+    let token = cluster.send_call(0, &create_plain_identity(2), Call::new());
+    // After each pause, the lookup's timer and the sweep are due together.
+    for _ in 0..24 {
+        cluster.hosts[0].is_paused = true;
+        cluster.advance_time(300);
+        cluster.hosts[0].is_paused = false;
+        cluster.advance_time(1);
+    }
+    let expected = Reply::Failure(ErrorCode::Unavailable);
+    assert_eq!(cluster.get_reply(token), Some(expected));
 }
