@@ -9,7 +9,8 @@ The rule now: whenever the worker cannot tell which outcome belongs to which req
 | Way in which a mate reached a result | Fix | Rejected |
 |---|---|---|
 | Parameters or the blob map edited by the first call | The worker keeps each request's line and parses it again | `copy.deepcopy` before every call, which every batch would pay for |
-| A generator reuses its buffer | Encode at each `yield` | |
+| A generator reuses its buffer | Encode at each `yield`, and check it like a list | Trusting generators: `yield from [model(r) for r in requests]` saved 82 of 100 wrong results. |
+| Results are overlapping views of one array | Compare the address ranges that they span. Columns of one output run alone too, until they are copied. | Comparing start addresses: crops of one scratch frame saved 83 of 100 wrong results. `numpy.shares_memory` is exact, but does not cover tensors. |
 | Results in a list share a dict, list, bytearray, array or saved error, at any depth | Those requests run alone | Checking only the top level, so that a nested constant would not disable batching: it saved 163 of 200 wrong results for `{"scores": output}` with one reused list. A constant costs a log line that names the remedy. Learning which objects are constant: a buffer that happens to end as it began would pass. |
 | The handler sorts its list in place | All run alone, since either order could be meant | |
 | Too few or too many results | All run alone | Sending a generator's results as they come: one that skips a request shifts all later ones, which shows only at its end |

@@ -30,11 +30,11 @@ import sys
 import threading
 import time
 import traceback
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
+from itertools import islice
 from typing import Any, Generic, TypeVar
 
 __all__ = ["BatchFunction", "Function", "Request", "TransientError", "batch_function", "function"]
@@ -165,7 +165,9 @@ def _check_iterable(results: Iterable[_Result]) -> Iterable[_Result]:
 
 
 def _check_result_count(result_count: int, request_count: int) -> None:
-    if result_count != request_count:
+    if result_count > request_count:
+        raise ValueError(f"the handler has more results than its {request_count} requests")
+    if result_count < request_count:
         raise ValueError(f"the handler has {result_count} results for {request_count} requests")
 
 
@@ -207,28 +209,22 @@ def _call_batch_handler(
     """Returns outcomes by request ID, without those that may be another request's."""
     requests = [connection.create_request(message) for message in batch]
     argument = list(requests)
-    results = _check_iterable(handler(argument))
+    iterable = _check_iterable(handler(argument))
+    results: list[object] = []
     outcomes: list[bytes | Exception] = []
-    shared_indices: set[int] = set()
-    if isinstance(results, Iterator):
-        # The next step may overwrite the object that this one has yielded.
-        for result in results:
-            outcomes.append(_encode_outcome(result))
-            if len(outcomes) > len(batch):
-                break
-            connection.report_batch_step()
-    else:
-        results = list(results)
-        outcomes = [_encode_outcome(result) for result in results]
-        if len(results) > 1:
-            shared_indices = _find_shared_results(results)
+    for result in islice(iterable, len(batch) + 1):
+        results.append(result)
+        # A generator's next step may overwrite the object that this one has yielded.
+        outcomes.append(_encode_outcome(result))
+        connection.report_batch_step()
     _check_result_count(len(outcomes), len(batch))
     if len(batch) > 1 and list(map(id, argument)) != list(map(id, requests)):
         raise ValueError("the handler changed its list, so the order of its results is ambiguous")
+    shared_indices = _find_shared_results(results) if len(batch) > 1 else set()
     if shared_indices:
         print(
-            f"running {len(shared_indices)} requests alone: their results share a mutable object; "
-            "yield the results, or copy the object, to keep the batch",
+            f"running {len(shared_indices)} requests alone: their results share mutable memory; "
+            "give each result its own copy to keep the batch",
             file=sys.stderr,
         )
     members = enumerate(zip(batch, outcomes, strict=True))
@@ -240,23 +236,36 @@ def _call_batch_handler(
 
 
 def _find_shared_results(results: list[object]) -> set[int]:
-    """Returns the indices of the results that have a mutable object in common with another."""
-    addresses = [_list_mutable_addresses(result) for result in results]
-    counts = Counter(address for own in addresses for address in own)
-    return {index for index, own in enumerate(addresses) if any(counts[key] > 1 for key in own)}
+    """Returns the indices of the results whose mutable memory overlaps that of another.
+
+    A reused buffer and a mutable constant look alike, and a generator may have computed several
+    results before it yields the first.
+    """
+    ranges = sorted(
+        (*address_range, index)
+        for index, result in enumerate(results)
+        for address_range in _list_mutable_ranges(result)
+    )
+    shared_indices: set[int] = set()
+    highest_end, highest_index = 0, 0
+    for start, end, index in ranges:
+        if start < highest_end and index != highest_index:
+            shared_indices |= {index, highest_index}
+        if end > highest_end:
+            highest_end, highest_index = end, index
+    return shared_indices
 
 
-def _list_mutable_addresses(result: object) -> set[int]:
-    """Covers every depth of `result`. A reused buffer and a mutable constant look alike."""
+def _list_mutable_ranges(result: object) -> list[tuple[int, int]]:
+    """Returns the start and end addresses of the mutable objects at every depth of `result`."""
     if isinstance(result, Exception) and _is_transient(result):
-        return set()
-    addresses: set[int] = set()
+        return []
+    ranges: dict[int, tuple[int, int] | None] = {}
     values = [result]
     for value in values:
-        if isinstance(value, _SCALAR_TYPES) or id(value) in addresses:
+        if isinstance(value, _SCALAR_TYPES) or id(value) in ranges:
             continue
-        if (address := _get_mutable_address(value)) is not None:
-            addresses.add(address)
+        ranges[id(value)] = _get_mutable_range(value)
         if isinstance(value, Exception):
             values += value.args
         elif isinstance(value, (dict, list, tuple)):
@@ -264,19 +273,28 @@ def _list_mutable_addresses(result: object) -> set[int]:
             # This keeps the numbers of a vector out of the interpreted loop.
             if set(map(type, items)).difference(_SCALAR_TYPES):
                 values += items
-    return addresses
+    return list(filter(None, ranges.values()))
 
 
-def _get_mutable_address(value: Any) -> int | None:
-    """Returns the same address for each view of one buffer, and none for an immutable value."""
+def _get_mutable_range(value: Any) -> tuple[int, int] | None:
+    """Returns the addresses that an array spans, or else the object's own."""
+    if isinstance(value, (dict, list)):
+        return id(value), id(value) + 1
     if isinstance(value, memoryview):
-        return None if isinstance(value.obj, bytes) else _get_mutable_address(value.obj)
+        return _get_mutable_range(value.obj)
     if hasattr(value, "ctypes"):  # A NumPy array.
-        return value.ctypes.data if value.size else None
-    if hasattr(value, "data_ptr"):  # A PyTorch tensor.
-        return value.data_ptr() or None
-    is_array_scalar = getattr(value, "ndim", None) == 0
-    return None if is_array_scalar or isinstance(value, tuple) else id(value)
+        start, strides, item_size = value.ctypes.data, value.strides, value.itemsize
+    elif hasattr(value, "data_ptr"):  # A PyTorch tensor.
+        start, item_size = value.data_ptr(), value.element_size()
+        strides = [stride * item_size for stride in value.stride()]
+    else:
+        is_immutable = isinstance(value, (tuple, bytes)) or getattr(value, "ndim", None) == 0
+        return None if is_immutable else (id(value), id(value) + 1)
+    if 0 in value.shape:
+        return None
+    spans = [(length - 1) * stride for length, stride in zip(value.shape, strides, strict=True)]
+    start += sum(span for span in spans if span < 0)
+    return start, start + sum(map(abs, spans)) + item_size
 
 
 def _is_transient(error: BaseException) -> bool:

@@ -237,6 +237,7 @@ def test_each_request_of_a_batch_has_its_own_outcome() -> None:
         "yield from (numpy.add([0], r.params['value'], out=output) for r in requests)",
         "return [numpy.add([0], r.params['value'], out=output)[:1] for r in requests]",
         "return [items.clear() or items.append(r.params['value']) or items for r in requests]",
+        "yield from [numpy.add([0], r.params['value'], out=output) for r in requests]",
         "requests.sort(key=lambda r: -r.params['value'])\n"
         "    return [[r.params['value']] for r in requests]",
         "yield from ([r.params['value']] for r in requests[-2:])",
@@ -260,6 +261,7 @@ def test_a_batch_has_the_results_that_its_requests_have_alone(body: str) -> None
         ("{0: 0}", "buffer"),
         ("numpy.array([0])", "buffer[:1]"),
         ("numpy.array([0])", "buffer.reshape(())"),
+        ("numpy.zeros(4)", "buffer[request.params['value'] :: -1]"),
         ("array.array('i', [0])", "buffer"),
         ("bytearray(1)", "memoryview(buffer)"),
     ],
