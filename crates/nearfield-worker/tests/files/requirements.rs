@@ -21,6 +21,8 @@ fn a_requirement_is_pinned_by_a_hash_or_by_being_in_the_package() {
             true,
         ),
         ("--no-index\n--find-links wheels\na==1", true),
+        ("--no-index\n-f wheels\na==1", true),
+        ("-i https://example.com/simple\na==1", false),
         ("a==1", false),
         ("a==1 # --hash=sha256:00", false),
         ("--find-links wheels\na==1", false),

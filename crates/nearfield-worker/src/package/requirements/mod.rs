@@ -79,7 +79,8 @@ impl Requirements {
         format!("# Nearfield generated this file from requirements with the SHA-256\n# {digest}\n")
     }
 
-    /// Lists the lines with their numbers. It joins continued ones, and drops comments.
+    /// Lists the lines with their numbers. It joins continued ones, drops comments, and gives
+    /// options their long names.
     fn list_lines(&self) -> Vec<(usize, String)> {
         let mut lines = Vec::<(usize, String)>::new();
         let mut is_continued = false;
@@ -94,6 +95,13 @@ impl Requirements {
             is_continued = line.ends_with('\\');
         }
         lines.retain(|(_, line)| !line.is_empty());
+        for (_, line) in &mut lines {
+            for (short_name, long_name) in [("-i", "--index-url "), ("-f", "--find-links ")] {
+                if let Some(value) = line.strip_prefix(short_name) {
+                    *line = format!("{long_name}{}", value.trim_start());
+                }
+            }
+        }
         lines
     }
 
