@@ -14,8 +14,8 @@
 //! references first reads the results that they name from their replicas.
 //!
 //! This crate is sans-IO: it reads no clock, opens no socket and runs no function. The process in
-//! `nearfield-node` and the simulator carry out its [`Action`]s. It may depend on other sans-IO
-//! crates, and on the types of `nearfield-config`.
+//! `nearfield-daemon` and the simulator carry out its [`Action`]s. It may depend on other sans-IO
+//! crates.
 
 #![deny(clippy::disallowed_methods)]
 

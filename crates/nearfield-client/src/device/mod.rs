@@ -1,5 +1,7 @@
 //! The sans-IO core of a device. The async client, the load generator and the simulator all run it.
 
+#![deny(clippy::disallowed_methods)]
+
 mod call;
 mod connection;
 mod links;
