@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use crate::function::{OTHER_FUNCTION_INDEX, SHORT_FUNCTION_INDEX, build_plain_request};
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::test_request::Call;
 
 const ZONE_COUNT: usize = 3;
 const EDGES_PER_ZONE: usize = 4;

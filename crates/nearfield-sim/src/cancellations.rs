@@ -6,10 +6,10 @@ use nearfield_wire::{ErrorCode, Failure, Method, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::faults::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::test_request::{Call, FinalReply};
 
 const ROUND_COUNT: usize = 4;
 const REQUESTS_PER_ROUND: usize = 6;
@@ -24,27 +24,6 @@ const FAULT_KINDS: &[Option<FaultKind>] = &[
     Some(FaultKind::OneWayPartition),
     None,
 ];
-
-/// What has happened to the cancellations of one identity.
-#[derive(Default)]
-pub struct Cancellations {
-    /// Those that have been sent, without those whose reply excludes an effect.
-    pub effective_count: usize,
-    /// One has had a reply that leaves its effect open.
-    pub is_in_doubt: bool,
-    /// The latest reply that was `cancelled` or not retryable.
-    pub final_reply: Option<FinalReply>,
-    pub killed_run_count: usize,
-    /// A call has failed with `cancelled`.
-    pub has_cancelled_call: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct FinalReply {
-    pub code: ErrorCode,
-    pub sent_us: u64,
-    pub received_us: u64,
-}
 
 pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
     let mut scenario = crate::planned::generate_scenario(rng);

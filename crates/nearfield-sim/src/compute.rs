@@ -3,32 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_executor::{Action, ComputeConfig, ComputeNode, ExecutionResult, ExitReason};
-use nearfield_replication::{ResetResult, StorageError, SyncId};
+use nearfield_executor::{ComputeConfig, ComputeNode, ExecutionResult};
+use nearfield_replication::SyncId;
 use nearfield_wire::{Identity, Outbox, Time};
-use rand::Rng;
 
 use crate::disk::Disk;
-use crate::faults::Trigger;
 use crate::function::{RunningFunction, Step};
-use crate::host::{HostId, Input, Process};
-use crate::simulation::Simulation;
-
-/// How long the hash of a large result takes.
-const TASK_DURATION: Duration = Duration::from_millis(50);
-/// How long it takes to kill and reap a worker.
-const MAX_CANCELLATION_SECONDS: f64 = 0.2;
 
 pub struct ComputeProcess {
     pub node: ComputeNode<Disk>,
     /// Keyed by [`Execution::id`](nearfield_executor::Execution::id).
     pub functions: BTreeMap<u64, RunningFunction>,
     /// The executions that reported progress in this batch, each with the delay to its next step.
-    next_steps: Vec<(u64, Duration)>,
+    pub next_steps: Vec<(u64, Duration)>,
     /// The executions that ended in this batch.
-    execution_results: Vec<(u64, RunningFunction, ExecutionResult)>,
-    has_crashed: bool,
-    kill_time: Option<Time>,
+    pub execution_results: Vec<(u64, RunningFunction, ExecutionResult)>,
+    pub has_crashed: bool,
+    pub kill_time: Option<Time>,
 }
 
 impl ComputeProcess {
@@ -78,164 +69,6 @@ impl ComputeProcess {
                 );
             }
             Step::CrashNode => self.has_crashed = true,
-        }
-    }
-}
-
-impl Simulation {
-    pub fn get_compute_process_mut(&mut self, host: HostId) -> &mut ComputeProcess {
-        match &mut self.hosts[host].process {
-            Some(Process::Compute(process)) => process,
-            _ => unreachable!("host {host} runs no compute process"),
-        }
-    }
-
-    pub fn process_compute_actions(&mut self, host: HostId) {
-        let node = &mut self.get_compute_process_mut(host).node;
-        let actions = Vec::from_iter(std::iter::from_fn(|| node.poll_action()));
-        while let Some((id, mut function, execution_result)) =
-            self.get_compute_process_mut(host).execution_results.pop()
-        {
-            // A cancellation may precede the result within one batch.
-            function.is_cancelled |= actions.iter().any(
-                |action| matches!(action, Action::CancelExecution(cancelled) if *cancelled == id),
-            );
-            self.record_execution_result(host, &function, &execution_result);
-        }
-        if self.get_compute_process_mut(host).has_crashed {
-            return self.exit_process(host, "crashed by a request");
-        }
-        let has_registered = self
-            .get_compute_process_mut(host)
-            .node
-            .get_executor()
-            .is_some();
-        for action in actions {
-            match action {
-                Action::StartExecution(execution) => self.start_execution(host, &execution),
-                Action::StartBatch(executions) => {
-                    self.recorder.coverage.increment("execution", "batch");
-                    for execution in executions {
-                        assert_eq!(execution.attempt, 1, "a second attempt must run alone");
-                        self.start_execution(host, &execution);
-                    }
-                }
-                Action::CancelExecution(id) => {
-                    if let Some(function) =
-                        self.get_compute_process_mut(host).functions.get_mut(&id)
-                    {
-                        function.is_cancelled = true;
-                        let delay = self.timeline.draw_duration(0.0..=MAX_CANCELLATION_SECONDS);
-                        self.get_compute_process_mut(host)
-                            .next_steps
-                            .push((id, delay));
-                    }
-                }
-                Action::RunTask(task) => {
-                    self.schedule_for_process(host, TASK_DURATION, move |simulation| {
-                        simulation.push_input(host, Input::TaskFinished(task.run()))
-                    });
-                }
-                Action::SetKillTimer(time) => self.set_kill_timer(host, time),
-                // SIGTERM has interrupted a join whose registration may still commit.
-                Action::Exit(ExitReason::Drained) if !has_registered => {
-                    return self.exit_process(host, "drained");
-                }
-                Action::Exit(ExitReason::Drained | ExitReason::Refused(_))
-                    if self.is_removed(host) =>
-                {
-                    self.hosts[host].outage_count += 1;
-                    self.faults.removed_hosts.insert(host);
-                    return self.exit_process(host, "removed");
-                }
-                Action::Exit(ExitReason::Drained) => return self.exit_process(host, "drained"),
-                Action::Exit(ExitReason::Evicted) => return self.exit_process(host, "evicted"),
-                Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {
-                    return self.exit_process(host, "write error");
-                }
-                Action::FinishReset { result, .. } => {
-                    if result == Ok(ResetResult::Cleared) {
-                        self.recorder.coverage.increment("operator", "reset");
-                    }
-                }
-                action => panic!("unexpected action of {}: {action:?}", self.peers[host].name),
-            }
-        }
-        self.check_fencing(host);
-        while let Some((id, delay)) = self.get_compute_process_mut(host).next_steps.pop() {
-            self.schedule_for_process(host, delay, move |simulation| {
-                simulation.push_input(host, Input::AdvanceExecution(id))
-            });
-        }
-        let keys = self.hosts[host].disk.take_requested_keys();
-        if !keys.is_empty() {
-            let delay = self
-                .timeline
-                .draw_duration(0.0..=self.scenario.max_sync_seconds);
-            self.recorder.coverage.increment("disk", "cold read");
-            self.schedule_for_process(host, delay, move |simulation| {
-                let id = simulation.hosts[host].disk.complete_reads(keys);
-                simulation.push_input(host, Input::SyncCompleted(id));
-            });
-        }
-        if let Some((id, extra_delay)) = self.hosts[host].disk.start_sync() {
-            let delay = extra_delay
-                + self.timeline.draw_duration(
-                    self.scenario.max_sync_seconds.min(0.000_1)..=self.scenario.max_sync_seconds,
-                );
-            self.schedule_for_process(host, delay, move |simulation| {
-                simulation.finish_sync(host, id)
-            });
-        }
-    }
-
-    /// A failed sync ends the process, and may have lost any suffix of the unsynced writes.
-    fn finish_sync(&mut self, host: HostId, id: SyncId) {
-        let disk = self.hosts[host].disk.clone();
-        if disk.are_syncs_failing() && self.timeline.rng.random() {
-            self.exit_process(host, "failed sync");
-            return disk.lose_unsynced_writes(&mut self.timeline.rng);
-        }
-        disk.complete_sync(id);
-        self.push_input(host, Input::SyncCompleted(id));
-        self.fire_trigger(Trigger::Sync, None, Some(host));
-    }
-
-    /// The kernel delivers the signal even to a stopped process.
-    fn set_kill_timer(&mut self, host: HostId, kill_time: Option<Time>) {
-        self.get_compute_process_mut(host).kill_time = kill_time;
-        let Some(local_time) = kill_time else { return };
-        let delay = self.hosts[host].clock.to_simulated_time(local_time) - self.timeline.now;
-        let lateness = self.timeline.draw_duration(0.0..=0.05);
-        self.schedule_for_process(host, delay + lateness, move |simulation| {
-            if simulation.get_compute_process_mut(host).kill_time == kill_time {
-                simulation.exit_process(host, "kill timer");
-            }
-        });
-    }
-
-    /// An incarnation that is dead in the map has no running function and no valid lease. Either
-    /// violates P4 only if a device retries in time, so the history alone would rarely show it.
-    pub fn check_fencing(&self, id: HostId) {
-        let host = &self.hosts[id];
-        let Some(process) = host.get_compute_process() else {
-            return;
-        };
-        let agent = process.node.get_agent();
-        if let Some(incarnation) = agent.get_incarnation()
-            && self.consensus.get_map().is_dead(incarnation)
-        {
-            assert!(
-                process.functions.is_empty(),
-                "P4: {incarnation} is dead in the map and runs a function"
-            );
-            // A drained node asks to be declared dead before its lease ends.
-            let has_lease =
-                agent.get_lease_expiry() > Some(host.clock.to_local_time(self.timeline.now));
-            assert!(
-                !has_lease || agent.is_draining(),
-                "P4: {incarnation} is dead in the map and has a lease"
-            );
         }
     }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use nearfield_membership::{NodeState, Operation};
 use nearfield_wire::{Key, Role, Shard};
 
-use crate::host::{HostId, Process};
+use crate::host::HostId;
+use crate::process::Process;
 use crate::simulation::Simulation;
+use crate::test_request::Call;
 use crate::trace::trace;
-use crate::workload::Call;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds the longest fault, the lease and the repair delay together.
@@ -49,8 +50,7 @@ impl Simulation {
             Ok(())
         });
         self.run_for(RECONNECTION_TIME);
-        self.timeline
-            .schedule_callback(PHASE_TIMEOUT / 2, Self::confirm_unprovable_deaths);
+        self.schedule_callback(PHASE_TIMEOUT / 2, Self::confirm_unprovable_deaths);
         self.wait_until("the cluster recovers", |simulation| {
             simulation
                 .check_idle()

@@ -18,6 +18,8 @@ use crate::clock::MAX_WALL_CLOCK_STEP;
 use crate::scenario::choose_value;
 use crate::timeline::Timeline;
 
+pub const IMAGE_BYTES: usize = 64 << 10;
+
 pub const FUNCTION_NAMES: [&str; 3] = ["/simulated/short", "/simulated/long", "/simulated/other"];
 pub const SHORT_FUNCTION_INDEX: u16 = 0;
 pub const LONG_FUNCTION_INDEX: u16 = 1;

@@ -7,43 +7,42 @@
 //!
 //! This crate may depend on any sans-IO code. Nothing depends on it.
 
-mod activation;
 pub mod balancing;
 mod cancellations;
 mod clock;
 mod compute;
-mod consensus;
 mod controller;
 mod convergence;
+mod coverage;
 mod cpu;
-mod deletions;
+mod detection;
 mod disk;
-mod executions;
-mod faults;
-mod frames;
+mod fault_kind;
 mod function;
 mod host;
-mod lifecycle;
+mod interleavings;
 pub mod load;
+mod load_counters;
 mod mutation;
 mod network;
+mod network_event;
 mod outcomes;
 mod overload;
-mod pipelines;
+mod path_cost;
 mod planned;
+mod process;
 mod promises;
-mod recorder;
-mod replies;
 mod report;
 pub mod request_path;
 pub mod scale;
 mod scenario;
 mod simulation;
 mod submissions;
+mod test_request;
 mod timeline;
 mod trace;
-mod uploads;
-mod workload;
 
-pub use mutation::{Detection, Mutation};
-pub use report::{Coverage, Report, Suite, run_mutated_seed, run_seed, run_suite_seed};
+pub use coverage::Coverage;
+pub use detection::Detection;
+pub use mutation::Mutation;
+pub use report::{Report, Suite, run_mutated_seed, run_seed, run_suite_seed};

@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use rayon::prelude::*;
 use strum::VariantArray;
-
-use crate::report::{Suite, run_mutated_seed};
 
 /// A defect that a run must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,14 +11,6 @@ pub enum Mutation {
     ControlRule(nearfield_membership::Rule),
     /// Edge routers drop one reply in twenty.
     DropReplies,
-}
-
-/// The first seed that fails with a mutation, and passes without it.
-#[derive(Debug)]
-pub struct Detection {
-    pub suite: Suite,
-    pub seed: u64,
-    pub failure: String,
 }
 
 impl Mutation {
@@ -33,31 +22,6 @@ impl Mutation {
             .chain(control_rules.map(Self::ControlRule))
             .chain([Self::DropReplies])
             .collect()
-    }
-
-    /// Runs the seeds below `seed_count` of each of `suites`, until one detects the mutation with a
-    /// failure that contains `expected_text`.
-    pub fn find_detection(
-        self,
-        suites: &[Suite],
-        seed_count: u64,
-        expected_text: &str,
-    ) -> Option<Detection> {
-        let runs = (0..seed_count).flat_map(|seed| suites.iter().map(move |&suite| (suite, seed)));
-        let runs = Vec::from_iter(runs)
-            .into_par_iter()
-            .with_max_len(1)
-            .by_exponential_blocks();
-        runs.find_map_first(|(suite, seed)| {
-            let failure = run_mutated_seed(suite, seed, Some(self), false).failure?;
-            (failure.contains(expected_text)
-                && run_mutated_seed(suite, seed, None, false).failure.is_none())
-            .then_some(Detection {
-                suite,
-                seed,
-                failure,
-            })
-        })
     }
 }
 

@@ -2,9 +2,9 @@
 
 use nearfield_wire::Role;
 
-use crate::faults::Trigger;
+use crate::fault_kind::Trigger;
 use crate::simulation::Simulation;
-use crate::workload::{Call, TestRequest};
+use crate::test_request::{Call, TestRequest};
 
 impl Simulation {
     /// Checks the state of the cluster when a device has received an outcome.

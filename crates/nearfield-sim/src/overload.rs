@@ -17,8 +17,8 @@ use crate::function::{
 use crate::host::HostId;
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
+use crate::test_request::{Call, LONG_DEADLINE};
 use crate::trace::trace;
-use crate::workload::{Call, LONG_DEADLINE};
 
 /// The share of the capacity that the protected caller uses.
 const PROTECTED_LOAD: f64 = 0.1;
@@ -263,8 +263,7 @@ impl Simulation {
             .timeline
             .rng
             .random_range(Duration::ZERO..=max_interval);
-        self.timeline
-            .schedule_callback(interval, move |simulation| simulation.start_flow(flow, end));
+        self.schedule_callback(interval, move |simulation| simulation.start_flow(flow, end));
     }
 }
 

@@ -11,11 +11,12 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
-use crate::host::{HostId, Input, Process};
+use crate::host::{HostId, Input};
+use crate::process::Process;
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
+use crate::test_request::Call;
 use crate::trace::trace;
-use crate::workload::Call;
 
 const PLAN_RUNTIME: Duration = Duration::from_secs(90);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(120);

@@ -3,21 +3,18 @@
 //! Every link has the same latency, and nothing else takes time. The wait beyond the function's
 //! runtime is therefore a number of round trips.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_client::CallResult;
-use nearfield_replication::classify_message;
-use nearfield_wire::link::LinkMessage;
+use nearfield_wire::Role;
 use nearfield_wire::transfer::WINDOW_BYTES;
-use nearfield_wire::{Channel, Packet, Role};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::function::{SHORT_FUNCTION_INDEX, build_image_request, build_stage_request};
+pub use crate::path_cost::PathCost;
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::test_request::Call;
 
 /// A round trip stays well below the hedge delay.
 const LATENCY: Duration = Duration::from_micros(500);
@@ -25,41 +22,6 @@ const RUNTIME: Duration = Duration::from_millis(20);
 const SAMPLE_COUNT: usize = 40;
 /// Long enough for the messages that follow the reply, such as the third copy.
 const SAMPLE_DURATION: Duration = Duration::from_millis(200);
-
-/// The cost of one request.
-#[derive(Clone, Debug, Default)]
-pub struct PathCost {
-    pub round_trip_count: u32,
-    /// The frames that the request has caused, by kind.
-    pub message_counts: BTreeMap<String, u32>,
-    pub(crate) result: Option<CallResult>,
-}
-
-impl PathCost {
-    pub fn count_messages(&self) -> u32 {
-        self.message_counts.values().sum()
-    }
-
-    /// Ignores the traffic that an idle cluster has too.
-    pub(crate) fn record_frame(&mut self, frame: &[u8]) {
-        let kind = match Packet::parse(frame) {
-            Ok(Packet::Interest(_)) => "Interest".into(),
-            Ok(Packet::Data(_)) => "Data".into(),
-            Ok(Packet::Message(Channel::Control, _)) => return,
-            Ok(Packet::Message(Channel::Replica, payload)) => match classify_message(payload) {
-                (kind, Some(_)) => format!("{kind:?}"),
-                (nearfield_replication::MessageKind::CatchUp, None) => return,
-                _ => "other replica message".into(),
-            },
-            Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
-                Ok(LinkMessage::Transfer(_)) => "transfer".into(),
-                _ => "other link message".into(),
-            },
-            _ => "other".into(),
-        };
-        *self.message_counts.entry(kind).or_default() += 1;
-    }
-}
 
 #[derive(Debug)]
 pub struct PathReport {

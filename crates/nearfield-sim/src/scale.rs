@@ -6,12 +6,12 @@ use nearfield_wire::Role;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::faults::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::function::{SHORT_FUNCTION_INDEX, build_plain_request};
 use crate::host::HostId;
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::test_request::Call;
 
 const ZONE_ROUTERS_PER_ZONE: usize = 2;
 /// Distinct requests per second and compute node. The port has 200.

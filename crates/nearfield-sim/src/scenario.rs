@@ -8,11 +8,13 @@ use std::time::Duration;
 use nearfield_executor::ComputeSettings;
 use nearfield_forwarder::Limits;
 use nearfield_membership::ControlSettings;
+use nearfield_replication::MessageKind;
+use nearfield_wire::Shard;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::faults::{FaultKind, Interleavings};
+use crate::fault_kind::FaultKind;
 use crate::network::NetworkModel;
 
 #[derive(Clone, Debug)]
@@ -171,4 +173,22 @@ impl Scenario {
             self.short_hash_mask = 0;
         }
     }
+}
+
+/// The parameters and the state of the rounds.
+#[derive(Clone, Debug)]
+pub struct Interleavings {
+    /// Every identity is in the copyset of this shard.
+    pub shard: Shard,
+    pub max_identities_per_round: usize,
+    /// The entries of `FILTERED_KINDS` that this run uses.
+    pub filtered_kinds: Vec<(MessageKind, f64, &'static [u64])>,
+    /// The probability that a round loses the catch-up messages, which would repair most partial
+    /// states within a second.
+    pub catch_up_loss_probability: f64,
+    pub long_probability: f64,
+    /// Coordinators often lose the controllers, and so act on an old map.
+    pub has_map_lag: bool,
+    /// How many more calls the messages of this round may cause.
+    pub reaction_count: usize,
 }

@@ -8,11 +8,11 @@ use nearfield_wire::{ErrorCode, Method, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::faults::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::host::Input;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
-use crate::workload::{Call, TestRequest};
+use crate::test_request::{Call, TestRequest};
 
 const ROUND_COUNT: usize = 3;
 const JOBS_PER_ROUND: usize = 10;

@@ -11,14 +11,14 @@ use rand::rngs::SmallRng;
 use slotmap::{DefaultKey, SlotMap};
 
 use crate::host::HostId;
-use crate::network::NetworkEvent;
-use crate::simulation::Simulation;
+use crate::network_event::NetworkEvent;
 
 pub enum Event {
     Network(NetworkEvent),
     /// The host's process handles its inputs and its timer.
     RunBatch(HostId),
-    Callback(Box<dyn FnOnce(&mut Simulation)>),
+    /// The key of a closure that the simulation holds.
+    Callback(DefaultKey),
 }
 
 pub struct Timeline {
@@ -52,14 +52,6 @@ impl Timeline {
             self.scheduled_count,
             self.events.insert(event),
         )));
-    }
-
-    pub fn schedule_callback(
-        &mut self,
-        delay: Duration,
-        callback: impl FnOnce(&mut Simulation) + 'static,
-    ) {
-        self.schedule_event(self.now + delay, Event::Callback(Box::new(callback)));
     }
 
     /// Advances to the next event, or to `deadline` if that comes first.

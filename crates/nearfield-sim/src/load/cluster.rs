@@ -7,13 +7,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::traffic::Traffic;
-use super::{LoadOptions, LoadRun};
+use super::{LoadOptions, LoadRun, ZONE_COUNT};
 use crate::host::HostId;
 use crate::network::HostLink;
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
 
-pub const ZONE_COUNT: usize = 3;
 const DEVICES_PER_EDGE: usize = 75;
 /// The port has nine zone routers for 150 compute nodes, which backed up at well under one core each.
 /// A smaller cluster gets slower ones.
@@ -98,13 +97,11 @@ fn schedule_stall(simulation: &mut Simulation, host: HostId, mean_interval: Dura
         .timeline
         .rng
         .random_range(Duration::ZERO..2 * mean_interval);
-    simulation
-        .timeline
-        .schedule_callback(delay, move |simulation| {
-            let cpu = &mut simulation.network.cpu;
-            cpu.stall_host(simulation.timeline.now, host, STALL_DURATION);
-            schedule_stall(simulation, host, mean_interval);
-        });
+    simulation.schedule_callback(delay, move |simulation| {
+        let cpu = &mut simulation.network.cpu;
+        cpu.stall_host(simulation.timeline.now, host, STALL_DURATION);
+        schedule_stall(simulation, host, mean_interval);
+    });
 }
 
 /// Latencies and syncs are those of separate virtual machines.

@@ -1,17 +1,21 @@
 //! The port's image requests on a cluster with CPU time and bandwidth, through faults and overloads.
 
 mod cluster;
+mod phase_report;
 mod report;
 mod situations;
 mod traffic;
 
 use std::time::Duration;
 
-pub(crate) use self::report::Counters;
-pub use self::report::{LoadReport, PhaseReport};
+pub use self::phase_report::PhaseReport;
+pub use self::report::LoadReport;
 pub use self::situations::Situation;
 use self::traffic::{DEADLINE, Traffic};
+use crate::load_counters::Counters;
 use crate::simulation::Simulation;
+
+pub const ZONE_COUNT: usize = 3;
 
 /// The size of a run. Each compute node has eight workers, 400 requests a second and 200 devices, and
 /// every three have eight edge routers.

@@ -5,87 +5,16 @@ use std::fmt;
 use std::time::Duration;
 
 use nearfield_checker::Outcome;
-use nearfield_wire::{Packet, Role, Time};
+use nearfield_wire::Role;
 
 use super::Situation;
-use super::traffic::{IMAGE_BYTES, RUNTIME};
+use super::phase_report::PhaseReport;
+use super::traffic::RUNTIME;
+use crate::function::IMAGE_BYTES;
+use crate::load_counters::Counters;
 use crate::simulation::Simulation;
 
-/// A larger frame carries inputs: no other is as long as one chunk of an image.
-const MIN_INPUT_FRAME_BYTES: usize = IMAGE_BYTES / 4;
 const REPORTED_ROLES: [Role; 3] = [Role::Edge, Role::ZoneRouter, Role::Compute];
-
-/// Counts since the start of the run.
-#[derive(Clone, Debug, Default)]
-pub struct Counters {
-    time: Time,
-    request_count: usize,
-    execution_count: usize,
-    compute_interest_count: u64,
-    handoff_count: u64,
-    dial_count: u64,
-    /// Received from devices, and by zone routers; by compute nodes from routers, and from each other.
-    input_bytes: [u64; 4],
-    /// By processor.
-    busy_times: Vec<Duration>,
-}
-
-impl Counters {
-    /// Notes a delivered frame. `roles` are those of its sender and its receiver.
-    pub fn record_frame(&mut self, roles: [Role; 2], frame: &[u8]) {
-        let is_interest = || u64::from(matches!(Packet::parse(frame), Ok(Packet::Interest(_))));
-        let index = match roles {
-            [Role::Device, _] => 0,
-            [_, Role::ZoneRouter] => 1,
-            [Role::Edge | Role::ZoneRouter, Role::Compute] => {
-                self.compute_interest_count += is_interest();
-                2
-            }
-            [Role::Compute, Role::Compute] => {
-                self.handoff_count += is_interest();
-                3
-            }
-            _ => return,
-        };
-        if frame.len() >= MIN_INPUT_FRAME_BYTES {
-            self.input_bytes[index] += frame.len() as u64;
-        }
-    }
-
-    /// Returns the share of the time since `start` for which the processor `index` was busy.
-    pub(super) fn compute_utilization(&self, start: &Self, index: usize) -> f64 {
-        (self.busy_times[index] - start.busy_times[index]).div_duration_f64(self.time - start.time)
-    }
-}
-
-/// Covers the requests that were sent during one phase, and the frames that arrived during it.
-#[derive(Clone, Debug)]
-pub struct PhaseReport {
-    pub name: String,
-    pub request_rate: f64,
-    pub result_rate: f64,
-    /// The requests without a result, by error code.
-    pub failure_counts: BTreeMap<&'static str, usize>,
-    /// The median and p99 of first-seen requests. Any reply but a result counts as `Duration::MAX`.
-    pub latencies: [Duration; 2],
-    /// Interests from routers to compute nodes, per request.
-    pub interests_per_request: f64,
-    pub handoffs_per_request: f64,
-    /// Per first-seen request: the images that edge routers have received from devices, that zone
-    /// routers have received, and that compute nodes have received from routers and from each other.
-    pub image_counts: [f64; 4],
-    /// New connections per second.
-    pub dial_rate: f64,
-    pub worker_utilization: f64,
-    /// The mean and the highest utilization of edge routers', zone routers' and compute nodes' processors.
-    pub cpu_utilizations: [[f64; 2]; 3],
-}
-
-impl PhaseReport {
-    pub fn get_result_share(&self) -> f64 {
-        self.result_rate / self.request_rate
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct LoadReport {

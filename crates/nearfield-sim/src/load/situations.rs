@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use nearfield_wire::Role;
 
-use super::traffic::{DEADLINE, IMAGE_BYTES, REQUESTS_PER_COMPUTE_NODE};
+use super::traffic::{DEADLINE, REQUESTS_PER_COMPUTE_NODE};
 use super::{LoadOptions, LoadRun, PhaseReport};
+use crate::function::IMAGE_BYTES;
 use crate::host::{HostId, Input};
 use crate::network::{Channel, Uplink};
 
@@ -138,7 +139,7 @@ impl LoadRun {
         self.run_steady_phase();
         for (seconds, share) in [(0, TRIGGER_SHARE), (TRIGGER_SECONDS, 1.0)] {
             let delay = Duration::from_secs(seconds.into());
-            (self.simulation.timeline).schedule_callback(delay, move |simulation| {
+            self.simulation.schedule_callback(delay, move |simulation| {
                 let uplink = simulation.network.uplink.as_mut();
                 uplink.expect("it was just set").channel.bytes_per_second =
                     share * bytes_per_second;

@@ -8,14 +8,13 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::cluster::ZONE_COUNT;
+use super::ZONE_COUNT;
 use crate::function::{FUNCTION_NAMES, SHORT_FUNCTION_INDEX, build_image_request};
 use crate::host::HostId;
 use crate::simulation::Simulation;
-use crate::workload::Call;
+use crate::test_request::Call;
 
 pub const REQUESTS_PER_COMPUTE_NODE: f64 = 400.0;
-pub const IMAGE_BYTES: usize = 64 << 10;
 /// A function of 20 ms holds its worker this long, so the port's load uses 53% of the workers.
 pub const RUNTIME: Duration = Duration::from_micros(21_250);
 pub const DEADLINE: Duration = Duration::from_secs(2);
@@ -92,11 +91,9 @@ impl Traffic {
             for offset in 1..self.rng.random_range(2..=MAX_BURST_SIZE) {
                 let (device, request) = (get_device(offset), request.clone());
                 let delay = self.rng.random_range(Duration::ZERO..BURST_WINDOW);
-                simulation
-                    .timeline
-                    .schedule_callback(delay, move |simulation| {
-                        send_image(simulation, device, image_count, request, true)
-                    });
+                simulation.schedule_callback(delay, move |simulation| {
+                    send_image(simulation, device, image_count, request, true)
+                });
             }
         }
         send_image(simulation, get_device(0), image_count, request, false);

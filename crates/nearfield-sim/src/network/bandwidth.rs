@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::{Network, NetworkEvent, Segment, SocketId};
+use super::{Network, Segment};
 use crate::host::HostId;
+use crate::network_event::{NetworkEvent, SocketId};
 use crate::timeline::{Event, Timeline};
 
 const PACKET_BYTES: usize = 1448;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::{Network, Segment, SocketId};
+use super::{Network, Segment};
 use crate::host::HostId;
+use crate::network_event::SocketId;
 use crate::timeline::Timeline;
 
 impl Network {

@@ -21,6 +21,7 @@ pub use self::bandwidth::{Channel, HostLink, Uplink};
 pub use self::outbox::HostOutbox;
 use crate::cpu::Processors;
 use crate::host::{Frames, HostId, Input};
+use crate::network_event::{NetworkEvent, Priority, SocketId};
 use crate::timeline::{Event, Timeline};
 
 const RETRANSMISSION_SECONDS: RangeInclusive<f64> = 0.02..=0.4;
@@ -50,36 +51,6 @@ impl Default for NetworkModel {
             node_silence_timeout: Duration::from_secs(2),
         }
     }
-}
-
-/// One end of a connection. Side 0 dialed it.
-#[derive(Clone, Copy)]
-pub struct SocketId {
-    connection: DefaultKey,
-    side: usize,
-}
-
-impl SocketId {
-    fn get_remote(self) -> Self {
-        Self {
-            side: 1 - self.side,
-            ..self
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub enum Priority {
-    Normal,
-    Bulk,
-}
-
-pub enum NetworkEvent {
-    Dial { from: HostId, to: HostId },
-    Flush(SocketId, Priority),
-    SendWindow(SocketId),
-    Deliver(SocketId),
-    CheckSilence(SocketId),
 }
 
 enum Segment {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use nearfield_wire::{FaceId, Outbox};
 
-use super::{Network, NetworkEvent, Priority, SOCKET_BUFFER_BYTES, Segment, SocketId};
+use super::{Network, SOCKET_BUFFER_BYTES, Segment};
 use crate::cpu::Work;
 use crate::host::HostId;
+use crate::network_event::{NetworkEvent, Priority, SocketId};
 use crate::timeline::{Event, Timeline};
 
 const LAZY_DELAY: Duration = Duration::from_millis(50);

@@ -12,11 +12,11 @@ use nearfield_wire::{Channel, Key, Packet, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::Trigger;
-use crate::frames::Link;
+use crate::fault_kind::Trigger;
 use crate::host::Input;
-use crate::replies::parse_reply_id;
 use crate::scenario::choose_value;
+use crate::simulation::frames::Link;
+use crate::simulation::replies::parse_reply_id;
 use crate::simulation::{Simulation, compute_hash};
 use crate::trace::{describe_frame, trace};
 

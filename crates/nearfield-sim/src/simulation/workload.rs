@@ -5,60 +5,17 @@ use std::time::Duration;
 
 use nearfield_checker::IdentityId;
 use nearfield_client::Request;
-use nearfield_wire::{Failure, Identity, IdentityRef, Key, Method, Priority, Role};
+use nearfield_wire::{Identity, IdentityRef, Key, Method, Priority, Role};
 use rand::Rng;
 
-use crate::cancellations::Cancellations;
-use crate::deletions::DeletionRequest;
-use crate::executions::ExecutionHistory;
+use super::Simulation;
+use super::pipelines::Stage;
+use super::uploads::draw_unique_blob;
 use crate::function::{FUNCTION_VERSION, draw_request, draw_request_with_runtime};
-use crate::host::{HostId, Input};
-use crate::pipelines::Stage;
+use crate::host::Input;
 use crate::scenario::choose_value;
-use crate::simulation::Simulation;
+use crate::test_request::{Call, Cancellations, ExecutionHistory, LONG_DEADLINE, TestRequest};
 use crate::trace::trace;
-use crate::uploads::draw_unique_blob;
-
-pub const LONG_DEADLINE: Duration = Duration::from_secs(120);
-
-pub struct TestRequest {
-    pub request: Request,
-    pub identity: IdentityId,
-    pub wire_identity: Identity,
-    pub key: Key,
-    /// A device has received a saved outcome, and no operator has deleted it.
-    pub is_saved: bool,
-    /// A `submit` has been answered with the state of the job.
-    pub is_accepted: bool,
-    pub cancellations: Cancellations,
-    /// The distinct executions whose outcomes devices have received.
-    pub delivered_execution_ids: Vec<u64>,
-    pub deletions: Vec<DeletionRequest>,
-    pub attempts: ExecutionHistory,
-    /// The latest reply to the final call: `Ok` if a retry could not change it.
-    pub final_reply: Option<Result<(), Failure>>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Call {
-    /// Index into [`Workload::test_requests`].
-    pub test_request_index: usize,
-    /// `None` selects a random device for each try.
-    pub device: Option<HostId>,
-    pub method: Method,
-    pub priority: Priority,
-    pub is_detached: bool,
-    pub deadline: Duration,
-    pub remaining_retries: u32,
-    /// Any failure that is not retryable ends the retries.
-    pub obeys_retryable: bool,
-    /// A device had seen the outcome when the call started.
-    pub follows_save: bool,
-    /// The call was made after every fault had healed.
-    pub is_final: bool,
-    /// A load run has requested the identity before.
-    pub is_repeat: bool,
-}
 
 #[derive(Default)]
 pub struct Workload {
@@ -70,25 +27,6 @@ pub struct Workload {
     /// Calls that are scheduled or await their reply.
     pub unfinished_count: usize,
     pub stages: Vec<Stage>,
-}
-
-impl Call {
-    /// Returns a call from a random device, with default options and without retries.
-    pub fn new(test_request_index: usize) -> Self {
-        Self {
-            test_request_index,
-            device: None,
-            method: Method::Call,
-            priority: Priority::Normal,
-            is_detached: false,
-            deadline: LONG_DEADLINE,
-            remaining_retries: 0,
-            obeys_retryable: false,
-            follows_save: false,
-            is_final: false,
-            is_repeat: false,
-        }
-    }
 }
 
 impl Workload {
@@ -218,8 +156,7 @@ impl Simulation {
 
     pub fn schedule_call(&mut self, call: Call, delay: Duration) {
         self.workload.unfinished_count += 1;
-        self.timeline
-            .schedule_callback(delay, move |simulation| simulation.start_call(call));
+        self.schedule_callback(delay, move |simulation| simulation.start_call(call));
     }
 
     fn start_call(&mut self, call: Call) {

@@ -3,8 +3,6 @@
 //! A run has several rounds. Each starts identities, changes their [message filters](super::messages),
 //! calls earlier identities from other zones, and aims one fault at a protocol step.
 
-mod scenario;
-
 use std::time::Duration;
 
 use nearfield_replication::MessageKind;
@@ -12,13 +10,13 @@ use nearfield_wire::{Key, Role, Shard};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-pub use self::scenario::Interleavings;
-use super::FaultKind;
 use super::messages::MessageRule;
+use crate::fault_kind::FaultKind;
 use crate::function::draw_small_request;
-use crate::scenario::choose_value;
+use crate::scenario::{Interleavings, choose_value};
 use crate::simulation::Simulation;
-use crate::workload::{Call, to_wire_identity};
+use crate::simulation::workload::to_wire_identity;
+use crate::test_request::Call;
 
 /// The mean number of rounds in which an identity is called.
 const ACTIVE_ROUND_COUNT: usize = 8;

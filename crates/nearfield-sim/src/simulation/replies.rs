@@ -6,9 +6,9 @@ use std::time::Duration;
 use nearfield_wire::link::{LinkMessage, decode_token};
 use nearfield_wire::{Channel, Packet, Role, Time};
 
-use crate::frames::Link;
+use super::Simulation;
+use super::frames::Link;
 use crate::host::HostId;
-use crate::simulation::Simulation;
 
 /// How long after a fault a device may still be retransmitting, redialing or probing.
 const LINK_RECOVERY_TIME: Duration = Duration::from_secs(5);
@@ -91,16 +91,15 @@ impl Simulation {
     /// one round trip, unless a fault has affected an edge router that the call may have used.
     pub fn check_device_timeout(&mut self, call_id: u64) {
         let round_trip = Duration::from_secs_f64(2.0 * self.scenario.network.max_latency_seconds);
-        self.timeline
-            .schedule_callback(round_trip + SCHEDULING_SLACK, move |simulation| {
-                let device = simulation.recorder.history.requests[call_id as usize].device;
-                let mut edges = simulation.list_device_edges(device as HostId).into_iter();
-                assert!(
-                    simulation.recorder.replies.answered.contains(&call_id)
-                        || edges.any(|edge| !simulation.is_edge_healthy(edge, call_id)),
-                    "P2: call {call_id} timed out on its device, although its edge routers were healthy"
-                );
-            });
+        self.schedule_callback(round_trip + SCHEDULING_SLACK, move |simulation| {
+            let device = simulation.recorder.history.requests[call_id as usize].device;
+            let mut edges = simulation.list_device_edges(device as HostId).into_iter();
+            assert!(
+                simulation.recorder.replies.answered.contains(&call_id)
+                    || edges.any(|edge| !simulation.is_edge_healthy(edge, call_id)),
+                "P2: call {call_id} timed out on its device, although its edge routers were healthy"
+            );
+        });
     }
 
     /// Requires that each healthy edge router has answered every Interest. No call may be pending.

@@ -7,11 +7,11 @@ use nearfield_wire::link::{LinkMessage, TransferMessage, decode_token};
 use nearfield_wire::{Channel, Key, Packet, Role};
 use rand::rngs::SmallRng;
 
-use crate::faults::Trigger;
+use super::Simulation;
+use crate::fault_kind::Trigger;
 use crate::host::HostId;
 use crate::scenario::{Scenario, choose_value};
-use crate::simulation::Simulation;
-use crate::workload::LONG_DEADLINE;
+use crate::test_request::LONG_DEADLINE;
 
 #[derive(Default)]
 pub struct Uploads {

@@ -12,12 +12,13 @@ use nearfield_wire::{Role, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::Simulation;
+use super::lifecycle::to_descriptor;
 use crate::controller::LogRequest;
-use crate::faults::Trigger;
-use crate::host::{ConsensusInput, HostId, Input, Process};
-use crate::lifecycle::to_descriptor;
+use crate::fault_kind::Trigger;
+use crate::host::{ConsensusInput, HostId, Input};
+use crate::process::Process;
 use crate::scenario::choose_value;
-use crate::simulation::Simulation;
 use crate::trace::{describe_delta, trace};
 
 #[derive(Default)]
@@ -79,7 +80,7 @@ impl Simulation {
                 2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
             let delay = self.scenario.extra_commit_delay
                 + self.timeline.draw_duration(0.000_1..=round_trip);
-            self.timeline.schedule_callback(delay, Self::replicate_log);
+            self.schedule_callback(delay, Self::replicate_log);
         }
     }
 
@@ -116,8 +117,7 @@ impl Simulation {
             self.request_map_recovery();
         }
         let delay = self.timeline.draw_duration(0.3..=1.5);
-        self.timeline
-            .schedule_callback(delay, Self::run_election_timer);
+        self.schedule_callback(delay, Self::run_election_timer);
     }
 
     /// Restores every controller's disk to an earlier state, or empties it. They must all be down.

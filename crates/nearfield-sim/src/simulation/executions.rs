@@ -4,36 +4,19 @@ use std::time::Duration;
 
 use nearfield_checker::{ExecutionRecord, ProcessExit, ProcessId};
 use nearfield_executor::{Execution, ExecutionResult};
-use nearfield_wire::{Key, Time};
+use nearfield_wire::Key;
 use rand::Rng;
 
-use crate::faults::Trigger;
+use super::Simulation;
+use crate::fault_kind::Trigger;
 use crate::function::RunningFunction;
 use crate::host::{HostId, Input};
 use crate::scenario::choose_value;
-use crate::simulation::Simulation;
 use crate::trace::trace;
 
 /// The promises state these two values, so the simulator does not import them from the system.
 const MAX_ATTEMPT_COUNT: usize = 2;
 const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// What has happened to the executions of one identity.
-#[derive(Default)]
-pub struct ExecutionHistory {
-    /// The executions that count towards the limit of two.
-    pub execution_ids: Vec<u64>,
-    pub worker_crash_count: usize,
-    /// When the latest of those crashes occurred.
-    pub last_worker_crash_us: Option<u64>,
-    /// A worker has refused the request, or has reported a transient error.
-    pub was_refused: bool,
-    /// Each reset or deletion allows two more attempts.
-    pub reset_count: usize,
-    pub has_cancellation: bool,
-    /// No execution may start before this time, unless a node has failed.
-    retry_time: Time,
-}
 
 impl Simulation {
     pub fn start_execution(&mut self, host: HostId, execution: &Execution) {

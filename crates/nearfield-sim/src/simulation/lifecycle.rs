@@ -10,12 +10,13 @@ use nearfield_membership::{Launch, NodeDescriptor};
 use nearfield_wire::{Outbox, Peer, Role};
 use rand::Rng;
 
+use super::Simulation;
 use crate::compute::ComputeProcess;
 use crate::controller::{ControllerProcess, LogReplica};
 use crate::function::{OTHER_FUNCTION_INDEX, list_functions};
-use crate::host::{HostId, Process};
+use crate::host::HostId;
 use crate::network::HostOutbox;
-use crate::simulation::Simulation;
+use crate::process::Process;
 use crate::trace::trace;
 
 pub fn to_descriptor(peer: &Peer) -> NodeDescriptor {
@@ -113,8 +114,7 @@ impl Simulation {
     pub fn exit_process(&mut self, host: HostId, reason: &'static str) {
         self.end_process(host, reason, true);
         let delay = self.timeline.draw_duration(0.005..=0.5);
-        self.timeline
-            .schedule_callback(delay, move |simulation| simulation.start_process(host));
+        self.schedule_callback(delay, move |simulation| simulation.start_process(host));
     }
 
     pub fn end_process(&mut self, id: HostId, reason: &'static str, is_powered: bool) {

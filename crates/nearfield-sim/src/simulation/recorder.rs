@@ -7,16 +7,17 @@ use nearfield_checker::{History, IdentityId, Outcome, ProcessExit, RequestRecord
 use nearfield_client::{CallResult, Event, ReplyOrigin, Request, RequestStatus};
 use nearfield_wire::{ErrorCode, Failure, Key, Method, Time};
 
-use crate::Coverage;
-use crate::activation::FIRST_VERSIONED_CALL_ID;
+use super::Simulation;
+use super::activation::FIRST_VERSIONED_CALL_ID;
+use super::replies::Replies;
+use super::uploads::Uploads;
+use crate::coverage::Coverage;
 use crate::function::{has_stall, parse_error, parse_result};
-use crate::host::{HostId, Process};
-use crate::replies::Replies;
-use crate::request_path::PathCost;
-use crate::simulation::Simulation;
+use crate::host::HostId;
+use crate::path_cost::PathCost;
+use crate::process::Process;
+use crate::test_request::{Call, LONG_DEADLINE};
 use crate::trace::trace;
-use crate::uploads::Uploads;
-use crate::workload::{Call, LONG_DEADLINE};
 
 /// How long a cluster without faults may take to store the tombstone of a worker's crash.
 const MAX_CRASH_RECORDING_US: u64 = 100_000;

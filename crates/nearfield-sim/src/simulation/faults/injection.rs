@@ -7,7 +7,7 @@ use nearfield_replication::MemoryStorage;
 use nearfield_wire::{Role, Shard};
 use rand::Rng;
 
-use super::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::function::ends_in_error;
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::scenario::choose_value;

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
 

@@ -9,10 +9,11 @@ use nearfield_membership::{ActivationStatus, ActivationTracker, Operation, Versi
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 
-use crate::faults::FaultKind;
+use super::Simulation;
+use crate::fault_kind::FaultKind;
 use crate::function::{VERSIONED_FUNCTION, VERSIONS, build_versioned_request, parse_version};
-use crate::host::{HostId, Input, Process};
-use crate::simulation::Simulation;
+use crate::host::{HostId, Input};
+use crate::process::Process;
 use crate::trace::trace;
 
 /// Calls from this identifier up are outside the history, in which an identity has one version.

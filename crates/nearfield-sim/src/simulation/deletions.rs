@@ -4,17 +4,10 @@ use nearfield_membership::Operation;
 use nearfield_wire::Selector;
 use rand::Rng;
 
-use crate::host::Process;
-use crate::simulation::Simulation;
+use super::Simulation;
+use crate::process::Process;
+use crate::test_request::DeletionRequest;
 use crate::trace::trace;
-
-/// An operator's request to delete one identity's outcome. A change of leader may lose it.
-pub struct DeletionRequest {
-    selector: Selector,
-    map_version: u64,
-    /// The executions whose outcomes devices had seen before the request.
-    deleted_execution_ids: Vec<u64>,
-}
 
 impl Simulation {
     pub fn delete_random_outcomes(&mut self) {

@@ -4,11 +4,11 @@ use nearfield_client::{Blob, CallResult, Request};
 use nearfield_wire::Failure;
 use rand::Rng;
 
+use super::Simulation;
+use super::uploads::draw_unique_blob;
 use crate::function::{OTHER_FUNCTION_INDEX, SHORT_FUNCTION_INDEX, build_stage_request};
 use crate::scenario::choose_value;
-use crate::simulation::Simulation;
-use crate::uploads::draw_unique_blob;
-use crate::workload::Call;
+use crate::test_request::Call;
 
 const MAX_STAGE_COUNT: usize = 12;
 

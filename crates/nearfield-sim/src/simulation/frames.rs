@@ -5,10 +5,11 @@ use std::time::Duration;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Endpoint, FaceId, Packet, tlv};
 
+use super::{Simulation, compute_hash};
 use crate::cpu::Work;
-use crate::host::{Frames, HostId, Process, with_endpoint};
+use crate::host::{Frames, HostId};
 use crate::network::HostOutbox;
-use crate::simulation::{Simulation, compute_hash};
+use crate::process::{Process, with_endpoint};
 use crate::trace::{describe_frame, trace};
 
 /// The connection on which a frame arrives.

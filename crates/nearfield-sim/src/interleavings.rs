@@ -8,8 +8,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::faults::FaultKind;
-use crate::scenario::{Scenario, choose_value};
+use crate::fault_kind::FaultKind;
+use crate::scenario::{Interleavings, Scenario, choose_value};
 
 /// The kinds that a filter may affect, each with the probability of that and the possible
 /// percentages of links. They favour claims that reach two replicas, and stores that reach one.
@@ -45,24 +45,6 @@ const FAULT_KINDS: &[FaultKind] = &[
     FaultKind::Join,
     FaultKind::Remove,
 ];
-
-/// The parameters and the state of the rounds.
-#[derive(Clone, Debug)]
-pub struct Interleavings {
-    /// Every identity is in the copyset of this shard.
-    pub(super) shard: Shard,
-    pub(super) max_identities_per_round: usize,
-    /// The entries of `FILTERED_KINDS` that this run uses.
-    pub(super) filtered_kinds: Vec<(MessageKind, f64, &'static [u64])>,
-    /// The probability that a round loses the catch-up messages, which would repair most partial
-    /// states within a second.
-    pub(super) catch_up_loss_probability: f64,
-    pub(super) long_probability: f64,
-    /// Coordinators often lose the controllers, and so act on an old map.
-    pub(super) has_map_lag: bool,
-    /// How many more calls the messages of this round may cause.
-    pub(super) reaction_count: usize,
-}
 
 impl Scenario {
     /// Most zones have one compute node, so a call's device selects its coordinator, and some

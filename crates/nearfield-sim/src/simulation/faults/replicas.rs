@@ -6,7 +6,7 @@ use nearfield_wire::{Role, Shard};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::FaultKind;
+use crate::fault_kind::FaultKind;
 use crate::host::HostId;
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;

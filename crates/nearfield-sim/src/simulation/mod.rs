@@ -1,5 +1,19 @@
 //! The state of one run, and its event loop.
 
+pub mod activation;
+pub mod compute_actions;
+pub mod consensus;
+pub mod deletions;
+pub mod executions;
+pub mod faults;
+pub mod frames;
+pub mod lifecycle;
+pub mod pipelines;
+pub mod recorder;
+pub mod replies;
+pub mod uploads;
+pub mod workload;
+
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 use std::time::Duration;
@@ -8,26 +22,30 @@ use foldhash::fast::FixedState;
 use nearfield_wire::{Endpoint, Peer, Role, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use slotmap::{DefaultKey, SlotMap};
 
-use crate::activation::Activations;
-use crate::consensus::Consensus;
+use self::activation::Activations;
+use self::consensus::Consensus;
+use self::faults::FaultState;
+use self::frames::Link;
+use self::recorder::Recorder;
+use self::workload::Workload;
 use crate::controller::handle_consensus_input;
 use crate::cpu::{Work, take_turn};
-use crate::faults::FaultState;
-use crate::frames::Link;
-use crate::host::{Host, HostId, Input, Process, list_peers, with_endpoint};
-use crate::load::Counters;
+use crate::host::{HostId, Input};
+use crate::load_counters::Counters;
 use crate::network::{HostOutbox, Network};
-use crate::recorder::Recorder;
+use crate::process::{Host, Process, list_peers, with_endpoint};
 use crate::scenario::Scenario;
 use crate::timeline::{Event, Timeline};
 use crate::trace::trace;
-use crate::workload::Workload;
 
 /// The least time from an event to the batch that handles it. Events within it share the batch.
 const MIN_WAKE_UP_SECONDS: f64 = 0.000_005;
 /// More batches than this in a row with a timer that is already due are a busy loop.
 const MAX_IMMEDIATE_TIMEOUTS: u32 = 2_000;
+
+type Callback = Box<dyn FnOnce(&mut Simulation)>;
 
 pub struct Simulation {
     pub scenario: Scenario,
@@ -43,6 +61,7 @@ pub struct Simulation {
     pub recorder: Recorder,
     pub load_counters: Counters,
     pub is_tracing: bool,
+    callbacks: SlotMap<DefaultKey, Callback>,
 }
 
 impl Simulation {
@@ -65,6 +84,7 @@ impl Simulation {
             timeline,
             peers,
             is_tracing,
+            callbacks: SlotMap::new(),
         }
     }
 
@@ -85,7 +105,9 @@ impl Simulation {
             match self.timeline.pop_event(deadline) {
                 Some(Event::Network(event)) => self.network.handle_event(&mut self.timeline, event),
                 Some(Event::RunBatch(host)) => self.run_batch(host),
-                Some(Event::Callback(callback)) => callback(self),
+                Some(Event::Callback(key)) => {
+                    self.callbacks.remove(key).expect("it runs once")(self)
+                }
                 None => return,
             }
         }
@@ -99,6 +121,16 @@ impl Simulation {
         }
     }
 
+    pub fn schedule_callback(
+        &mut self,
+        delay: Duration,
+        callback: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let event = Event::Callback(self.callbacks.insert(Box::new(callback)));
+        self.timeline
+            .schedule_event(self.timeline.now + delay, event);
+    }
+
     /// Runs `callback` `delay` after the current batch, unless the process on `host` has ended by then.
     pub fn schedule_for_process(
         &mut self,
@@ -108,7 +140,7 @@ impl Simulation {
     ) {
         let start_count = self.hosts[host].start_count;
         let delay = delay + (self.network.get_batch_end_time(host) - self.timeline.now);
-        self.timeline.schedule_callback(delay, move |simulation| {
+        self.schedule_callback(delay, move |simulation| {
             if simulation.hosts[host].start_count == start_count
                 && simulation.hosts[host].process.is_some()
             {

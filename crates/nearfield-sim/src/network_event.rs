@@ -1,0 +1,35 @@
+//! What the simulated network schedules for later.
+
+use slotmap::DefaultKey;
+
+use crate::host::HostId;
+
+/// One end of a connection. Side 0 dialed it.
+#[derive(Clone, Copy)]
+pub struct SocketId {
+    pub connection: DefaultKey,
+    pub side: usize,
+}
+
+impl SocketId {
+    pub fn get_remote(self) -> Self {
+        Self {
+            side: 1 - self.side,
+            ..self
+        }
+    }
+}
+
+pub enum NetworkEvent {
+    Dial { from: HostId, to: HostId },
+    Flush(SocketId, Priority),
+    SendWindow(SocketId),
+    Deliver(SocketId),
+    CheckSilence(SocketId),
+}
+
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Normal,
+    Bulk,
+}
