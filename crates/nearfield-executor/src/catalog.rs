@@ -7,7 +7,7 @@ use nearfield_membership::function::{FunctionClass, FunctionConfig};
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
-use nearfield_wire::binding::strip_binding;
+use nearfield_wire::binding::{list_callees, strip_binding};
 use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
 use nearfield_wire::{IdentityRef, Sha256Digest, format_name};
 
@@ -79,8 +79,18 @@ impl Catalog {
     /// Returns whether the map lets some node run the version that `identity` names.
     pub fn is_published(&self, identity: IdentityRef<'_>) -> bool {
         let version = String::from_utf8_lossy(strip_binding(identity.version));
-        let function = self.functions.get(&format_name(identity.function));
-        function.is_some_and(|function| function.find_published(&version).is_some())
+        self.has_published_version(&format_name(identity.function), &version)
+    }
+
+    /// Returns whether `identity` is bound to a version of a callee that no node may run.
+    pub fn has_retired_callee(&self, identity: IdentityRef<'_>) -> bool {
+        list_callees(&String::from_utf8_lossy(identity.version))
+            .any(|(name, version)| !self.has_published_version(name, version))
+    }
+
+    fn has_published_version(&self, name: &str, version: &str) -> bool {
+        (self.functions.get(name))
+            .is_some_and(|function| function.find_published(version).is_some())
     }
 
     /// An index stays valid after its version is no longer offered.

@@ -1,6 +1,6 @@
 //! The messages with which the holders of a submitted request keep their copies.
 
-use nearfield_wire::{Identity, Priority, Sha256Digest};
+use nearfield_wire::{Identity, Priority, Sha256Digest, Traceparent};
 use serde::{Deserialize, Serialize};
 
 /// A submitted request, without the content of its inputs.
@@ -14,6 +14,9 @@ pub(crate) struct Description {
     pub priority: Priority,
     pub caller: u64,
     pub depth: u8,
+    pub traceparent: Option<Traceparent>,
+    /// That of the accepting node. An older map may lack the request's versions.
+    pub map_version: u64,
     pub has_private_inputs: bool,
 }
 

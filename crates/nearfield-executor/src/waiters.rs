@@ -110,8 +110,9 @@ pub(crate) struct Waiters {
     entries: SmallVec<[Waiter; 1]>,
     /// The flow of a call that asked for `detach`. It outlives that call's face.
     detached_flow: Option<Flow>,
-    /// The depth of that call.
+    /// The depth and the trace of that call.
     detached_depth: u8,
+    detached_traceparent: Option<Box<Traceparent>>,
     /// A waiter has had [`InterestFlags::PRIVATE_INPUTS`]. Its segments may outlive it in a fetch.
     has_had_private_inputs: bool,
 }
@@ -248,9 +249,10 @@ impl Waiters {
             priority: rank.priority,
             caller,
             depth: depths.min().unwrap_or(self.detached_depth),
-            traceparent: self
-                .iter_calls()
-                .find_map(|call| call.traceparent.as_deref().copied()),
+            traceparent: (self.detached_traceparent.iter())
+                .chain(self.iter_calls().flat_map(|call| &call.traceparent))
+                .map(|traceparent| **traceparent)
+                .next(),
         }
     }
 
@@ -276,11 +278,12 @@ impl Waiters {
             caller: description.caller,
         });
         self.detached_depth = description.depth;
+        self.detached_traceparent = description.traceparent.map(Box::new);
     }
 
     /// Forgets the detached calls that are no longer waiters.
     pub fn reset_detached_flow(&mut self) {
-        self.detached_flow = None;
+        (self.detached_flow, self.detached_traceparent) = (None, None);
         self.record_detached_flow();
     }
 
@@ -289,7 +292,9 @@ impl Waiters {
             |call: &&Waiter| call.is_submitter() || call.flags.contains(InterestFlags::DETACH);
         let detached = self.iter_calls().find(is_detached);
         if let Some(call) = detached.filter(|_| self.detached_flow.is_none()) {
+            let traceparent = call.traceparent.clone();
             (self.detached_flow, self.detached_depth) = (Some(call.get_flow()), call.depth);
+            self.detached_traceparent = traceparent;
         }
     }
 }

@@ -63,9 +63,11 @@ pub struct ReplyRecord<'a> {
     /// `None` if the name is not a known function.
     pub class: Option<FunctionClass>,
     pub latency: Duration,
-    /// `None` for a result.
+    /// Set if the reply is the state of pending or cancelled work.
+    pub state: Option<nearfield_wire::link::RequestState>,
+    /// Set if the reply is a failure.
     pub failure: Option<&'a Failure>,
-    /// `None` for a failure.
+    /// Set if the reply is a result.
     pub trace: Option<Trace<'a>>,
     /// `None` if the request was refused before it had a canonical identity.
     pub identity: Option<IdentityRef<'a>>,

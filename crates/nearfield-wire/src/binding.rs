@@ -44,7 +44,7 @@ pub fn format_callee(name: &str, version: &str) -> String {
 }
 
 /// Lists the name and version of each callee in `version`.
-fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
+pub fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
     let callees = version.split(char::from(CALLEE_SEPARATOR)).skip(1);
     callees.filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
 }

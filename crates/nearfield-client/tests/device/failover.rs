@@ -249,3 +249,17 @@ fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe(
     harness.send_data(face, build_data(&frames[1]));
     assert_eq!(harness.take_content(), b"answer");
 }
+
+#[test]
+fn cancellation_fails_instead_of_moving_to_another_edge() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.close_face(first);
+    assert_eq!(
+        harness.take_reply(),
+        Some((Err(ErrorCode::Unavailable), ReplyOrigin::EdgeLost))
+    );
+}

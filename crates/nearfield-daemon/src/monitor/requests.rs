@@ -22,7 +22,7 @@ pub struct RequestRecord {
     pub version: String,
     /// `None` when the request was refused before its parameters were canonicalized.
     pub params_sha256: Option<String>,
-    /// [`RESULT_CODE`], or an error code.
+    /// [`RESULT_CODE`], an error code, or the state in the reply to a submit, lookup or cancel.
     pub code: String,
     pub message: String,
     /// The node that ran the function, had the result, failed or refused.

@@ -148,7 +148,9 @@ impl Observer for ReplyRecorder {
         record.latency_us = reply.latency.as_micros() as u64;
         record.version = version.as_deref().unwrap_or_default();
         record.params_sha256 = reply.identity.map(IdentityRef::compute_params_sha256);
-        if let Some(trace) = reply.trace {
+        if let Some(state) = reply.state {
+            record.code = state.as_str();
+        } else if let Some(trace) = reply.trace {
             record.code = RESULT_CODE;
             record.node = trace.node;
             record.source = Some(trace.source.as_str());
@@ -161,7 +163,7 @@ impl Observer for ReplyRecorder {
         self.traffic.record_reply(reply, &result_record);
         if let Some(failure) = reply.failure {
             self.record_failure(record, failure);
-        } else if let Some(log) = self.logs.results.as_ref().filter(|_| reply.trace.is_some()) {
+        } else if let Some(log) = &self.logs.results {
             log.append_record(&result_record);
         }
     }

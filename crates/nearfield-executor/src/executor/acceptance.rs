@@ -128,6 +128,8 @@ impl<S: Storage> Executor<S> {
             priority: lineage.priority,
             caller: lineage.caller,
             depth: lineage.depth,
+            traceparent: lineage.traceparent,
+            map_version: self.engine.get_map_version(),
             has_private_inputs: lineage.has_private_inputs,
         };
         let submission = self.submissions.try_insert(now, id, description, contents);

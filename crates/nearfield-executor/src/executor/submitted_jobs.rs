@@ -169,7 +169,10 @@ impl<S: Storage> Executor<S> {
         let is_runnable = (self.catalog.find_installed(identity))
             .is_some_and(|index| self.catalog.is_runnable(index));
         submission.awaits_offer = !is_runnable;
-        if !is_runnable && !self.catalog.is_published(identity) {
+        // Routers refuse a lookup of such a version with `unknown-function`.
+        let is_retired = !is_runnable && !self.catalog.is_published(identity)
+            || self.catalog.has_retired_callee(identity);
+        if is_retired && self.engine.get_map_version() >= description.map_version {
             return self.end_submission(now, id, out);
         } else if !is_runnable {
             let message = PeerMessage::Backlog {

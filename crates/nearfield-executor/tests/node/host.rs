@@ -50,6 +50,8 @@ pub struct Host {
     pub cancelled_ids: Vec<u64>,
     /// Whether a device still waits for each cancellation.
     pub confirms_cancellations: bool,
+    /// That of the latest status.
+    pub status_version: String,
     /// The tasks that were started while `are_tasks_paused`.
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
@@ -120,6 +122,7 @@ impl Host {
             batch_sizes: Vec::new(),
             cancelled_ids: Vec::new(),
             confirms_cancellations: true,
+            status_version: String::new(),
             tasks: Vec::new(),
             are_tasks_paused: false,
             kill_timer: None,
@@ -285,6 +288,7 @@ impl Host {
                 }),
             LinkMessage::Load(report) => self.load_reports.push(report),
             LinkMessage::Status(status) => {
+                self.status_version = status.version.into();
                 self.record_reply(status.token, Reply::Status(status.state, status.fraction))
             }
             LinkMessage::Progress(reports) => self.progress.extend(reports),

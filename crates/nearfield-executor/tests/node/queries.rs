@@ -388,3 +388,51 @@ fn orphan_is_stopped_once_its_caller_leaves_and_reruns_for_a_later_caller() {
         assert_eq!(cluster.get_reply(token), Some(Reply::Result(b"one".into())));
     }
 }
+
+#[test]
+fn lookup_finds_another_versions_pending_work_and_never_its_result() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let call = Call {
+        method: Method::Lookup,
+        ..Call::new().with_flags(InterestFlags::ANY_VERSION)
+    };
+    let other_identity = identity.with_version(b"1,/callee@2");
+    cluster.send_interest(0, &other_identity);
+    let token = cluster.send_call(2, &identity, call);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Status(RequestState::Running, None))
+    );
+    assert_eq!(cluster.hosts[2].status_version, "1,/callee@2");
+
+    // The work finishes while the lookup waits for a silent node.
+    cluster.hosts[1].is_paused = true;
+    let token = cluster.send_call(2, &identity, call);
+    cluster.advance_time(100);
+    assert_eq!(cluster.get_reply(token), None);
+    cluster.hosts[1].is_paused = false;
+    cluster.finish_execution(0, Ok(b"other"));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Status(RequestState::Running, None))
+    );
+    let token = cluster.send_call(2, &identity, call);
+    assert_eq!(cluster.get_reply(token), Some(NOT_FOUND));
+}
+
+#[test]
+fn submitted_job_is_queued_between_its_transient_errors() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let call = Call {
+        method: Method::Submit,
+        ..Call::new()
+    };
+    cluster.send_call(0, &identity, call);
+    cluster.end_execution(0, &identity, ExecutionResult::Transient("outage".into()));
+    assert_eq!(
+        look_up(&mut cluster, &identity),
+        Some(Reply::Status(RequestState::Queued, None))
+    );
+}

@@ -206,6 +206,7 @@ impl<O: Observer> Forwarder<O> {
             other => other,
         };
         let entry = self.pit.remove(id);
+        let is_pinned = entry.is_pinned();
         self.leave_window(now, &entry, reply);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
@@ -248,7 +249,8 @@ impl<O: Observer> Forwarder<O> {
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
-            if let Some(target) = &self.find_successor_target(&waiter, request, reply) {
+            if !is_pinned && let Some(target) = &self.find_successor_target(&waiter, request, reply)
+            {
                 let incoming = IncomingRequest {
                     waiter,
                     scope: entry.scope,

@@ -149,6 +149,7 @@ impl<O: Observer> Replier<O> {
                 function: &format_name(function),
                 class: target.map(|target| target.class),
                 latency: Duration::ZERO,
+                state: None,
                 failure: Some(failure),
                 trace: None,
                 identity: None,
@@ -249,6 +250,17 @@ impl<O: Observer> Replier<O> {
                 if status.version.is_empty() {
                     status.version = &request.target.version;
                 }
+                if waiter.face.is_device() {
+                    let version = status.version.as_bytes();
+                    self.observer.observe_reply(&ReplyRecord {
+                        state: Some(status.state),
+                        identity: Some(IdentityRef {
+                            version,
+                            ..identity
+                        }),
+                        ..create_reply_record(now, &waiter, request)
+                    });
+                }
                 return match waiter.face.id {
                     Some(face) => {
                         LinkMessage::Status(StatusReply { token, ..status }).send(face, out)
@@ -265,15 +277,9 @@ impl<O: Observer> Replier<O> {
         self.count_reply(reply.err());
         if waiter.face.is_device() {
             self.observer.observe_reply(&ReplyRecord {
-                sent_at: now,
-                peer: &waiter.face.peer,
-                function: &request.target.function_text,
-                class: Some(request.target.class),
-                latency: now - waiter.arrived_at,
                 failure: reply.err(),
                 trace: reply.ok().map(|(_, trace)| trace),
-                identity: Some(identity),
-                traceparent: waiter.get_traceparent(),
+                ..create_reply_record(now, &waiter, request)
             });
         }
         if let Some(face) = waiter.face.id {
@@ -318,5 +324,22 @@ impl<O: Observer> Replier<O> {
             Some(ErrorCode::Busy) => self.statistics.busy += 1,
             Some(_) => self.statistics.failures += 1,
         }
+    }
+}
+
+/// Returns the fields that every kind of reply to `waiter` has.
+#[inline]
+fn create_reply_record<'a>(now: Time, waiter: &'a Waiter, request: Request<'a>) -> ReplyRecord<'a> {
+    ReplyRecord {
+        sent_at: now,
+        peer: &waiter.face.peer,
+        function: &request.target.function_text,
+        class: Some(request.target.class),
+        latency: now - waiter.arrived_at,
+        state: None,
+        failure: None,
+        trace: None,
+        identity: Some(request.get_identity()),
+        traceparent: waiter.get_traceparent(),
     }
 }

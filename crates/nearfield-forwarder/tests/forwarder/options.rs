@@ -178,13 +178,23 @@ fn lookup_and_call_never_share_an_entry() {
     });
     let received = network.take_frames(zone.devices[0], |_, frame| {
         match parse_link_message(frame)? {
-            LinkMessage::Status(status) => Some((status.token, status.state, status.fraction)),
+            LinkMessage::Status(status) => Some((
+                status.token,
+                status.state,
+                status.fraction,
+                status.version.to_owned(),
+            )),
             _ => None,
         }
     });
     assert_eq!(
         received,
-        [(u64::from_be_bytes([9; 8]), status.state, status.fraction)]
+        [(
+            u64::from_be_bytes([9; 8]),
+            status.state,
+            status.fraction,
+            "1".into()
+        )]
     );
     network.send_result(&call);
     network.assert_result(zone.devices[0], 1);
@@ -207,21 +217,48 @@ fn device_may_cancel_only_what_it_alone_requested() {
     assert!(network.take_jobs(&zone.computes).is_empty());
 }
 
+fn count_confirmations(network: &mut Network, job: &Job) -> usize {
+    network.send_frame(job.face, |buffer| {
+        LinkMessage::CheckWaiter(job.token).encode(buffer)
+    });
+    let expected = LinkMessage::ConfirmWaiter(job.token);
+    let select = |_, frame: &[u8]| (parse_link_message(frame)? == expected).then_some(());
+    network.take_frames(job.node, select).len()
+}
+
 #[test]
-fn cancellation_is_confirmed_only_while_its_device_waits() {
+fn cancellation_is_confirmed_once_and_only_while_its_device_waits() {
     let (mut network, zone) = create_zone(1, 1);
     let job = network.start_job(&zone, &create_query(Method::Cancel));
-    let count_confirmations = |network: &mut Network| {
-        network.send_frame(job.face, |buffer| {
-            LinkMessage::CheckWaiter(job.token).encode(buffer)
-        });
-        let expected = LinkMessage::ConfirmWaiter(job.token);
-        let select = |_, frame: &[u8]| (parse_link_message(frame)? == expected).then_some(());
-        network.take_frames(job.node, select).len()
-    };
-    assert_eq!(count_confirmations(&mut network), 1);
+    assert_eq!(count_confirmations(&mut network, &job), 1);
+    assert_eq!(count_confirmations(&mut network, &job), 0);
+    network.send_failure(&job, ErrorCode::NotFound);
+    let job = network.start_job(&zone, &create_query(Method::Cancel));
     network.set_paused(zone.edges[0], true);
-    assert_eq!(count_confirmations(&mut network), 0);
+    assert_eq!(count_confirmations(&mut network, &job), 0);
+}
+
+#[test]
+fn confirmed_cancellation_moves_to_no_other_node() {
+    let faults: [fn(&mut Network, &Job); 3] = [
+        |network, job| network.send_failure(job, ErrorCode::Unavailable),
+        |network, job| network.disconnect_node(job.node),
+        |network, job| network.set_paused(job.node, true),
+    ];
+    let codes = [
+        ErrorCode::Unavailable,
+        ErrorCode::Unavailable,
+        ErrorCode::ProgressTimeout,
+    ];
+    for (apply_fault, code) in faults.into_iter().zip(codes) {
+        let (mut network, zone) = create_zone(2, 2);
+        let job = network.start_job(&zone, &create_query(Method::Cancel));
+        assert_eq!(count_confirmations(&mut network, &job), 1);
+        apply_fault(&mut network, &job);
+        network.advance_ms(4000);
+        assert!(network.take_jobs(&zone.computes).is_empty());
+        network.assert_failure(zone.devices[0], code);
+    }
 }
 
 #[test]

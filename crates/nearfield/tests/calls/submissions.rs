@@ -104,3 +104,24 @@ fn job_keeps_a_referenced_input_through_its_deletion_and_a_crash() -> Result<()>
     assert_eq!(wait_for_result(&project, "/job", &params)?, "content");
     Ok(())
 }
+
+#[test]
+fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/child", "1", "", "printf one")?;
+    project.deploy_program("/child", "2", "", "printf two")?;
+    let script = "echo >> $SHARED/runs; wait_for_file released; call_http /child {}";
+    project.deploy_program("/parent", "1", "calls = ['/child']", script)?;
+    project.run_command("submit /parent --params {}")?;
+    project.wait_for_file("runs")?;
+    project.run_command("function activate /child 2")?;
+    project.run_command("function retire /child 1")?;
+    fs::write(project.get_shared_path("released"), "")?;
+    wait_for_value("the job ends", TIMEOUT, || {
+        Ok((project.send_request("lookup/parent", "{}")?.status == 404).then_some(()))
+    })?;
+    assert_eq!(project.count_lines("runs"), 1);
+    let reply = project.send_request("lookup/parent?version=1,/child@1", "{}")?;
+    assert_failure(&reply, "unknown-function", "/child");
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! A `traceparent` reaches the request log, the function and its calls.
 
 use anyhow::Result;
+use nearfield_testkit::local::harness::wait_until;
 
 use crate::support::*;
 
@@ -55,5 +56,34 @@ fn a_trace_covers_nested_calls_and_refusals() -> Result<()> {
     );
     assert_eq!(call_function("/parent", "own", 5)?, build_traceparent(9));
     assert_eq!(project.get_result("call/parent", "{}")?.1, "none");
+    Ok(())
+}
+
+#[test]
+fn a_trace_covers_a_submitted_job_that_queues_and_reruns() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "echo ${TRACEPARENT:-none} >> $SHARED/traces; wait_for_file released; exit 75";
+    project.deploy_program(
+        "/job",
+        "1",
+        "nodes = ['compute-0']\nconcurrency = 1",
+        script,
+    )?;
+    let traceparent = build_traceparent(1);
+    for number in 0..2 {
+        project.run_command(&format!(
+            r#"submit /job --params {{"number":{number}}} --traceparent {traceparent}"#
+        ))?;
+    }
+    std::fs::write(project.get_shared_path("released"), "")?;
+    wait_until("the jobs rerun", TIMEOUT, || {
+        Ok(project.count_lines("traces") >= 4)
+    })?;
+    let traces = std::fs::read_to_string(project.get_shared_path("traces"))?;
+    assert!(
+        traces.lines().take(4).all(|line| line == traceparent),
+        "{traces}"
+    );
+    assert_eq!(list_replies(&project, 1)?, ["/job queued", "/job running"]);
     Ok(())
 }

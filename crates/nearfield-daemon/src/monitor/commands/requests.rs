@@ -38,7 +38,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HEX", value_parser = |text: &str| parse_hex(text, 32..=32))]
     trace_id: Option<String>,
     /// Error code, or "result"
-    #[arg(long, value_parser = PossibleValuesParser::new(ErrorCode::ALL.map(ErrorCode::as_str).into_iter().chain([RESULT_CODE])))]
+    #[arg(long, value_parser = PossibleValuesParser::new(ErrorCode::ALL.map(ErrorCode::as_str).into_iter().chain([RESULT_CODE, "queued", "running"])))]
     code: Option<String>,
     /// Select replies within two minutes of this time
     #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with_all = ["since", "until"])]
