@@ -23,6 +23,12 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const RENEWAL_BATCH_DELAY: Duration = Duration::from_millis(100);
 /// How long an event waits to share a planning pass.
 const PLAN_BATCH_DELAY: Duration = Duration::from_millis(1);
+/// Each node applies and syncs every map version, at a cost that grows with the map. So versions
+/// are on average this far apart per compute node, up to `TICK_INTERVAL`, and changes share them.
+/// See `journal/zone-loss.md`.
+const VERSION_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// The number of versions that need no interval after a quiet period, as for one node's restart.
+const VERSION_BURST_COUNT: u32 = 8;
 /// When a proposal or a quorum confirmation is considered lost.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The shortest election timeout of the log. No other leader is elected this soon after a confirmation.
@@ -47,6 +53,8 @@ pub(super) struct Leader {
     next_confirmation_at: Time,
     proposed_at: Option<Time>,
     next_plan_at: Time,
+    /// The earliest proposal that the rate of versions allows.
+    next_version_at: Time,
 }
 
 impl Leader {
@@ -66,6 +74,7 @@ impl Leader {
             next_confirmation_at: now,
             proposed_at: None,
             next_plan_at: now,
+            next_version_at: Time::ZERO,
         }
     }
 
@@ -115,7 +124,7 @@ impl Leader {
                 {
                     self.subscribers.insert(from.to_owned());
                 } else {
-                    self.schedule_plan(now.max(self.registrations.get_next_batch_time()));
+                    self.schedule_plan(now);
                 }
             }
             ControlMessage::Heartbeat(heartbeat) if is_sender(heartbeat.request.holder) => {
@@ -216,6 +225,9 @@ impl Leader {
         self.subscribers
             .extend(self.registrations.handle_commit(map, out));
         self.proposed_at = None;
+        let interval = TICK_INTERVAL.min(VERSION_INTERVAL_PER_NODE * map.get_nodes().len() as u32);
+        self.next_version_at =
+            (self.next_version_at).max(now - interval * VERSION_BURST_COUNT) + interval;
         self.schedule_plan(now);
     }
 
@@ -268,7 +280,7 @@ impl Leader {
         match self.proposed_at {
             _ if !self.is_map_current() => Time::MAX,
             Some(proposed_at) => proposed_at + LOG_TIMEOUT,
-            None => self.next_plan_at,
+            None => self.next_plan_at.max(self.next_version_at),
         }
     }
 
@@ -294,9 +306,7 @@ impl Leader {
         draft: &mut Draft,
     ) {
         let map = draft.get_base();
-        if self.registrations.plan_incarnations(now, draft) {
-            self.schedule_plan(self.registrations.get_next_batch_time());
-        }
+        self.registrations.plan_incarnations(draft);
         let confirmed_dead =
             Vec::from_iter(
                 self.operations

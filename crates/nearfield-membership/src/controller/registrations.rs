@@ -5,16 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use nearfield_wire::Time;
 
 use super::Actions;
 use crate::map::*;
 use crate::{ControlMessage, Registration};
-
-/// How long registrations wait after the previous ones, since every delta goes to every node.
-const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The registrations of one term of leadership, by node name.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +20,6 @@ pub(super) struct Registrations {
     /// Those in any proposal for the next map version. A proposal cannot be withdrawn, so they are
     /// proposed again until that version commits.
     proposed: BTreeMap<String, Registration>,
-    next_batch_at: Time,
 }
 
 impl Registrations {
@@ -88,14 +83,10 @@ impl Registrations {
         });
     }
 
-    pub fn get_next_batch_time(&self) -> Time {
-        self.next_batch_at
-    }
-
-    /// Adds the new incarnations to `draft`. Returns whether others wait for the next batch.
-    pub fn plan_incarnations(&mut self, now: Time, draft: &mut Draft) -> bool {
+    /// Adds the new incarnations to `draft`.
+    pub fn plan_incarnations(&mut self, draft: &mut Draft) {
         let map = draft.get_base();
-        let mut batch: BTreeMap<_, _> = self
+        let batch = self
             .waiting
             .iter()
             .filter(|(_, (_, registration))| {
@@ -104,16 +95,11 @@ impl Registrations {
                     RegistrationStatus::New
                 )
             })
-            .map(|(name, (_, registration))| (name.clone(), registration.clone()))
-            .collect();
-        if !batch.is_empty() && now >= self.next_batch_at {
-            self.next_batch_at = now + BATCH_INTERVAL;
-            self.proposed.append(&mut batch);
-        }
+            .map(|(name, (_, registration))| (name.clone(), registration.clone()));
+        self.proposed.extend(batch);
         for registration in self.proposed.values() {
             add_incarnation(registration, draft);
         }
-        !batch.is_empty()
     }
 }
 

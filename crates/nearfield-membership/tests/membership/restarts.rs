@@ -64,3 +64,20 @@ fn a_node_that_returns_during_its_repair_keeps_its_shards() {
     cluster.resume_copying();
     cluster.run_until_healthy(seconds(1));
 }
+
+#[test]
+fn a_zone_that_returns_node_by_node_shares_map_versions() {
+    let mut cluster = Cluster::start(150, 3);
+    let zone = Vec::from_iter((0..150).step_by(3));
+    cluster.stop_hosts(&zone);
+    cluster.run_for(seconds(17));
+    let first_version = cluster.get_map().get_version();
+    for index in zone {
+        cluster.restart_host(index);
+        cluster.run_for(std::time::Duration::from_millis(40));
+    }
+    cluster.run_until_healthy(seconds(1));
+    // Each restart takes four versions by itself.
+    let version_count = cluster.get_map().get_version() - first_version;
+    assert!(version_count < 30, "{version_count} versions");
+}
