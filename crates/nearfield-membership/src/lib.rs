@@ -26,7 +26,7 @@ pub use controller::{
     Operation, OperationError, RecoveryError, ReplicatedLog,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
-pub use map::placement::DEFAULT_COPYSET_WIDTH;
+pub use map::placement::{DEFAULT_COPYSET_WIDTH, interleave_zones};
 pub use map::*;
 pub use message::*;
 #[cfg(feature = "simulation")]

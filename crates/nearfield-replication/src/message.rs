@@ -100,10 +100,9 @@ impl Gap {
     }
 
     /// Iterates over the gap's copysets in which its replica is a member. It matters in no other.
-    pub fn iter_copysets(self, map: &ClusterMap) -> impl Iterator<Item = &Arc<Copyset>> {
-        map.get_copysets().iter().filter(move |copyset| {
-            self.overlaps(&copyset.shards) && copyset.has_member(self.replica)
-        })
+    pub fn iter_copysets(self, map: &ClusterMap) -> impl Iterator<Item = &Copyset> {
+        map.iter_shard_copysets(self.first_shard..self.end_shard)
+            .filter(move |copyset| copyset.has_member(self.replica))
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hyper::{Method, StatusCode};
 use nearfield_membership::{
     ClusterId, ClusterMap, Command, MapProblem, NodeDescriptor, OperationError, RecoveryError,
+    interleave_zones,
 };
 use nearfield_transport::http::{self, Request, Response};
 use nearfield_wire::{ErrorCode, Failure, Role};
@@ -267,7 +268,7 @@ fn create_initial_map(
     });
     ClusterMap::new(
         cluster_id,
-        descriptors.collect(),
+        interleave_zones(descriptors),
         config.control.0.copyset_width,
     )
     .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))

@@ -15,6 +15,7 @@ mod retention;
 mod waits;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use controllers::ControllerSet;
@@ -289,6 +290,16 @@ impl ClusterMap {
             .partition_point(|(first_shard, _)| *first_shard <= shard);
         let (_, id) = self.shard_index[index.saturating_sub(1)];
         &self.copysets[usize::from(id.0)]
+    }
+
+    /// Iterates over the copysets that hold any of `shards`, without a pass over the others.
+    pub fn iter_shard_copysets(&self, shards: Range<u16>) -> impl Iterator<Item = &Copyset> {
+        let index =
+            (self.shard_index).partition_point(|(first_shard, _)| *first_shard <= shards.start);
+        self.shard_index[index.saturating_sub(1)..]
+            .iter()
+            .take_while(move |(first_shard, _)| *first_shard < shards.end)
+            .map(|(_, id)| &*self.copysets[usize::from(id.0)])
     }
 
     /// Returns the zone of each node that has shards, alive or not.

@@ -17,7 +17,7 @@ impl Observers {
     /// Takes the nodes that follow `replica`, evenly from the other zones and then from its own.
     ///
     /// Candidates are the nodes that have shards, alive or not. So both sides of a partition agree
-    /// on them until a node joins or the shards of one move.
+    /// on them until a node joins or the shards of one move. The choice is part of the wire protocol.
     pub fn select_for_replica(map: &ClusterMap, replica: NodeId) -> Self {
         let mut candidates = map.list_shard_holders();
         candidates.remove(&replica);
@@ -64,5 +64,37 @@ impl Observers {
     /// Returns how many observers must record a gap.
     pub fn get_write_quorum(&self) -> usize {
         self.nodes.len() + 1 - self.get_read_quorum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nearfield_membership::{NodeDescriptor, interleave_zones};
+
+    use super::*;
+
+    /// Returns the most replicas that one node observes, in a cluster file that lists zones in turn.
+    fn count_most_observed_replicas(zone_sizes: &[usize]) -> usize {
+        let descriptors = (0..).zip(zone_sizes).flat_map(|(zone, size)| {
+            (0..*size).map(move |index| NodeDescriptor {
+                name: format!("compute-{zone}-{index}"),
+                zone: format!("zone-{zone}"),
+                address: String::new(),
+            })
+        });
+        let map = ClusterMap::new_running(interleave_zones(descriptors), 10).unwrap();
+        let mut replica_counts = vec![0; map.get_nodes().len()];
+        for node in map.get_nodes() {
+            for observer in Observers::select_for_replica(&map, node.id).nodes {
+                replica_counts[observer.to_index()] += 1;
+            }
+        }
+        replica_counts.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn a_new_cluster_spreads_the_observers_over_all_nodes() {
+        assert_eq!(count_most_observed_replicas(&[50, 50, 50]), OBSERVER_COUNT);
+        assert!(count_most_observed_replicas(&[60, 50, 30]) <= 2 * OBSERVER_COUNT);
     }
 }

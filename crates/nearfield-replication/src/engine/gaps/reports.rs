@@ -92,7 +92,9 @@ impl Reports {
         number: u64,
         database: &mut Database<impl Storage>,
     ) -> StorageResult {
-        self.delete_reports(database, |other, latest| other == gap && latest <= number)
+        (self.reports)
+            .extract_if(gap..=gap, |_, (latest, _)| *latest <= number)
+            .try_for_each(|_| database.delete(Table::Metadata, &encode_key(gap)))
     }
 
     /// Keeps the reports of a dead member, whose disk may still return and ask about its gaps.
@@ -101,19 +103,10 @@ impl Reports {
         map: &ClusterMap,
         database: &mut Database<impl Storage>,
     ) -> StorageResult {
-        self.delete_reports(database, |gap, _| {
-            map.is_dead(gap.replica) && gap.iter_copysets(map).next().is_none()
-        })
-    }
-
-    /// Deletes the reports for whose gap and number `is_obsolete` holds.
-    fn delete_reports(
-        &mut self,
-        database: &mut Database<impl Storage>,
-        is_obsolete: impl Fn(Gap, u64) -> bool,
-    ) -> StorageResult {
         self.reports
-            .extract_if(.., |gap, (number, _)| is_obsolete(*gap, *number))
+            .extract_if(.., |gap, _| {
+                map.is_dead(gap.replica) && gap.iter_copysets(map).next().is_none()
+            })
             .try_for_each(|(gap, _)| database.delete(Table::Metadata, &encode_key(gap)))
     }
 
