@@ -63,7 +63,7 @@ pub const DELETE_BATCH_SIZE: usize = 128;
 pub const SCAN_BATCH_SIZE: usize = 512;
 /// A result that expires this soon is read from a quorum. It bounds the tolerated clock offset.
 pub const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
-/// The pause between two batches of background deletes or bulk copies.
+/// The pause between two batches of background deletes or copied segments.
 pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
 /// A node keeps a shard that has moved away for this long, since that shortens a move back.
 pub const SHARD_REMOVAL_DELAY: Duration = Duration::from_secs(600);
@@ -74,8 +74,18 @@ pub const MAX_PARKING_TIME: Duration = Duration::from_secs(2);
 pub const MAX_PARKED_INPUTS: usize = 4096;
 /// The reads that one catch-up message has in flight. Requests' reads queue behind them.
 pub const PREFETCH_WINDOW: usize = 16;
-/// A request for outcomes is answered once this many are loaded, which about fills `FETCH_BYTES`.
-pub const PREFETCHED_FETCH_KEYS: usize = 256;
+/// The most outcomes in one catch-up request or reply. They about fill `FETCH_BYTES`.
+pub const MAX_FETCH_KEYS: usize = 256;
+/// The outcomes in one reply while the copy rate is limited. Requests wait for one such batch.
+pub const PACED_FETCH_KEYS: usize = 64;
+/// A replica that is saving outcomes sends its peers' catch-up one outcome per this interval, or
+/// `COPIES_PER_WRITE` for each that it saves, whichever is more.
+pub const COPY_INTERVAL: Duration = Duration::from_micros(300);
+pub const COPIES_PER_WRITE: usize = 4;
+/// A listing that reads storage counts as this many copied outcomes.
+pub const LISTING_COPY_COUNT: usize = 32;
+/// The longest wait of a catch-up request for that rate. Its sender must not retransmit it.
+pub const MAX_PACING_DELAY: Duration = RETRANSMIT_INTERVAL.checked_div(2).unwrap();
 
 /// The change log is a ring of this many entries. A peer that lags by more compares all keys.
 pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };

@@ -48,10 +48,14 @@ impl<S: Storage> Database<S> {
         }
     }
 
+    /// Returns the sequence number after `position`, if a listing from there must read storage.
+    pub fn find_stored_changes(&self, position: LogPosition) -> Option<u64> {
+        (self.resolve_position(position))
+            .filter(|start| self.recent_writes.iter_from(*start).is_none())
+    }
+
     pub fn prefetch_changes(&mut self, position: LogPosition) -> bool {
-        let start = self.resolve_position(position);
-        let Some(start) = start.filter(|start| self.recent_writes.iter_from(*start).is_none())
-        else {
+        let Some(start) = self.find_stored_changes(position) else {
             return true;
         };
         let slot = start % CHANGE_LOG_CAPACITY;

@@ -62,6 +62,10 @@ impl RecentWrites {
         writes.push(Write { key, ballot, sync });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.current.writes.is_empty() && self.previous.writes.is_empty()
+    }
+
     /// Returns whether `key` was recently written under `ballot` or a higher one.
     pub fn contains(&self, key: Key, ballot: Ballot) -> bool {
         self.find_write(key)

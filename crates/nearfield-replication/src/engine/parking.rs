@@ -1,5 +1,6 @@
 //! Holds back each input whose data is not in memory, so that the event loop never waits for a disk,
-//! and each request that has overtaken the map which opens its configuration.
+//! each request that has overtaken the map which opens its configuration, and each catch-up request
+//! that would exceed the copy rate.
 //!
 //! This only delays inputs. An input that goes ahead without its data reads the disk itself.
 
@@ -13,7 +14,7 @@ use super::downloads::select_segments;
 use super::reads::prefetch_range;
 use crate::database::StorageResult;
 use crate::limits::{
-    LISTING_SIZE, MAX_PARKED_INPUTS, MAX_PARKING_TIME, PREFETCH_WINDOW, PREFETCHED_FETCH_KEYS,
+    LISTING_SIZE, MAX_PACING_DELAY, MAX_PARKED_INPUTS, MAX_PARKING_TIME, PREFETCH_WINDOW,
     PROBE_TIMEOUT,
 };
 use crate::message::{
@@ -25,7 +26,7 @@ use crate::{KeyMap, Storage};
 struct ParkedMessage {
     sender: Incarnation,
     message: Message,
-    deadline: Time,
+    arrival_time: Time,
 }
 
 struct ParkedOperation {
@@ -74,11 +75,10 @@ impl<S: Storage> Engine<S> {
         sender: Incarnation,
         message: Message,
     ) -> StorageResult {
-        let deadline = self.shared.now + MAX_PARKING_TIME;
         self.offer_message(ParkedMessage {
             sender,
             message,
-            deadline,
+            arrival_time: self.shared.now,
         })
     }
 
@@ -118,19 +118,32 @@ impl<S: Storage> Engine<S> {
 
     fn offer_message(&mut self, parked: ParkedMessage) -> StorageResult {
         let key = get_outcome_key(&parked.message);
+        let deadline = parked.arrival_time + MAX_PARKING_TIME;
         let is_ready = key.is_none_or(|key| !self.parking.message_keys.contains_key(&key))
+            && self.check_copy_rate(&parked)
             && !self.has_overtaken_map(&parked.message)
             && self.prefetch_message(&parked.message);
         if is_ready
-            || parked.deadline <= self.shared.now
+            || deadline <= self.shared.now
             || self.parking.messages.len() >= MAX_PARKED_INPUTS
         {
             return self.dispatch_message(parked.sender, parked.message);
         }
         self.parking.message_keys.extend(key.map(|key| (key, ())));
-        self.shared.wakeup.schedule(parked.deadline);
+        self.shared.wakeup.schedule(deadline);
         self.parking.messages.push_back(parked);
         Ok(())
+    }
+
+    /// Returns whether the copy rate allows `parked`, and schedules a retry otherwise.
+    fn check_copy_rate(&mut self, parked: &ParkedMessage) -> bool {
+        let Message::CatchUp(_, message) = &parked.message else {
+            return true;
+        };
+        let resume_time = (self.repair.pacer)
+            .get_resume_time(&self.acceptor.replica.database, message)
+            .min(parked.arrival_time + MAX_PACING_DELAY);
+        (self.shared.wakeup).check_deadline(self.shared.now, resume_time)
     }
 
     fn has_overtaken_map(&self, message: &Message) -> bool {
@@ -189,7 +202,10 @@ impl<S: Storage> Engine<S> {
                 }
             },
             Message::CatchUp(_, CatchUpMessage::Fetch(keys)) => {
-                let keys = keys.iter().copied().take(PREFETCHED_FETCH_KEYS);
+                let keys = keys
+                    .iter()
+                    .copied()
+                    .take(self.repair.pacer.get_batch_size(database));
                 database.prefetch_outcomes(keys, PREFETCH_WINDOW)
             }
             Message::CatchUp(_, CatchUpMessage::Listing { listing, .. }) => {

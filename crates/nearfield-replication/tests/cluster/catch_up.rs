@@ -38,6 +38,39 @@ fn restart_transfers_only_what_is_missing() {
     );
 }
 
+/// Returns how long an empty node takes to copy 12,000 outcomes while the others save
+/// `requests_per_step` more every 10 ms.
+fn measure_copy_duration(requests_per_step: u32) -> Duration {
+    let mut cluster = Cluster::start(3);
+    let mut next_request = 12_000;
+    cluster.expect_outcomes(Call::Claim, 0, 0..next_request);
+    cluster.run_for_millis(3000);
+    cluster.replace_disk(2, MemoryStorage::new());
+    let start_time = cluster.now;
+    while !(cluster.nodes[2].get_engine()).is_some_and(|engine| engine.is_ready()) {
+        assert!(cluster.now - start_time < Duration::from_secs(10));
+        for _ in 0..requests_per_step {
+            cluster.start_call(Call::Claim, 0, next_request);
+            next_request += 1;
+        }
+        cluster.run_for_millis(10);
+    }
+    cluster.now - start_time
+}
+
+#[test]
+fn only_a_replica_that_saves_outcomes_limits_its_copy_rate() {
+    // Two sources send at most 3,333 outcomes per second each.
+    let paced_duration = Duration::from_millis(1800);
+    assert!(measure_copy_duration(1) > paced_duration);
+    assert!(measure_copy_duration(0) < paced_duration / 2);
+}
+
+#[test]
+fn a_copy_ends_although_writes_exceed_the_base_copy_rate() {
+    assert!(measure_copy_duration(80) < Duration::from_secs(3));
+}
+
 #[test]
 fn replacing_every_disk_in_turn_loses_nothing() {
     for node_count in [2, 3] {

@@ -6,7 +6,7 @@ mod removal;
 
 use nearfield_membership::{ClusterMap, Incarnation, NodeId};
 
-use self::catch_up::CatchUp;
+use self::catch_up::{CatchUp, Pacer};
 use self::reconfiguration::Steps;
 use self::removal::Removal;
 use super::coordinator::Coordinator;
@@ -29,6 +29,7 @@ pub(super) struct Context<'a, S> {
 
 pub(super) struct Repair {
     catch_up: CatchUp,
+    pub pacer: Pacer,
     steps: Steps,
     pub polls: Polls,
     removal: Removal,
@@ -38,6 +39,7 @@ impl Repair {
     pub fn new(local: Incarnation, polls: Polls) -> Self {
         Self {
             catch_up: CatchUp::new(local),
+            pacer: Pacer::default(),
             steps: Steps::default(),
             polls,
             removal: Removal::default(),
@@ -72,11 +74,11 @@ impl Repair {
         self.retransmit_steps(context, node);
     }
 
-    /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer.
     pub fn has_steps(&self) -> bool {
         !self.steps.is_empty()
     }
 
+    /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer.
     pub fn request_polls(&mut self) {
         self.catch_up.request_polls(|_| true);
     }

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use nearfield_membership::{Incarnation, NodeId};
 use nearfield_wire::Key;
 
+use super::pacer::is_paced;
 use super::{CHANGES, Pull, SCAN, encode_cursors_key};
 use crate::database::StorageResult;
 use crate::engine::downloads::Consumer;
 use crate::engine::repair::{Context, Repair};
-use crate::limits::{BACKGROUND_PAUSE, FETCH_BYTES, LISTING_SIZE, MAINTENANCE_INTERVAL};
+use crate::limits::{
+    BACKGROUND_PAUSE, FETCH_BYTES, LISTING_COPY_COUNT, LISTING_SIZE, MAINTENANCE_INTERVAL,
+};
 use crate::message::{CatchUpMessage, ListRequest, Message};
 use crate::operation::LocatedOutcome;
 use crate::outcome::OutcomeRecord;
@@ -23,11 +26,15 @@ impl Repair {
         id: u64,
         message: CatchUpMessage,
     ) -> StorageResult {
-        let reply = match message {
-            CatchUpMessage::List(request) => Self::create_listing(context, request)?,
+        let is_paced = is_paced(&context.replica.database, &message);
+        let (reply, outcome_count) = match message {
+            CatchUpMessage::List(request) => {
+                (Self::create_listing(context, request)?, LISTING_COPY_COUNT)
+            }
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
-                for key in keys {
+                let batch_size = self.pacer.get_batch_size(&context.replica.database);
+                for key in keys.into_iter().take(batch_size) {
                     if !records.is_empty() && !context.replica.database.prefetch_outcome(key) {
                         break;
                     }
@@ -38,10 +45,16 @@ impl Repair {
                         break;
                     }
                 }
-                CatchUpMessage::Outcomes(records)
+                let outcome_count = records.len();
+                (CatchUpMessage::Outcomes(records), outcome_count)
             }
             reply => return self.handle_pull_reply(context, sender, id, reply),
         };
+        if is_paced {
+            let database = &context.replica.database;
+            self.pacer
+                .record_batch(context.shared.now, database, outcome_count);
+        }
         context
             .shared
             .links
@@ -253,8 +266,7 @@ impl Repair {
                     });
                 }
                 (ListRequest::Changes { .. }, false) => peer.is_poll_due = true,
-                (_, true) => {}
-                (_, false) => peer.next_scan_time = context.shared.now + BACKGROUND_PAUSE,
+                _ => {}
             }
         }
         self.advance_pulls(context);

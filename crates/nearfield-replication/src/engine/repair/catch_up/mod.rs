@@ -3,6 +3,7 @@
 //! The same pulls repair missed stores every second, and fill a new member in a reconfiguration.
 
 mod messages;
+mod pacer;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +13,14 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use nearfield_membership::{Incarnation, NodeId};
 use nearfield_wire::{Key, Shard, Time};
+pub(super) use pacer::Pacer;
 use source::{Cursors, Source};
 
 use super::{Context, Repair};
 use crate::database::{MetadataTag, StorageResult};
-use crate::limits::{FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, RETRANSMIT_INTERVAL};
+use crate::limits::{
+    FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, MAX_FETCH_KEYS, RETRANSMIT_INTERVAL,
+};
 use crate::listing::Listing;
 use crate::message::{CatchUpMessage, ListRequest, Message, ShardSet};
 use crate::{Ballot, Storage, Table};
@@ -62,8 +66,6 @@ struct Peer {
     source: Source,
     pulls: [Option<Pull>; 2],
     is_poll_due: bool,
-    /// Throttles scans, which compete with requests for both event loops.
-    next_scan_time: Time,
 }
 
 pub(super) struct CatchUp {
@@ -156,7 +158,6 @@ impl Repair {
                     ),
                     pulls: [None, None],
                     is_poll_due: false,
-                    next_scan_time: context.shared.now,
                 },
             };
             if peer.source.set_shards(shards) {
@@ -226,7 +227,7 @@ impl Repair {
             if peer.pulls[SCAN].is_none() {
                 let request = peer.source.create_scan_request(&scanned_shards);
                 peer.pulls[SCAN] = request
-                    .map(|request| Pull::new(request, context.shared.now, peer.next_scan_time));
+                    .map(|request| Pull::new(request, context.shared.now, context.shared.now));
                 scanned_shards.extend(peer.source.get_scanned_shards());
             }
             for pull in peer.pulls.iter_mut().flatten() {
@@ -256,7 +257,9 @@ impl Repair {
                 let id = *pull.message_id.get_or_insert(catch_up.last_message_id);
                 let message = match pull.listing {
                     None => CatchUpMessage::List(pull.request.clone()),
-                    Some(_) => CatchUpMessage::Fetch(pull.iter_missing_keys().collect()),
+                    Some(_) => CatchUpMessage::Fetch(
+                        pull.iter_missing_keys().take(MAX_FETCH_KEYS).collect(),
+                    ),
                 };
                 context
                     .shared
