@@ -17,11 +17,14 @@
 //! [`Device`] is the protocol state machine, without I/O. [`Client`] runs one on sockets. The crate
 //! depends on no router or compute code.
 
+mod blob;
 mod client;
 mod device;
 mod edge;
+mod reply;
 mod request;
 
+pub use blob::Blob;
 pub use client::{Call, Client, ClientConfig, Query, Update, VersionedQuery};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
@@ -29,6 +32,5 @@ pub use nearfield_transport::DeviceCredentials;
 pub use nearfield_wire::{
     ErrorCode, Failure, Priority, Reference, Source, Stage, StageTimes, Traceparent,
 };
-pub use request::{
-    Blob, CallResult, Progress, Request, RequestStatus, VersionedStatus, canonicalize_params,
-};
+pub use reply::{CallResult, Progress, RequestStatus, VersionedStatus};
+pub use request::{Request, canonicalize_params};

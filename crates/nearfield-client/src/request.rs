@@ -1,55 +1,21 @@
-//! Requests and results. Building a request does all of its canonicalization and hashing, so that
+//! Building a request does all of its canonicalization and hashing, so that
 //! the thread that drives the connections does none.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_wire::binding::covers_version;
-use nearfield_wire::limits::{
-    DEFAULT_DEADLINE, MAX_BLOB_BYTES, MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES,
-};
+use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
-    InterestOptions, Method, OutgoingInterest, Priority, Reference, Sha256Digest, Source,
-    StageTimes, Traceparent, compute_parameters_digest, compute_sha256,
+    InterestOptions, Method, OutgoingInterest, Priority, Reference, Sha256Digest, Traceparent,
+    compute_parameters_digest, compute_sha256,
 };
+
+use crate::blob::{Blob, check_blob_size};
 
 /// About 49 days. It keeps deadline arithmetic from saturating.
 const MAX_DEADLINE: Duration = Duration::from_millis(u32::MAX as u64);
-
-/// Bytes that a request's parameters name by SHA-256. Up to 256 KiB travel with the request.
-/// The executor pulls larger ones, and only if it needs them.
-#[derive(Clone, Debug)]
-pub struct Blob {
-    sha256: Sha256Digest,
-    content: Bytes,
-}
-
-impl Blob {
-    /// Hashes `content`. Fails with `too-large` above 64 MiB.
-    pub fn new(content: impl Into<Bytes>) -> Result<Self, Failure> {
-        let content = content.into();
-        check_blob_size(content.len())?;
-        Ok(Self {
-            sha256: compute_sha256(&content),
-            content,
-        })
-    }
-
-    /// Returns the SHA-256 in hex, as parameters spell it.
-    pub fn to_hex_digest(&self) -> String {
-        hex::encode(self.sha256)
-    }
-}
-
-fn check_blob_size(size: usize) -> Result<(), Failure> {
-    if size > MAX_BLOB_BYTES {
-        let message =
-            format!("the blobs of one request exceed the limit of {MAX_BLOB_BYTES} bytes");
-        return Err(Failure::new(ErrorCode::TooLarge, message));
-    }
-    Ok(())
-}
 
 /// Converts JSON or CBOR to canonical CBOR. Fails with `invalid-params` or `too-large`.
 pub fn canonicalize_params(params: &[u8]) -> Result<Vec<u8>, Failure> {
@@ -208,7 +174,7 @@ impl Request {
         Ok(self)
     }
 
-    /// With `false`, the function's bytes stay in the cluster, and [`CallResult::content`] is the text
+    /// With `false`, the function's bytes stay in the cluster, and the result's `content` is the text
     /// of their [`Reference`]. [`Client::call_for_reference`](crate::Client::call_for_reference) parses it.
     pub fn with_content(self, has_content: bool) -> Self {
         Self {
@@ -325,77 +291,4 @@ impl Request {
             )
         }
     }
-}
-
-/// A function's output, with the identity that it was computed from.
-#[derive(Clone, Debug, Eq)]
-pub struct CallResult {
-    pub content: Bytes,
-    pub function: FunctionName,
-    pub version: String,
-    pub params_sha256: Sha256Digest,
-    pub source: Source,
-    /// The node that ran the function, read the stored result, or had it cached.
-    pub node: String,
-    /// They describe the execution if `source` is `Run` or `Merged`, and are zero otherwise.
-    pub stage_times: StageTimes,
-}
-
-/// Two deliveries of one result are equal, whatever their sources and times.
-impl PartialEq for CallResult {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.function, &self.version, self.params_sha256)
-            == (&other.function, &other.version, other.params_sha256)
-            && self.content == other.content
-    }
-}
-
-impl CallResult {
-    /// Hashes the content, and returns the reference of this result of `request`.
-    pub fn to_reference(&self, request: &Request) -> Reference {
-        let text = request
-            .omits_content
-            .then(|| String::from_utf8_lossy(&self.content));
-        text.and_then(|text| text.parse().ok()).unwrap_or_else(|| {
-            request.create_reference(&self.version, BlobReference::from_content(&self.content))
-        })
-    }
-}
-
-/// What a lookup has found, or a submission or a cancellation has done.
-#[derive(Clone, Debug, PartialEq)]
-pub enum RequestStatus {
-    Queued,
-    Running {
-        /// The completed fraction, from 0 to 1, if the function reports one.
-        fraction: Option<f32>,
-    },
-    Finished(CallResult),
-    Cancelled,
-}
-
-/// A [`RequestStatus`] with the version whose work it describes.
-#[derive(Clone, Debug, PartialEq)]
-pub struct VersionedStatus {
-    pub status: RequestStatus,
-    /// Empty for pending or cancelled work if the edge router is of release 0.4.0.
-    pub version: String,
-}
-
-impl From<CallResult> for VersionedStatus {
-    fn from(result: CallResult) -> Self {
-        Self {
-            version: result.version.clone(),
-            status: RequestStatus::Finished(result),
-        }
-    }
-}
-
-/// A sign that a request's execution is advancing.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Progress {
-    /// The completed fraction, from 0 to 1, if the function reports one.
-    pub fraction: Option<f32>,
-    /// How long ago the execution advanced. The 3 s progress timeout counts from then.
-    pub age: Duration,
 }

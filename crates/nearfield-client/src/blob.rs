@@ -1,0 +1,39 @@
+//! An input that the parameters name by its digest.
+
+use bytes::Bytes;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
+
+/// Bytes that a request's parameters name by SHA-256. Up to 256 KiB travel with the request.
+/// The executor pulls larger ones, and only if it needs them.
+#[derive(Clone, Debug)]
+pub struct Blob {
+    pub(crate) sha256: Sha256Digest,
+    pub(crate) content: Bytes,
+}
+
+impl Blob {
+    /// Hashes `content`. Fails with `too-large` above 64 MiB.
+    pub fn new(content: impl Into<Bytes>) -> Result<Self, Failure> {
+        let content = content.into();
+        check_blob_size(content.len())?;
+        Ok(Self {
+            sha256: compute_sha256(&content),
+            content,
+        })
+    }
+
+    /// Returns the SHA-256 in hex, as parameters spell it.
+    pub fn to_hex_digest(&self) -> String {
+        hex::encode(self.sha256)
+    }
+}
+
+pub(super) fn check_blob_size(size: usize) -> Result<(), Failure> {
+    if size > MAX_BLOB_BYTES {
+        let message =
+            format!("the blobs of one request exceed the limit of {MAX_BLOB_BYTES} bytes");
+        return Err(Failure::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
+}

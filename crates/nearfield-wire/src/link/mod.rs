@@ -1,0 +1,185 @@
+//! Messages between two neighbours: prefix announcements, probes, progress and segment transfer.
+//!
+//! They travel as postcard values on [`Channel::Link`]. Postcard identifies a variant by its index,
+//! so new variants go at the end of an enum.
+
+mod load;
+mod routes;
+mod transfer;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::load::{CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, ZoneLoad};
+pub use self::routes::{
+    Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, VERSION_TTL,
+    VersionRoute,
+};
+pub use self::transfer::{CloseReason, RangeRequest, Segment, TransferMessage};
+use crate::packet_error::PacketError;
+use crate::{Channel, FaceId, InterestFlags, Outbox, Priority};
+
+/// Results above this size travel as a [`Content::Reference`](crate::Content::Reference) and are
+/// pulled in segments.
+pub const MAX_INLINE_RESULT_BYTES: usize = 32 << 10;
+
+/// Decodes the PIT token of a node or a native device: a `u64` in eight big-endian bytes.
+#[inline]
+pub fn decode_token(token: &[u8]) -> Option<u64> {
+    token.try_into().ok().map(u64::from_be_bytes)
+}
+
+/// One message on [`Channel::Link`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkMessage<'a> {
+    /// Sent downstream when a face opens and after every change. It replaces the sender's previous
+    /// announcement.
+    Announcement(Announcement),
+    /// Asks the neighbour for a [`LinkMessage::ProbeReply`] with the same value.
+    Probe(u64),
+    /// Answers a [`LinkMessage::Probe`].
+    ProbeReply(u64),
+    /// Progress of Interests that the receiver has pending on this link.
+    Progress(Vec<ProgressReport>),
+    /// Part of the transfer of a blob or a large result.
+    Transfer(#[serde(borrow)] TransferMessage<'a>),
+    /// Sent upstream when the waiters of a pending Interest change.
+    Update(InterestUpdate),
+    /// Answers a lookup of pending work, or a cancellation or submission that has succeeded.
+    Status(#[serde(borrow)] StatusReply<'a>),
+    /// Precedes an edge router's [`LinkMessage::ProbeReply`] to a device while the router cannot
+    /// serve requests. The device then prefers another edge router.
+    NotReady,
+    /// From a compute node to its zone routers, when a face opens and after a large change. It
+    /// replaces the sender's previous report. Requires
+    /// [`Capabilities::LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS).
+    Load(LoadReport),
+    /// From a zone router to the other routers, when a face opens and after a change. It replaces the
+    /// sender's previous one. Requires the same capability.
+    ZoneLoad(ZoneLoad),
+    /// Asks downstream whether a device still waits for the Interest with this PIT token. Requires
+    /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES), or of a device
+    /// [`InterestFlags::CONFIRMS_CALL`].
+    CheckWaiter(u64),
+    /// Answers that it does. Otherwise there is no answer.
+    ConfirmWaiter(u64),
+}
+
+impl<'a> LinkMessage<'a> {
+    /// Decodes the payload of a message on [`Channel::Link`].
+    pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
+        let invalid = |_| PacketError::InvalidMessage;
+        let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
+        if let Self::Announcement(announcement) = &mut message
+            && !trailer.is_empty()
+        {
+            let calls: Vec<CallsByVersion> = crate::decode_message(trailer)?;
+            for (route, calls) in announcement.functions.iter_mut().zip(calls) {
+                route.calls = calls;
+            }
+        }
+        if let Self::Status(status) = &mut message
+            && !trailer.is_empty()
+        {
+            status.version = crate::decode_message(trailer)?;
+        }
+        Ok(message)
+    }
+
+    /// Appends the message to `buffer` as one frame.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        if let Self::Announcement(Announcement { functions, .. }) = self
+            && functions.iter().any(|route| !route.calls.is_empty())
+        {
+            let calls = Vec::from_iter(functions.iter().map(|route| &route.calls));
+            return crate::encode_message(buffer, Channel::Link, &(self, calls));
+        }
+        if let Self::Status(status) = self {
+            return crate::encode_message(buffer, Channel::Link, &(self, status.version));
+        }
+        if !self.is_bulk() {
+            return crate::encode_message(buffer, Channel::Link, self);
+        }
+        // Measuring a segment first is cheaper than moving it to make room for the header.
+        let length = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        crate::tlv::write_header(
+            buffer,
+            Channel::Link as u64,
+            length.expect("a segment has a known length"),
+        );
+        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
+    }
+
+    /// Whether the message must queue behind small packets.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Transfer(TransferMessage::Segment(_)))
+    }
+
+    /// Sends the message on `face`, with low priority if it is a segment.
+    pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
+        if self.is_bulk() {
+            out.send_bulk(face, |buffer| self.encode(buffer));
+        } else {
+            out.send(face, |buffer| self.encode(buffer));
+        }
+    }
+}
+
+/// The latest progress of one pending Interest.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProgressReport {
+    /// The PIT token of the receiver's Interest.
+    pub token: u64,
+    /// Milliseconds since the execution last advanced. The 3 s timeout counts from then, not from
+    /// this report.
+    pub age_ms: u32,
+    /// The completed fraction, from 0 to 1, if the function reports one.
+    pub fraction: Option<f32>,
+}
+
+/// Replaces the scheduling options of an Interest that the sender has pending on this link. The
+/// Interest is still owed its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterestUpdate {
+    /// The PIT token of the Interest.
+    pub token: u64,
+    /// The time left until the latest deadline of its waiters.
+    pub lifetime_ms: u64,
+    /// The highest priority of its waiters.
+    pub priority: Priority,
+    /// Its `DETACH`, `CHILD`, `SHARED` and `ABANDONED` flags.
+    pub flags: InterestFlags,
+}
+
+/// The one reply to a lookup, a cancellation or a submission that has neither an outcome nor a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StatusReply<'a> {
+    /// The PIT token of the receiver's Interest.
+    pub token: u64,
+    /// The state of the work.
+    pub state: RequestState,
+    /// The completed fraction, from 0 to 1, if the function reports one.
+    pub fraction: Option<f32>,
+    /// The version of the work, or empty from release 0.4.0. It follows the message's other fields,
+    /// where that release ignores it.
+    #[serde(skip)]
+    pub version: &'a str,
+}
+
+/// The state of work that has no outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RequestState {
+    /// The function has not started.
+    Queued,
+    /// The function has started.
+    Running,
+    /// The cancellation that this answers has ended the work.
+    Cancelled,
+}
+
+impl RequestState {
+    /// Returns the name that HTTP and the command line show.
+    pub fn as_str(self) -> &'static str {
+        ["queued", "running", "cancelled"][self as usize]
+    }
+}

@@ -1,0 +1,110 @@
+//! The functions and nodes that a neighbour announces.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::FunctionName;
+
+/// A router trusts the active versions that it knows for this long after a round trip to a next
+/// hop.
+pub const VERSION_TTL: Duration = Duration::from_secs(5);
+
+/// The functions that a compute node or router can reach.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Every function that the sender knows, including those that it cannot reach.
+    pub functions: Vec<FunctionRoute>,
+    /// The shards that a compute node replicates. Empty from a router.
+    pub shards: Vec<u16>,
+    /// A compute node's total slots for short functions.
+    pub short_slots: u32,
+    /// A compute node's total slots for long functions.
+    pub long_slots: u32,
+    /// The sender is about to stop. It finishes its pending work; new Interests should go
+    /// elsewhere.
+    pub draining: bool,
+    /// The address at which edge routers dial a compute node. Empty from a router.
+    pub address: String,
+    /// From a zone router to its edge routers: the compute nodes of the zone.
+    pub next_hops: Vec<NodeAddress>,
+}
+
+/// A node that the receiver of an [`Announcement`] may dial.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeAddress {
+    /// The node's name.
+    pub name: String,
+    /// Its `HOST:PORT`.
+    pub address: String,
+}
+
+/// One function in an [`Announcement`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionRoute {
+    /// The function's name, such as `/port/ocr-container-id`.
+    pub function: FunctionName,
+    /// The active version.
+    pub version: String,
+    /// An epoch of the cluster map in which `version` is active. Routers adopt the version with the
+    /// highest epoch.
+    pub epoch: u64,
+    /// The slots that the function uses.
+    pub class: FunctionClass,
+    /// Router hops to a node that runs the function: 0 from that node, `None` if the sender has no
+    /// route.
+    pub cost: Option<u8>,
+    /// How long compute nodes retain a result, if an operator limits it.
+    pub retention: Option<Duration>,
+    /// The deployed versions other than `version`.
+    pub other_versions: Vec<VersionRoute>,
+    /// It follows the announcement's other fields, where release 0.4.0 ignores it.
+    #[serde(skip)]
+    pub calls: CallsByVersion,
+}
+
+impl FunctionRoute {
+    /// Describes a short function that the sender runs, in epoch 1.
+    pub fn new(function: FunctionName, version: impl Into<String>) -> Self {
+        Self {
+            function,
+            version: version.into(),
+            epoch: 1,
+            class: FunctionClass::Short,
+            cost: Some(0),
+            retention: None,
+            other_versions: Vec::new(),
+            calls: CallsByVersion::new(),
+        }
+    }
+}
+
+/// The `calls` of each deployed version that has any.
+pub type CallsByVersion = BTreeMap<String, Vec<FunctionName>>;
+
+/// A deployed version that is not the active one. A caller may name it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRoute {
+    /// The version.
+    pub version: String,
+    /// The slots that it uses.
+    pub class: FunctionClass,
+    /// As [`FunctionRoute::cost`].
+    pub cost: Option<u8>,
+    /// Its share, in parts per million, of the requests that name no version.
+    pub share_ppm: u32,
+}
+
+/// Short and long functions have separate slots and queues.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum FunctionClass {
+    /// Runs for milliseconds.
+    #[default]
+    Short,
+    /// Runs for seconds or minutes.
+    Long,
+}

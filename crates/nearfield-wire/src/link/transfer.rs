@@ -1,0 +1,91 @@
+//! The messages that move large content in segments.
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::Sha256Digest;
+
+/// A step of one transfer. The fetching side chooses `transfer`, which is unique among its
+/// transfers on the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferMessage<'a> {
+    /// To the source: send a byte range.
+    Request(RangeRequest),
+    /// To the source: the transfer has ended.
+    Close {
+        /// The transfer that has ended.
+        transfer: u64,
+        /// Why it has ended.
+        reason: CloseReason,
+    },
+    /// To the fetcher: the next bytes.
+    Segment(#[serde(borrow)] Segment<'a>),
+    /// To the fetcher: nobody behind this link has the content.
+    Missing {
+        /// The transfer that has ended.
+        transfer: u64,
+    },
+    /// To the fetcher: the selected device has left or lacks the content. A new transfer selects
+    /// another device.
+    Interrupted {
+        /// The transfer that has ended.
+        transfer: u64,
+    },
+}
+
+impl TransferMessage<'_> {
+    /// Returns the transfer that the message belongs to.
+    pub fn get_transfer(&self) -> u64 {
+        match *self {
+            Self::Request(RangeRequest { transfer, .. })
+            | Self::Segment(Segment { transfer, .. })
+            | Self::Close { transfer, .. }
+            | Self::Missing { transfer }
+            | Self::Interrupted { transfer } => transfer,
+        }
+    }
+}
+
+/// Asks for the part of the range `offset..offset + length` that lies within the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeRequest {
+    /// The transfer. All its requests reach the same device.
+    pub transfer: u64,
+    /// The PIT token, on this link, of the Interest that the content belongs to.
+    pub token: u64,
+    /// The SHA-256 of the whole content.
+    pub digest: Sha256Digest,
+    /// The first byte.
+    pub offset: u64,
+    /// The number of bytes.
+    pub length: u32,
+}
+
+/// Consecutive bytes of the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment<'a> {
+    /// The transfer that asked for the bytes.
+    pub transfer: u64,
+    /// The position of `bytes` in the content.
+    pub offset: u64,
+    /// The length of the whole content.
+    pub total_length: u64,
+    /// The bytes.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// Why a fetcher ended a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseReason {
+    /// The content is complete or no longer needed.
+    Finished,
+    /// No segment arrived in time. The next transfer should prefer another device.
+    Stalled,
+    /// The device's bytes do not match the digest. It must not be selected for this digest again.
+    Corrupt,
+}
+
+/// Serde's default for a slice writes one element at a time.
+fn serialize_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
