@@ -22,6 +22,20 @@ Two types stood in the way.
 The administration commands stayed in the daemon, beside the request types that they share with the controller. The
 client still compiles hyper, whose connector races IPv6 and IPv4; replacing it would mean writing RFC 8305 here.
 
+## Import cycles
+
+I counted a cycle wherever two sibling modules, with everything below them, import each other, following re-exports. A child may import its
+parent. There were 34 in Rust and one in Python, and none is left.
+
+| Cause | Remedy |
+|---|---|
+| A small type lived beside its main user: most cases | It moved below all its users. |
+| An endpoint held a pointer to the process that owns it: large frames, package chunks | The process gives it a callback. |
+| The simulator's event queue held closures over the simulation | The queue holds keys, and the simulation the closures. Two seeds of nine suites replay identically. |
+
+`Forwarder`, `Executor`, `Simulation` and `ControllerClient` still have methods in 16 to 30 files each, one per pipeline stage, job phase,
+fault or command. Splitting the first two means deciding which stage owns the PIT or the job table, which all of them change.
+
 ## Chunked transfers: two, not one
 
 Inputs, large results, hand-offs, packages and references all use `wire::transfer`. Replicas copy large outcomes with

@@ -102,7 +102,7 @@ pub struct ComputeConfig {
     pub dead_host_locks: Vec<HostLockId>,
     pub settings: ComputeSettings,
     /// Versions without files, which the node installs at once in this order, and proposes. A driver
-    /// adds others with [`ComputeNode::install_version`].
+    /// adds others with [`ComputeNode::install_version`](crate::ComputeNode::install_version).
     pub functions: Vec<FunctionConfig>,
     pub seed: u64,
     /// Without it, the node assembles and hashes large content itself.

@@ -41,7 +41,7 @@ impl<E> Clone for Reactor<E> {
 }
 
 impl<E: Endpoint + 'static> Reactor<E> {
-    /// Starts driving `endpoint`, whose [`Outbox::connect`] calls go through `dialer`.
+    /// Starts driving `endpoint`, whose [`Outbox::connect`](nearfield_wire::Outbox::connect) calls go through `dialer`.
     pub fn new(endpoint: E, dialer: Dialer) -> Self {
         let authenticator = match &dialer {
             Dialer::Node(context) => context.authenticator.clone(),
