@@ -170,7 +170,9 @@ impl Call {
             _ => out.send_bulk(face, encode),
         }
         self.pending_edges |= 1 << edge;
-        (self.sent_at, self.max_transit_time) = (now, None);
+        self.sent_at = now;
+        // A slow link is probed too rarely to show it.
+        self.max_transit_time = (!connection.was_prompt()).then_some(Duration::MAX);
         self.withhold_inputs();
         if std::mem::replace(&mut self.was_sent, true) {
             events.push_back(Event::Resent { id });

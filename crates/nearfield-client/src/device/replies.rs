@@ -171,8 +171,10 @@ impl Device {
         if matches!(failure.code, ErrorCode::Busy | ErrorCode::DeadlineExceeded) {
             self.uploads.record_overload();
         }
-        if failure.code == ErrorCode::Busy {
-            self.links.record_busy(now);
+        if failure.code == ErrorCode::Busy
+            && let Some(call) = self.calls.get(&id)
+        {
+            self.links.record_busy(now, call.get_submit_time());
         }
         if failure.code == ErrorCode::MissingBlob
             && let Some(call) = self.calls.get_mut(&id)
@@ -294,7 +296,9 @@ impl Device {
             self.uploads.record_overload();
         }
         if !self.deadline_grace.is_zero() {
-            let silence_start = open.silence.get_silence_start();
+            // Replies that the same retransmission has released may precede this one.
+            let silence_start =
+                (open.silence.get_silence_start()).min(sent_at - self.links.prober.probe_timeout);
             let calls = self.calls.values_mut();
             for call in calls.filter(|call| call.edge == edge && call.sent_at < sent_at) {
                 (call.max_transit_time).get_or_insert(now - call.sent_at.max(silence_start));

@@ -41,6 +41,20 @@ fn reply_is_missing_only_if_its_interest_arrived_promptly() {
 }
 
 #[test]
+fn another_calls_reply_does_not_hide_a_delayed_interest() {
+    let (mut harness, face) = Harness::start_with_grace(&["a"], Duration::from_millis(300));
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(face);
+    harness.submit(2, build_request().with_deadline(Duration::from_secs(2)));
+    harness.advance_to(190);
+    harness.send_data(face, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+    harness.advance_responsively_to(face, 2_275);
+    let expected = (Err(ErrorCode::DeadlineExceeded), ReplyOrigin::EdgeLost);
+    assert_eq!(harness.take_reply(), Some(expected));
+}
+
+#[test]
 fn rejects_result_with_other_function_or_parameters() {
     let (mut harness, face) = Harness::start();
     for id in [1, 2] {
