@@ -219,8 +219,6 @@ pub(crate) struct Queries {
     pending: BTreeMap<u64, Query>,
     finished: Vec<Query>,
     last_id: u64,
-    /// The faces of the peers that lack `REPLICA_QUERIES`.
-    pub legacy_faces: Vec<FaceId>,
 }
 
 impl Queries {
@@ -300,7 +298,6 @@ impl Queries {
     }
 
     pub fn remove_face(&mut self, face: FaceId) {
-        self.legacy_faces.retain(|other| *other != face);
         let queries = self.pending.iter();
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));
         for id in Vec::from_iter(affected.map(|(id, _)| *id)) {

@@ -125,6 +125,8 @@ fn convert_to_millis(duration: Duration) -> u32 {
 pub(crate) struct ReplyHeader<'a> {
     /// The function's expected delay on this node, in milliseconds.
     pub load: Option<u32>,
+    /// Whether the router behind a face would take that for a number of free slots.
+    pub is_legacy_face: Option<&'a dyn Fn(FaceId) -> bool>,
     pub source: Source,
     /// The node that ran the function, if that is another.
     pub executor: Option<&'a str>,
@@ -136,8 +138,6 @@ pub(crate) struct Replier {
     pub node_name: String,
     pub offers: Offers<FaceId>,
     pub counters: Counters,
-    /// Routers without `LOAD_REPORTS`, which would take a delay for a number of free slots.
-    pub faces_without_load: Vec<FaceId>,
     /// The total size of the results that are being hashed.
     unhashed_bytes: u64,
     capacity_bytes: u64,
@@ -150,7 +150,6 @@ impl Replier {
             node_name,
             offers: Offers::new(capacity_bytes),
             counters: Counters::default(),
-            faces_without_load: Vec::new(),
             unhashed_bytes: 0,
             capacity_bytes,
             name_buffer: Vec::new(),
@@ -187,7 +186,8 @@ impl Replier {
         let mut source = header.source;
         for waiter in waiters {
             let Waiter { face, token, .. } = waiter;
-            let load = (header.load).filter(|_| !self.faces_without_load.contains(&face));
+            let is_legacy = header.is_legacy_face.is_some_and(|check| check(face));
+            let load = header.load.filter(|_| !is_legacy);
             let content = match reply {
                 Reply::Result(bytes) if waiter.omits_content() => {
                     Ok(Content::Reference(BlobReference::from_content(bytes)))

@@ -170,7 +170,7 @@ impl<S: Storage> Executor<S> {
         let (face, token) = (waiter.face, waiter.token);
         let purpose = Purpose::Cancellation(request, Round::Confirmation);
         self.queries.start_single_query(now, purpose, Some(face));
-        match self.queries.legacy_faces.contains(&face) {
+        match self.is_legacy_face(face) {
             true => self.queries.record_confirmation(face, token),
             false => LinkMessage::CheckWaiter(token).send(face, out),
         }

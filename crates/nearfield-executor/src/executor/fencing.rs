@@ -23,7 +23,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 impl<S: Storage> Executor<S> {
     pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
         if let Some(fence) = self.cancellations.find_fence(key)
-            && !self.queries.legacy_faces.contains(&face)
+            && !self.is_legacy_face(face)
         {
             PeerMessage::Fence(key, fence).send(face, out);
         }
@@ -88,7 +88,7 @@ impl<S: Storage> Executor<S> {
         if self.jobs.find_job(key).is_some() && self.needs_confirmation(key) {
             let mut is_confirmed = false;
             for waiter in self.jobs.get_job(key).waiters.iter_calls() {
-                if self.queries.legacy_faces.contains(&waiter.face) {
+                if self.is_legacy_face(waiter.face) {
                     is_confirmed = true;
                     continue;
                 } else if waiter.is_handoff {

@@ -67,8 +67,6 @@ pub struct Executor<S> {
     submissions: SubmissionTable,
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
-    /// The faces of the compute nodes that have `SUBMISSIONS`.
-    holder_faces: Vec<FaceId>,
     /// `Time::ZERO` until the node drains.
     copy_handover_deadline: Time,
     pub(crate) load: LoadMonitor,
@@ -116,7 +114,6 @@ impl<S: Storage> Executor<S> {
                 config.work_spawner.clone(),
             ),
             unanswered_submit_keys: BTreeSet::new(),
-            holder_faces: Vec::new(),
             copy_handover_deadline: Time::ZERO,
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),

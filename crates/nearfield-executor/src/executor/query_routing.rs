@@ -1,7 +1,7 @@
 //! Takes a query to the nodes that may have a job of an identity, and answers for this node's.
 
 use nearfield_replication::Storage;
-use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
+use nearfield_wire::{Capabilities, Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
 
 use super::Executor;
 use crate::cancellations::Cancellation;
@@ -23,7 +23,7 @@ impl<S: Storage> Executor<S> {
         let message = PeerMessage::Registration { key, directory_key };
         let replicas = self.engine.iter_other_replicas(key);
         for face in replicas.filter_map(|node| self.engine.find_face(node)) {
-            if !self.queries.legacy_faces.contains(&face) {
+            if !self.is_legacy_face(face) {
                 out.send_lazy(face, |buffer| {
                     encode_message(buffer, Channel::Executor, &message)
                 });
@@ -33,9 +33,11 @@ impl<S: Storage> Executor<S> {
 
     /// Returns whether a compute node of release 0.4.0 is connected.
     pub(super) fn has_legacy_peer(&self) -> bool {
-        let legacy_faces = &self.queries.legacy_faces;
-        !legacy_faces.is_empty()
-            && (self.work_stealer.iter_peers()).any(|face| legacy_faces.contains(&face))
+        (self.work_stealer.iter_peers()).any(|face| self.is_legacy_face(face))
+    }
+
+    pub(super) fn is_legacy_face(&self, face: FaceId) -> bool {
+        (self.engine).lacks_capability(face, Capabilities::REPLICA_QUERIES)
     }
 
     pub(super) fn create_query(
@@ -110,15 +112,14 @@ impl<S: Storage> Executor<S> {
         faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
-        let is_legacy = |face: &FaceId| self.queries.legacy_faces.contains(face);
         let legacy_kind = query.to_legacy_kind();
-        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) =
-            (faces.iter().flatten()).partition(|face| legacy_kind.is_none() && is_legacy(face));
+        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) = (faces.iter().flatten())
+            .partition(|face| legacy_kind.is_none() && self.is_legacy_face(**face));
         let id = (self.queries).start_query(now, purpose, &query, queried_faces.iter().copied());
         for face in queried_faces {
             let includes_directory =
                 query.includes_directory && replica_faces.contains(&Some(face));
-            let message = match legacy_kind.filter(|_| self.queries.legacy_faces.contains(&face)) {
+            let message = match legacy_kind.filter(|_| self.is_legacy_face(face)) {
                 Some(kind) => PeerMessage::Query { id, key, kind },
                 None => PeerMessage::JobQuery {
                     id,
@@ -221,7 +222,7 @@ impl<S: Storage> Executor<S> {
     ) {
         let (id, answer) = (requester.query_id, query_result.answer);
         match requester.face {
-            Some(face) if self.queries.legacy_faces.contains(&face) => {
+            Some(face) if self.is_legacy_face(face) => {
                 PeerMessage::Answer { id, answer }.send(face, out)
             }
             Some(face) => PeerMessage::JobAnswer { id, query_result }.send(face, out),

@@ -123,26 +123,18 @@ impl<S: Storage> Executor<S> {
         peer: &Peer,
         out: &mut impl Outbox,
     ) {
-        if !peer.capabilities.contains(Capabilities::REPLICA_QUERIES) {
-            self.queries.legacy_faces.push(face);
-        }
         match peer.role {
             Role::ZoneRouter | Role::Edge => {
                 self.routers.push(face);
                 self.send_announcement(&[face], out);
-                if !peer.capabilities.contains(Capabilities::LOAD_REPORTS) {
-                    self.replier.faces_without_load.push(face);
-                } else if peer.role == Role::ZoneRouter {
+                if peer.role == Role::ZoneRouter
+                    && peer.capabilities.contains(Capabilities::LOAD_REPORTS)
+                {
                     self.load_subscribers.push(face);
                     self.send_load_report(&[face], out);
                 }
             }
-            Role::Compute => {
-                self.work_stealer.add_peer(face, peer);
-                if peer.capabilities.contains(Capabilities::SUBMISSIONS) {
-                    self.holder_faces.push(face);
-                }
-            }
+            Role::Compute => self.work_stealer.add_peer(face, peer),
             _ => {}
         }
         self.load.request_check();
@@ -153,13 +145,11 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.routers.retain(|router| *router != face);
         self.load_subscribers.retain(|router| *router != face);
-        (self.replier.faces_without_load).retain(|router| *router != face);
         self.jobs.remove_face(face);
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
         self.queries.remove_face(face);
-        self.holder_faces.retain(|other| *other != face);
         self.submissions.handle_close(now, face, out);
         self.engine.handle_close(face);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {

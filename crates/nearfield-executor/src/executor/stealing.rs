@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_replication::Storage;
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -103,7 +103,10 @@ impl<S: Storage> Executor<S> {
             // A node of release 0.4.0 would cache private inputs.
             let is_usable = |offer: &Offer| {
                 offer.overhead <= max_overhead
-                    && (!is_private || self.engine.supports_references(offer.face))
+                    && (!is_private
+                        || !self
+                            .engine
+                            .lacks_capability(offer.face, Capabilities::REFERENCES))
             };
             let Some(face) = (self.work_stealer.get_donor(index)).take_offer(now, is_usable) else {
                 break true;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_replication::Storage;
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -22,9 +22,11 @@ impl<S: Storage> Executor<S> {
     pub(super) fn list_replica_faces(&self, key: Key) -> SmallVec<[FaceId; 3]> {
         let replicas = self.engine.iter_other_replicas(key);
         let faces = replicas.filter_map(|node| self.engine.find_face(node));
-        faces
-            .filter(|face| self.holder_faces.contains(face))
-            .collect()
+        faces.filter(|face| self.can_hold_copies(*face)).collect()
+    }
+
+    fn can_hold_copies(&self, face: FaceId) -> bool {
+        !(self.engine).lacks_capability(face, Capabilities::SUBMISSIONS)
     }
 
     /// Returns whether the node is draining, and some replica has yet to fetch one of its copies.
@@ -179,9 +181,9 @@ impl<S: Storage> Executor<S> {
                 name: VersionName::from_identity(identity),
                 has_jobs: true,
             };
-            self.holder_faces
-                .iter()
-                .for_each(|face| message.send(*face, out));
+            (self.work_stealer.iter_peers())
+                .filter(|face| self.can_hold_copies(*face))
+                .for_each(|face| message.send(face, out));
         }
         let work = self.restore_work(key);
         if is_runnable && work.is_none() || self.jobs.count_jobs() >= self.max_job_count {
@@ -215,7 +217,7 @@ impl<S: Storage> Executor<S> {
         let waiting = self.submissions.iter_submissions().filter(|submission| {
             submission.awaits_offer
                 && VersionName::from_identity(submission.description.identity.as_ref()) == name
-                && self.holder_faces.contains(&face)
+                && self.can_hold_copies(face)
         });
         for id in Vec::from_iter(waiting.map(|submission| submission.id)) {
             let submission = self

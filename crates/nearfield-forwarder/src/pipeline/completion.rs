@@ -5,7 +5,9 @@ use std::time::Duration;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{CANNOT_SERVE, StatusReply, decode_token};
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace};
+use nearfield_wire::{
+    Capabilities, Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace,
+};
 
 use super::Forwarder;
 use super::invalidation::compute_cache_expiry;
@@ -152,7 +154,7 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         let next_hop = self.fib.get_hop(hop);
-        let delay_ms = load.filter(|_| next_hop.reports_load);
+        let delay_ms = load.filter(|_| next_hop.capabilities.contains(Capabilities::LOAD_REPORTS));
         let is_draining = next_hop.locality == Locality::Direct && next_hop.announcement.draining;
         if is_draining {
             // Downstream routers must not take it as final either.

@@ -1,8 +1,8 @@
 //! Sends an entry's Interests, and tries another next hop after a refusal.
 
 use nearfield_wire::{
-    ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox, OutgoingInterest,
-    Sha256Digest, Time,
+    Capabilities, ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox,
+    OutgoingInterest, Sha256Digest, Time,
 };
 
 use super::Forwarder;
@@ -123,7 +123,7 @@ impl<O: Observer> Forwarder<O> {
         flags.set(InterestFlags::PRIVATE_INPUTS, entry.has_private_inputs());
         flags.set(
             InterestFlags::NO_CONTENT,
-            entry.omits_content() && hop.supports_references,
+            entry.omits_content() && hop.capabilities.contains(Capabilities::REFERENCES),
         );
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),

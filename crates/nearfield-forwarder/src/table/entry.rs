@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use nearfield_wire::{
-    Attachments, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest, Time,
-    compute_parameters_digest,
+    Attachments, Capabilities, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest,
+    Time, compute_parameters_digest,
 };
 
 use super::face::{Face, Usage};
@@ -269,8 +269,9 @@ impl Entry {
     /// Whether `hop` can parse the entry's Interests.
     #[inline]
     pub fn is_supported_by(&self, hop: &NextHop) -> bool {
-        (hop.supports_references || !self.depends_on_references())
-            && (hop.supports_submissions || self.get_method() != Method::Submit)
+        (hop.capabilities.contains(Capabilities::REFERENCES) || !self.depends_on_references())
+            && (hop.capabilities.contains(Capabilities::SUBMISSIONS)
+                || self.get_method() != Method::Submit)
     }
 
     /// Whether the entry's Interests ask for all that `waiter` needs, and supply its `references`.

@@ -42,10 +42,7 @@ pub struct NextHop {
     pub silence: SilenceDetector,
     /// When it last completed a round trip too soon for a backlog.
     pub prompt_reply_at: Time,
-    /// Whether the load header of its replies is an expected delay.
-    pub reports_load: bool,
-    pub supports_references: bool,
-    pub supports_submissions: bool,
+    pub capabilities: Capabilities,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
     /// A zone router's last report.
@@ -66,9 +63,7 @@ impl NextHop {
             announcement: Announcement::default(),
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             prompt_reply_at: Time::ZERO,
-            reports_load: peer.capabilities.contains(Capabilities::LOAD_REPORTS),
-            supports_references: peer.capabilities.contains(Capabilities::REFERENCES),
-            supports_submissions: peer.capabilities.contains(Capabilities::SUBMISSIONS),
+            capabilities: peer.capabilities,
             loads: Vec::new(),
             zone_load: None,
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::HashMap;
 use nearfield_membership::{ClusterMap, NodeId, NodeState};
-use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
+use nearfield_wire::{Capabilities, Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_MESH_NODES, MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
@@ -49,6 +49,8 @@ pub(super) struct Links {
     /// Indexed by node.
     links: Vec<Link>,
     face_nodes: HashMap<FaceId, NodeId>,
+    /// Of every open face, whatever its peer's role.
+    pub capabilities: HashMap<FaceId, Capabilities>,
     /// The faces whose peer names are not in the map yet.
     unresolved_faces: BTreeMap<FaceId, String>,
     dials: Dials,
@@ -69,6 +71,7 @@ impl Links {
             local,
             links: Vec::new(),
             face_nodes: HashMap::new(),
+            capabilities: HashMap::new(),
             unresolved_faces: BTreeMap::new(),
             dials: Dials::default(),
             outgoing: Vec::new(),
@@ -109,6 +112,10 @@ impl Links {
 
     pub fn find_node(&self, face: FaceId) -> Option<NodeId> {
         self.face_nodes.get(&face).copied()
+    }
+
+    pub fn lacks_capability(&self, face: FaceId, capability: Capabilities) -> bool {
+        (self.capabilities.get(&face)).is_some_and(|announced| !announced.contains(capability))
     }
 
     /// Returns whether `node` is connected and not suspected.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, NodeId};
-use nearfield_wire::{FaceId, Peer, Role, Time};
+use nearfield_wire::{Capabilities, FaceId, Peer, Role, Time};
 
 use super::Engine;
 use crate::Storage;
@@ -26,24 +26,28 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    /// Reports an open face. Those of peers other than compute nodes are ignored.
+    /// Reports an open face. Of a peer other than a compute node, only the capabilities are kept.
     pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
+        (self.shared.links.capabilities).insert(face, peer.capabilities);
         if peer.role == Role::Compute {
             self.shared.links.add_face(face, &peer.name);
-            self.reads.add_face(face, peer);
             self.process_input(now, Self::resolve_faces);
         }
     }
 
+    /// Returns whether `face` is open, and its peer has not announced `capability`.
+    pub fn lacks_capability(&self, face: FaceId, capability: Capabilities) -> bool {
+        self.shared.links.lacks_capability(face, capability)
+    }
+
     pub fn handle_close(&mut self, face: FaceId) {
+        self.shared.links.capabilities.remove(&face);
         let closed_node = self.shared.links.find_node(face);
         if let Some(node) = self.shared.links.remove_face(self.shared.now, face) {
             self.process_input(self.shared.now, |engine| engine.retransmit_to_node(node));
         }
         self.process_input(self.shared.now, |engine| {
-            engine
-                .reads
-                .remove_face(&mut engine.shared, face, closed_node);
+            engine.reads.handle_close(&mut engine.shared, closed_node);
             Ok(())
         });
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use nearfield_membership::{ClusterMap, NodeId, QUORUM, REPLICA_COUNT};
 use nearfield_wire::link::{Segment, TransferMessage};
 use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, WorkSpawner};
-use nearfield_wire::{Capabilities, FaceId, Key, Peer, Time};
+use nearfield_wire::{Capabilities, Key, Time};
 
 pub(super) use self::holder::prefetch_range;
 use super::Engine;
@@ -39,8 +39,6 @@ pub(super) struct Reads {
     /// By token, which is also the key of the read's fetch.
     active: BTreeMap<u64, Read>,
     last_token: u64,
-    /// The faces without [`Capabilities::REFERENCES`].
-    legacy_faces: Vec<FaceId>,
 }
 
 impl<S: Storage> Engine<S> {
@@ -63,11 +61,6 @@ impl<S: Storage> Engine<S> {
 
     pub fn cancel_read(&mut self, token: u64) {
         self.reads.remove_read(token);
-    }
-
-    /// Returns whether the compute node behind `face` accepts references.
-    pub fn supports_references(&self, face: FaceId) -> bool {
-        !self.reads.legacy_faces.contains(&face)
     }
 
     /// Returns whether this node's replica may know of an outcome or a claim of `key`. It never
@@ -124,18 +117,10 @@ impl Reads {
                 .with_max_discard_count(REPLICA_COUNT as u32 - 1),
             active: BTreeMap::new(),
             last_token: 0,
-            legacy_faces: Vec::new(),
         }
     }
 
-    pub fn add_face(&mut self, face: FaceId, peer: &Peer) {
-        if !peer.capabilities.contains(Capabilities::REFERENCES) {
-            self.legacy_faces.push(face);
-        }
-    }
-
-    pub fn remove_face(&mut self, shared: &mut Shared, face: FaceId, node: Option<NodeId>) {
-        self.legacy_faces.retain(|other| *other != face);
+    pub fn handle_close(&mut self, shared: &mut Shared, node: Option<NodeId>) {
         self.restart_reads(shared, |source| Some(source) == node);
     }
 
@@ -222,8 +207,10 @@ impl Reads {
         let Shared {
             topology, links, ..
         } = shared;
-        let is_legacy =
-            |node| (links.find_face(node)).is_some_and(|face| self.legacy_faces.contains(&face));
+        let is_legacy = |node| {
+            (links.find_face(node))
+                .is_some_and(|face| links.lacks_capability(face, Capabilities::REFERENCES))
+        };
         let members = topology.get_configuration(key.get_shard()).members.iter();
         let mut nodes: Vec<_> = members
             .filter(|member| !topology.is_dead(**member))
