@@ -13,17 +13,22 @@ from audit.transport import Target
 
 CONCURRENCY = 32
 ACTIVE_VERSION = "1"
-# The requests that an overload left without a result overload their function again.
-MAX_BUSY_ROUNDS = 5
+# The requests that an overload left without a result overload their function again, for minutes.
+BUSY_TIMEOUT = 600
 
 
 def select_requests(history_directory: Path) -> list[tuple[str, str]]:
     """Returns each key with each version that answered it, or with "" for the active one."""
     versions: dict[str, set[str]] = {}
+    is_accepted: dict[str, bool] = {}
     for call in read_records(history_directory, Call):
+        if call.method == "submit":
+            is_accepted[call.key] = is_accepted.get(call.key, False) or call.status == 202
         if call.method == "call" or call.execution_id:
             seen = versions.setdefault(call.key, set())
             seen.update(call.identity.split()[1:2] or re.findall(r"version=(\w+);", call.message))
+    # A call would hide the loss of an accepted job, but must end a refused one.
+    versions = {key: set() for key in is_accepted if not is_accepted[key]} | versions
     return [
         (key, "" if version == ACTIVE_VERSION else version)
         for key, seen in versions.items()
@@ -38,7 +43,8 @@ def replay_requests(
 
     async def send_requests(client: Client) -> None:
         for key, version in remaining:
-            for _ in range(MAX_BUSY_ROUNDS):
+            deadline = client.clock.get_time() + BUSY_TIMEOUT
+            while client.clock.get_time() < deadline:
                 call = await client.call_with_retries(key, 120, 8, replayed=True, version=version)
                 if call.code != "busy":
                     break

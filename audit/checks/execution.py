@@ -3,7 +3,12 @@
 from collections.abc import Iterator
 from itertools import combinations, pairwise
 
-from audit.checks.generations import MAX_RUN_COUNT, list_generations
+from audit.checks.generations import (
+    MAX_RUN_COUNT,
+    REAPER_TIMEOUT,
+    has_released_claim,
+    list_generations,
+)
 from audit.checks.verdict import Verdict
 from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
@@ -11,8 +16,6 @@ from audit.records import Call, Start
 
 # The least time from a transient error to the next run, in seconds.
 TRANSIENT_BACKOFF = 1
-# The running time, in seconds, in which the reaper must kill a dead node's worker.
-REAPER_TIMEOUT = 1
 # The longest time from a request's last waiter to the death of a silent holder, in seconds.
 MAX_SILENT_CLAIM = 15
 # Executors whose last heartbeats are closer than this, in seconds, may have died together.
@@ -117,15 +120,6 @@ def find_crashed_holders(
         if time < notice.ended_at + CLOCK_TOLERANCE
         and (holder in recorded or (is_within(time, waits) and not is_within(time, claims)))
     }
-
-
-def has_released_claim(history: History, start: Start) -> bool:
-    """Returns whether a transient error or a cancellation ended `start` without an attempt."""
-    if finish := history.finish_by_id.get(start.execution_id):
-        return finish.error == "transient" and not history.has_worker_crashed(start)
-    worker_alive_at = history.worker_alive_at[start.worker]
-    is_cancelled = start.get_request() in history.cancellations_by_request
-    return is_cancelled and worker_alive_at + REAPER_TIMEOUT < history.get_holder_alive_at(start)
 
 
 def is_within(time: float, intervals: list[tuple[float, float]]) -> bool:

@@ -15,6 +15,8 @@ from audit.workload import build_request, get_kind
 MAX_RUN_COUNT = 2
 # How long a cancellation that got no definite reply may still be on its way, in seconds.
 MAX_CANCELLATION_DELAY = 15
+# The running time, in seconds, in which the reaper must kill a dead node's worker.
+REAPER_TIMEOUT = 1
 
 
 def list_generations(history: History) -> Iterator[list[Start]]:
@@ -39,6 +41,8 @@ def is_new_generation(
         return True
     is_delivered = last.execution_id in history.first_deliveries
     has_crashed = history.get_holder_alive_at(last) < rerun.time + CLOCK_TOLERANCE
+    # A node that dies long after it has cancelled a run has not crashed in that run.
+    has_crashed = has_crashed and not has_released_claim(history, last)
     if has_crashed and not is_delivered and len(generation) < MAX_RUN_COUNT:
         return False
     latest_time = rerun.time + CLOCK_TOLERANCE
@@ -55,6 +59,15 @@ def is_new_generation(
     if unused:
         used.append(min(unused, key=lambda permission: permission.ended_at))
     return bool(unused)
+
+
+def has_released_claim(history: History, start: Start) -> bool:
+    """Returns whether a transient error or a cancellation ended `start` without an attempt."""
+    if finish := history.finish_by_id.get(start.execution_id):
+        return finish.error == "transient" and not history.has_worker_crashed(start)
+    worker_alive_at = history.worker_alive_at[start.worker]
+    is_cancelled = start.get_request() in history.cancellations_by_request
+    return is_cancelled and worker_alive_at + REAPER_TIMEOUT < history.get_holder_alive_at(start)
 
 
 def find_parent_cancellations(history: History, last: Start, rerun: Start) -> list[Call]:

@@ -227,6 +227,12 @@ class RerunCheckTests(unittest.TestCase):
             )
             assert ("4a" not in find_violated_checks(history)) == is_nested
 
+    def test_later_crash_does_not_make_a_cancelled_run_an_attempt(self) -> None:
+        history = build_rerun_history()
+        change_run("cancelled-1", executor="late")(history)
+        history.heartbeats.append(Heartbeat("late", 122.5))
+        assert find_violated_checks(history) == set()
+
     def test_outcome_may_be_served_until_its_deletion_returns(self) -> None:
         history = build_rerun_history()
         add_result(history, "deleted-1", 103.9)
