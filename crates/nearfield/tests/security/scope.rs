@@ -34,33 +34,35 @@ fn commands_and_the_dashboard_send_a_node_no_token() -> Result<()> {
     local.apply_fault(Kill, "compute-0")?;
     let listener = TcpListener::bind(local.get_node("compute-0")?.http_address)?;
     let server = cluster.credentials.load_node_tls("compute-0")?.http_server;
-    let read_request = || {
+    // The dashboard may request a sample of results first.
+    let check_requests_until_status = || loop {
         let mut stream =
             StreamOwned::new(ServerConnection::new(server.clone())?, listener.accept()?.0);
         let mut request = [0; 4096];
         let length = stream.read(&mut request)?;
-        anyhow::Ok(String::from_utf8_lossy(&request[..length]).to_lowercase())
+        let request = String::from_utf8_lossy(&request[..length]).to_lowercase();
+        assert!(
+            request.starts_with("get /v1/") && !request.contains("authorization"),
+            "{request}"
+        );
+        if request.starts_with("get /v1/status") {
+            return anyhow::Ok(());
+        }
     };
     let mut status = local
         .build_command(&["status"])
         .stdout(Stdio::null())
         .spawn()?;
-    let mut requests = vec![read_request()?];
+    check_requests_until_status()?;
     status.wait()?;
 
     let token = cluster.credentials.read_admin_token()?;
     let overview = std::thread::scope(|scope| {
         let viewer =
             scope.spawn(|| cluster.send_request("controller-0", "GET /v1/overview", &token));
-        requests.push(read_request()?);
+        check_requests_until_status()?;
         viewer.join().unwrap()?.into_result()
     })?;
-    for request in requests {
-        assert!(
-            request.starts_with("get /v1/status") && !request.contains("authorization"),
-            "{request}"
-        );
-    }
     let nodes = overview["nodes"].as_array().unwrap();
     assert!(
         nodes
