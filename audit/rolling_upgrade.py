@@ -16,7 +16,7 @@ ROLLING_UPGRADE_CHECKS = [
     *("3a", "3b", "3c", "3d", "3e", "4a", "4e", "4h", "9"),
 ]
 # Both mechanisms have other messages than in 0.4.0, and must work while the releases are mixed.
-SCENARIOS = ["cancellation", "deletion"]
+SCENARIOS = ["cancellation", "running-cancellation", "deletion"]
 SCENARIO_DURATIONS = {"controller": 3, "compute": 25, "zone-router": 8, "edge": 8}
 # Seconds of load before the first restart and after the last.
 STEADY_DURATION = 8

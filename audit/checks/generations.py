@@ -40,9 +40,11 @@ def is_new_generation(
     if finish and finish.error == "transient":
         return True
     is_delivered = last.execution_id in history.first_deliveries
-    has_crashed = history.get_holder_alive_at(last) < rerun.time + CLOCK_TOLERANCE
-    # A node that dies long after it has cancelled a run has not crashed in that run.
-    has_crashed = has_crashed and not has_released_claim(history, last)
+    alive_at = history.get_holder_alive_at(last)
+    # A node that drains, or that dies long after it has cancelled a run, has not crashed in it.
+    has_crashed = alive_at < rerun.time + CLOCK_TOLERANCE and not (
+        history.is_healthy(alive_at, alive_at + REAPER_TIMEOUT) or has_released_claim(history, last)
+    )
     if has_crashed and not is_delivered and len(generation) < MAX_RUN_COUNT:
         return False
     latest_time = rerun.time + CLOCK_TOLERANCE

@@ -4,6 +4,7 @@ import asyncio
 
 from audit.scenarios.cancellation import (
     CancellationScenario,
+    CrashCancellationScenario,
     ParentCancellationScenario,
     RunningCancellationScenario,
 )
@@ -21,6 +22,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "cancellation": CancellationScenario,
     "running-cancellation": RunningCancellationScenario,
     "parent-cancellation": ParentCancellationScenario,
+    "crash-cancellation": CrashCancellationScenario,
     "deletion": DeletionScenario,
     "deployment": DeploymentScenario,
     "batch-crashes": BatchCrashScenario,

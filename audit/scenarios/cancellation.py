@@ -94,3 +94,33 @@ class ParentCancellationScenario(CancellationScenario):
     async def _call_child(self, key: str, delay: float) -> None:
         await asyncio.sleep(delay)
         await self.client.call_with_retries(key, LONG_DEADLINE)
+
+
+class CrashCancellationScenario(CancellationScenario):
+    """Cancels requests whose executor has just crashed, in their run or after saving them."""
+
+    async def run_steps(self) -> None:
+        await asyncio.gather(
+            self.repeat_step(3, self._cancel_between_attempts),
+            self.repeat_step(0.1, self._cancel_saved_request),
+        )
+
+    async def _cancel_between_attempts(self, index: int) -> None:
+        """The owner may cancel only queued work, which allows no third run."""
+        key = f"{['crash', 'worker-crash', 'short-crash'][index % 3]}/{secrets.token_hex(6)}/0"
+        for _ in range(20):
+            call = asyncio.create_task(self._owner.call_with_retries(key, 5))
+            while not call.done():
+                await self._cancel_later(self._owner, key, self.random.uniform(0, 0.05))
+            if call.result().code == "attempts-exhausted":
+                return
+
+    async def _cancel_saved_request(self, _: int) -> None:
+        key = f"read/{secrets.token_hex(6)}/0"
+        await self.client.call_with_retries(key, 5)
+        for _ in range(3):
+            await asyncio.sleep(self.random.uniform(0, 0.5))
+            await asyncio.gather(
+                self.client.call_with_retries(key, 5),
+                self._cancel_later(self._operator, key, self.random.uniform(0, 0.01)),
+            )
