@@ -215,3 +215,18 @@ restricting 7.3 to two cores predicted too large a gain. Nothing was traced on 6
 difference. On a noisy 8-vCPU machine, JSON added -0.4 to 3.4 ms and results 0.1 to 3.4 ms; with one core per node, results added 4.0 to 5.2 ms.
 
 The yield timer's first version also installed its signal handler in any program that used the client library. Only nodes do now.
+
+## What replica downloads share
+
+Inputs, results, hand-offs, submissions, packages and references use `Fetcher`. Replicas copy large outcomes with the segment
+messages of release 0.4.0. Both now use one `ReceiveWindow`, which decides what to request, when to refill and where to resume.
+The rest cannot be shared with those messages as a mere encoding:
+
+| | `Fetcher` | A replica's download | Why it cannot change |
+|---|---|---|---|
+| Verification | The content's SHA-256 | The length of each segment | An outcome's record names its body by its first ballot and its length. No digest exists, in the messages or on 0.4.0's disks. |
+| Retry | A new transfer identifier, perhaps at another source. A segment out of order is corrupt. | The same request again. A segment out of order is ignored. | A segment message has no transfer identifier, so a late duplicate looks like a reply. |
+| Reassembly | In memory | Each segment goes to the store, which slows the download when it is behind | A repair would otherwise hold whole outcomes in memory. |
+
+A fetcher with a switch for each row would contain both implementations. Removing the second needs a digest in the stored
+record, and a release that no longer upgrades from 0.4.0.

@@ -39,7 +39,7 @@ fault or command. Splitting the first two means deciding which stage owns the PI
 ## Chunked transfers: two, not one
 
 Inputs, large results, hand-offs, packages and references all use `wire::transfer`. Replicas copy large outcomes with
-their own segment messages (`replication/src/engine/downloads.rs`). That was examined by reading, and left:
+their own segment messages (`replication/src/engine/downloads.rs`). They now [share their window](blob-transfer.md#what-replica-downloads-share). The rest was left:
 
 - A 0.4.0 replica answers a store by requesting segments, and serves a catch-up only that way. A rolling upgrade needs
   both directions, so a move would add a second path and delete nothing.

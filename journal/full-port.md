@@ -79,7 +79,7 @@ off during a long call" it probes once a second. One run each on twelve machines
 It delays a long call's failover by up to 1.2 s, against the promised 300 ms, and does not remove the failures. Those come from the download: every
 device pulls the result at once, into three load machines, and the floor's p99 passes 300 ms. A download that stalls for 3 s fails. The
 second run also had 19 late failure notices. On the congested full port, with 36 load machines, 3 of the 10,000 failed, and about 24,000 image requests. Edge routers pace large
-results only for stock clients. Starting native downloads in turn, with progress for those that wait, was not built.
+results only for stock clients. Native downloads now [start in turn](paced-downloads.md).
 
 ## 90% of the workers
 

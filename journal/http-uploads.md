@@ -131,6 +131,9 @@ multer in one piece, which also avoids multer's trouble with a split preamble. B
 about 770 to about 480 MB/s or less; that was not measured again. multer reads `name=` only in lower case, and misreads a part that has
 no body at all. Both get `invalid-params`.
 
+A later correction for the part without a body searched every upload once more. That search now follows only a parse that
+has failed, or that has returned content which starts with the delimiter.
+
 ## Slow downloads
 
 Sixty callers that read one 64 MiB result slowly took an edge router to 3.9 GB. The result was too large for the content store, so each

@@ -13,7 +13,32 @@ The wrong guess was that intermediates were the traffic. The frame is under 256 
 distinct Interests, and with each hand-off. A node caches only what it pulls. The edge router's part of the change and
 the hand-off's were not measured apart. The limit leaves the 64 KiB image request as it was.
 
-Not tried: one pull for all of a node's jobs that need the same blob at once. That is probably most of the remainder.
+## The remainder
+
+The next guess was that concurrent pulls of the frame on one node were most of the rest. Logging each transfer of ten runs
+with references, after the change below, showed otherwise:
+
+| Per run | MB |
+|---|---|
+| Edge routers to executors: three attached frames, and pulls | 0.87 |
+| The copies that saving needs | 0.82 |
+| Reads of references from another node | 0.36 |
+| A crop's download by an executor in another zone that follows its run | 0.33 |
+| Hand-offs: pulled frames; attached crops | 0.30; 0.16 |
+
+A node did not cache an attached frame, although no later Interest brings it again. It now caches attachments over 64 KiB.
+These are multiples of the unique data beyond two copies of each crop, from three alternating clusters of each release build,
+with four runs on each. Other changes lie between the builds.
+
+| | Before | After |
+|---|---|---|
+| References, a cluster's first run | 5.7, 6.9, 8.0 | 5.1, 6.1, 5.7 |
+| References, later runs | 4.5 to 5.8 | 3.0 to 4.5 |
+| A parent | 5.4 to 8.4 | 4.1 to 6.8 |
+
+**Missed:** a first run exceeds the goal of 5. An edge router that has been idle for 5 s sends through a zone router, so each
+attached frame crosses two links, which adds 1.0. Pulling it instead would save that, but add round trips just when links are
+idle. One pull for all of a node's jobs was not built, since the frame already reaches each of the six nodes about once.
 
 ## How a child gets its parent's blobs
 

@@ -69,6 +69,28 @@ through a timer, which tokio rounds up to its 1 ms tick.
 
 With one node paused, 40 calls with references all succeeded, the slowest in 246 ms. With it killed, the slowest took 6 ms.
 
+## One round trip for larger results
+
+With the window of 512 KiB, a larger result took a round trip for each window. Requesting all of it at once would make the
+holder copy up to 64 MiB in one turn of its event loop, and overflow the 32 MiB queue that claims share. A node's remote reads
+now share 3.5 MiB beyond their windows, so one result of 4 MiB takes one round trip; `nearfield-sim path` has 5 in all for
+4 MB, as for 400 kB. A larger result keeps that window. Hashing it takes 3 ms, so it should hide any shorter round trip. The
+delay that such a read adds to the holder's other requests was not measured.
+
+## The gateway's HTTP bodies
+
+A function that sent 24 bodies of 60 MiB at once raised its node's peak memory from 43 to 3,237 MiB.
+
+| Option | Verdict |
+|---|---|
+| Stream the body | The parameters decide which blobs to add, and name the child to cancel, so up to 16 MiB would still be buffered. |
+| Refuse with `busy` past a budget, as an edge router does | One parent's calls would fail another's. |
+| A budget for each process | The bound would grow with the slots. |
+| Wait for a budget of the node, and hold it only until the body is sent | Chosen: a peak of 549 MiB, with all 24 answered. |
+
+No reservation is held while a call waits for its reply, so a parent cannot keep one from its child. The gateway had kept each
+body until then, for the parameters, and now keeps only their digest.
+
 ## A bug in lookups
 
 The first end-to-end test looked up a saved 49 kB result that no router had cached, and got `running`: the download of
