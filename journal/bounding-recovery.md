@@ -95,7 +95,8 @@ A late executor prepared a higher ballot and stored its expired result. That dis
 The guess was that the survivor had been bypassed as slow just before the other two stopped. Its gap is then open, and the shard rightly
 waits for their disks. Twelve runs on two crowded cores passed. The test then learned to recognize a failed survivor check, and on a host with a
 load average of up to 165 it saw one in 2 of 42 clusters. That matches the original rate of 1 in 33, and the old test would have waited for
-its timeout in both. We did not read those survivors' logs, so the slow bypass remains the likely source of the gap, not an observed one.
+its timeout in both. A build that logged each gap report with its origin then passed about 130 runs on a shared host, and failed the
+check in 1 of 38 with four clusters on two cores. The only report of that survivor before its check came from `bypass_slow_replica`.
 
 The system is right to wait, and the test was wrong to exclude it. It now restarts the lost nodes in that case, checks every result, and
 starts again, up to five times. The four-node test had avoided the same case with an idle cluster and a 3 s sleep; it now kills under load.
