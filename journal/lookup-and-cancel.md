@@ -22,18 +22,43 @@ short work that a router diverted unfindable, and saves no write. Nothing is unr
 | The edge router sends a second Interest that names the run | Right, but needs a new option in every router's entry. |
 | The first round returns job identifiers, the edge router confirms that its caller still waits, and the second round names them | Chosen. Each named job existed while the caller waited. Routers only relay two messages. |
 
-If the named jobs have moved by the second round, the cancellation starts again.
-
 A batch member's cancellation is refused. Succeeding at once would need the nodes that follow the run to tell earlier waiters from later ones.
 
 A delayed copy of a *call* restarted cancelled work. Refusing calls for a while would fail real ones, so replicas remember the cancelled identity, and its next
 call costs one round trip in which the edge router confirms it. Another node learns of the cancellation from the answer to its registration.
 
-With two rounds, one node could end its queued job while another started the run, so that waiters got `cancelled` and the canceller `forbidden`. The second round now
-only suspends queued work, and a third ends it.
-
 On one host a lookup of an unknown request costs the compute nodes 0.6 to 1.1 ms with 6 nodes and 1.2 to 1.6 ms with 48, in three runs.
 Release 0.4.0 took 1.3 and 7.0 ms in one run.
+
+## One cancellation, two killed runs
+
+An audit on twelve machines found three extra runs. The first design named *jobs*, suspended them in its second round, and began again if they had moved. It had two faults:
+
+- A job that followed the run from another node was never suspended. If it missed the holder's notice, it claimed and ran: in 133 of about 700 cancellations without any fault.
+- The cancellation began again, or a router or device resent it, and it killed that run too. A dead node made it last long enough.
+
+I first added checks to the simulator, and a suite `cancellations`. The old code failed 92 of 1,000 seeds, 41 of them by killing two runs, and 17 of 1,000 of `jobs`.
+
+| Option | Assessment |
+|---|---|
+| Require an answer from every replica | Simple, but one dead node would block half of all cancellations until it is fenced. Kept only for submissions. |
+| End all work with an epoch below the cancellation's | A replica that alone has a half-committed epoch would drop a later, accepted submission. So submissions end only by identifier, and the fence only demands a confirmation. |
+| Order work and cancellations by their ages | A delayed message looks young, which is the unsafe direction for one of the two. |
+| Lock the identity in the first round, never repeat a round, and send a fence ahead of each vote | Chosen. A claim's quorum meets the cancellation's, so a silent node is either a known holder or learns of the fence first. |
+
+Each later step fixed what the simulator then found:
+
+| Failing seeds | Cause | Change |
+|---|---|---|
+| 10 of 500 | A device had moved to another edge router, and the old one confirmed its stale entry. | The device confirms. An entry without a waiter is not confirmed. |
+| 15 of 5,000 | A confirmed call then got `cancelled` over its earlier path. | A confirmation drops the other paths. |
+| 17 of 5,000 | A dead executor's disk returned with the result of the cancelled job. | The settlement round. Waiting for that disk would have made a rerun impossible to cancel for as long as a repair takes. |
+
+Answering `unavailable` while a run is being killed was a wrong turn: it failed healthy clusters. The seeds that prompted it repeated a cancellation from another device with other rights, so the suite now repeats it from the same one.
+
+The costs: a cancellation whose link closes gets `unavailable` instead of moving, and a call of once-cancelled work needs a deadline that covers one more round trip.
+
+A cancelled parent's child takes the same rounds. Stopping it with the reply `cancelled` had failed 15 of about 60 new runs of the parent, whose call merged with the dying one.
 
 ## Other versions
 

@@ -6,7 +6,7 @@ A detached call lives in one node's memory. A crash lost 1 of 5 queued plans, an
 
 ## Options
 
-Only the last was built.
+The last was built first, and [the disk](#copies-on-disk) added later.
 
 | Option | Assessment |
 |---|---|
@@ -33,7 +33,14 @@ A detached call keeps the code `deadline-exceeded`, which programs for 0.4.0 cat
   submission's cancellation is now `unavailable` while any node that it asks is silent.
 - The check was wrong twice: it took a crash's tombstone for an outcome, and a cancellation that timed out for one without effect.
 
-## Open
+Those corrections had also excused a lost job after any crash of a worker. With them made exact, the remaining failures led to the [fence](lookup-and-cancel.md).
 
-15 of the first 2,000 seeds of `jobs` still fail: 148, 164, 257, 356, 609, 634, 885, 1091, 1248, 1532, 1638, 1653, 1775, 1802, 1906. In those that I read, a
-cancellation that overlaps a fault gets a reply that does not match its effect.
+## Copies on disk
+
+With copies only in memory, stopping `nearfield up` or a power loss dropped accepted jobs silently. Each holder now syncs its copy before it acknowledges it, 2 MiB for each sync, in the table of segments.
+The table of metadata would have doubled the memory, since the store mirrors it.
+
+The risk is the opposite fault: a node that was down during a cancellation returns with the job. Durable tombstones would need an expiry. Instead a commit syncs its deletions, so an
+accepted job is on two replicas' disks and a cancelled one on at most one. A copy from the disk counts once a second replica has it, and is deleted once two lack it.
+
+With site power losses in `jobs`, 114 of 4,000 seeds failed: one running replica answered `not-found` for a job on the other two's disks. That reply now needs a quorum too.

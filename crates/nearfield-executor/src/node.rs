@@ -248,6 +248,7 @@ impl<S: Storage> ComputeNode<S> {
                 self.executor
                     .insert(Executor::new(&self.config, catalog, scheduler, engine));
             executor.set_map(now, incarnation, map, out);
+            executor.load_submissions(now);
             self.peers
                 .iter_faces()
                 .for_each(|(face, peer)| executor.handle_open(now, face, peer, out));

@@ -78,7 +78,9 @@ pub(crate) enum Refusal {
     Shed,
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,
-    #[error("submitted jobs hold this device's share of compute.submission_memory_bytes")]
+    #[error(
+        "submitted jobs hold this device's share of compute.submission_memory_bytes, or the disks are full"
+    )]
     NoSubmissionMemory,
     #[error("other results hold all of compute.result_memory_bytes")]
     NoResultMemory,

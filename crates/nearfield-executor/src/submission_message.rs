@@ -23,7 +23,7 @@ pub(crate) struct Description {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CopyState {
     Missing,
-    /// The node is draining, or has no memory for the copy.
+    /// The node is draining, or has no memory or disk space for the copy.
     Refused,
     Fetching,
     Complete,
@@ -35,7 +35,11 @@ pub(crate) enum SubmissionMessage {
     /// The sender has a complete copy.
     Announcement(Announcement),
     /// The state of the sender's copy, after the announcement with `sent_at_ns`.
-    Acknowledgement { sent_at_ns: u64, state: CopyState },
+    Acknowledgement {
+        sent_at_ns: u64,
+        state: CopyState,
+        is_stored: bool,
+    },
     /// The request has an outcome, was cancelled, or can never run.
     End,
 }

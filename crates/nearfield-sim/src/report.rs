@@ -38,7 +38,7 @@ pub enum Suite {
     Interleavings,
     /// Random faults, while devices pass results to further requests as references
     Pipelines,
-    /// Submitted jobs, which must finish through one fault or a rolling restart unless cancelled
+    /// Submitted jobs, which must finish through one fault, a site power loss or a rolling restart unless cancelled
     Jobs,
     /// Overlapping random faults, with `submit` in place of each detached call
     JobFaults,

@@ -1,4 +1,5 @@
-//! Submitted jobs that no device waits for, through one fault at a time or a rolling restart.
+//! Submitted jobs that no device waits for, through one fault at a time, a power loss of the whole
+//! site or a rolling restart.
 //!
 //! Each accepted job must reach an outcome, and none may start after its cancellation has succeeded.
 
@@ -18,7 +19,7 @@ const ROUND_COUNT: usize = 3;
 const JOBS_PER_ROUND: usize = 10;
 const RESTART_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Each strikes one compute node. `None` stands for a rolling restart.
+/// Each but the last strikes one compute node. `None` stands for a rolling restart.
 const FAULT_KINDS: &[Option<FaultKind>] = &[
     Some(FaultKind::Crash),
     Some(FaultKind::Kill),
@@ -28,6 +29,7 @@ const FAULT_KINDS: &[Option<FaultKind>] = &[
     Some(FaultKind::Partition),
     Some(FaultKind::OneWayPartition),
     Some(FaultKind::FullDisk),
+    Some(FaultKind::SitePowerLoss),
     None,
     None,
 ];
@@ -52,7 +54,16 @@ impl Simulation {
             let delay = self.timeline.draw_duration(0.0..=0.6);
             self.run_for(delay);
             let fault_kind = choose_value(&mut self.timeline.rng, FAULT_KINDS);
-            if let Some(kind) = fault_kind {
+            if fault_kind == Some(FaultKind::SitePowerLoss) {
+                // It may also strike just after a cancellation.
+                let delay = choose_value(&mut self.timeline.rng, &[0.0, 6.0]);
+                let delay = self.timeline.draw_duration(0.0..=delay);
+                let duration = self.timeline.draw_duration(0.2..=16.0);
+                self.recorder.coverage.increment("fault", "site-power-loss");
+                self.schedule_fault_step(delay, move |simulation| {
+                    simulation.inject_site_power_loss(duration)
+                });
+            } else if let Some(kind) = fault_kind {
                 let hosts = self.list_hosts(Role::Compute);
                 let host = self.timeline.rng.random_range(hosts);
                 let duration = self.timeline.draw_duration(0.2..=16.0);

@@ -65,6 +65,7 @@ fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled()
         ("submitted job", "finished"),
         ("submitted job", "cancelled"),
         ("operator", "rolling restart"),
+        ("fault", "site-power-loss"),
         ("execution", "rerun"),
     ] {
         assert!(coverage.get_count(category, name) >= 10, "{coverage}");

@@ -1,4 +1,4 @@
-//! Answers a `submit` once its job has been admitted, and two replicas have a copy of it.
+//! Answers a `submit` once its job has been admitted, and two replicas have synced a copy of it.
 
 use nearfield_membership::QUORUM;
 use nearfield_replication::Storage;
@@ -54,15 +54,19 @@ impl<S: Storage> Executor<S> {
             .submissions
             .find_submission(id)
             .expect("the copy exists");
-        let mut latest_arrival = submission.created_at;
+        let (mut latest_arrival, mut is_shared) = (submission.created_at, false);
         for waiter in job
             .waiters
             .iter_calls()
             .filter(|waiter| waiter.is_submitter())
         {
-            submission.is_shared |= waiter.caller != submission.description.caller;
+            is_shared |= waiter.caller != submission.description.caller;
             latest_arrival = latest_arrival.max(waiter.received_at);
         }
+        if is_shared {
+            self.submissions.mark_shared(id);
+        }
+        let submission = (self.submissions.find_submission(id)).expect("the copy exists");
         // Earlier acknowledgements may predate a cancellation that this node has missed.
         if submission.announced_at < latest_arrival {
             submission.send_announcements(now, &faces, (true, epoch), out);
@@ -72,9 +76,11 @@ impl<S: Storage> Executor<S> {
             .holders
             .iter()
             .filter(|holder| faces.contains(&holder.face));
-        let mut confirmations = Vec::from_iter(replicas.clone().filter_map(|holder| {
-            (holder.state == CopyState::Complete).then_some(holder.confirmed_at)
-        }));
+        let mut confirmations = Vec::from_iter(
+            replicas
+                .clone()
+                .filter_map(|holder| holder.is_stored.then_some(holder.confirmed_at)),
+        );
         confirmations.sort_unstable();
         let refusal_count = (replicas.clone())
             .filter(|holder| holder.state == CopyState::Refused)
@@ -86,7 +92,9 @@ impl<S: Storage> Executor<S> {
             })
             .count();
 
-        if let Some(&confirmed_at) = confirmations.iter().nth_back(required_count - 1) {
+        if submission.is_stored
+            && let Some(&confirmed_at) = confirmations.iter().nth_back(required_count - 1)
+        {
             let reply = match job.phase {
                 Phase::Running(_) | Phase::Attached(_) => {
                     Reply::Status(RequestState::Running, job.fraction)

@@ -122,6 +122,8 @@ impl<S: Storage> Executor<S> {
             Answer::Queued => self.has_legacy_peer(),
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
+            // Replicas that are down may have a submission on their disks.
+            Answer::Absent if !self.is_conclusive(request, result) => return Err(Answer::Silent),
             answer => return Err(answer),
         };
         if !self.is_conclusive(request, result) {

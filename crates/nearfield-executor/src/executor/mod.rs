@@ -40,7 +40,7 @@ use crate::job::Phase;
 use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
-use crate::queries::Queries;
+use crate::queries::{Queries, QueryResult, Requester};
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
@@ -62,6 +62,8 @@ pub struct Executor<S> {
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
+    /// Answers to commits that have deleted copies of submissions.
+    unsynced_answers: Vec<(SyncId, Requester, QueryResult)>,
     directory: JobDirectory,
     cancellations: CancellationTable,
     submissions: SubmissionTable,
@@ -107,6 +109,7 @@ impl<S: Storage> Executor<S> {
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             reads: SharedReads::default(),
             queries: Queries::default(),
+            unsynced_answers: Vec::new(),
             directory: JobDirectory::default(),
             cancellations: CancellationTable::default(),
             submissions: SubmissionTable::new(
@@ -268,8 +271,11 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.balance_load(now, out);
+        self.submissions.write_copies(now, &mut self.engine, out);
         self.answer_submitters(now, out);
+        self.send_synced_answers(out);
         self.process_events(now, out);
+        self.submissions.write_copies(now, &mut self.engine, out);
         self.report_load(now, out);
         self.send_fences_to_requesters(out);
         self.engine.handle_batch_end(now, out);

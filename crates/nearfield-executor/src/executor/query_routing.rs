@@ -167,7 +167,14 @@ impl<S: Storage> Executor<S> {
             }
             QueryKind::Prepare => Some(self.prepare_cancellation(now, key, cancellation, out)),
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
-            QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
+            QueryKind::Commit => {
+                let result = self.commit_cancellation(now, key, cancellation, out);
+                if !cancellation.submission_ids.is_empty() {
+                    let sync = self.engine.schedule_sync();
+                    return self.unsynced_answers.push((sync, requester, result));
+                }
+                Some(result)
+            }
             QueryKind::Abort => {
                 self.release_cancellation_lock(now, key, cancellation, out);
                 Some(QueryResult::default())
@@ -211,6 +218,14 @@ impl<S: Storage> Executor<S> {
                     ..QueryResult::default()
                 });
             }
+        }
+    }
+
+    pub(super) fn send_synced_answers(&mut self, out: &mut impl Outbox) {
+        let synced =
+            (self.unsynced_answers).extract_if(.., |(sync, ..)| self.engine.is_synced(*sync));
+        for (_, requester, query_result) in Vec::from_iter(synced) {
+            self.send_answer(requester, query_result, out);
         }
     }
 

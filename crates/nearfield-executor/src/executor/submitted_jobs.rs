@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_membership::QUORUM;
 use nearfield_replication::Storage;
 use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
@@ -32,12 +33,13 @@ impl<S: Storage> Executor<S> {
     /// Returns whether the node is draining, and some replica has yet to fetch one of its copies.
     pub(super) fn is_handing_over_copies(&self) -> bool {
         let is_needed = |submission: &Submission| {
-            self.list_replica_faces(submission.key).iter().any(|face| {
-                !submission.holders.iter().any(|holder| {
-                    holder.face == *face
-                        && matches!(holder.state, CopyState::Complete | CopyState::Refused)
+            !submission.may_have_ended
+                && self.list_replica_faces(submission.key).iter().any(|face| {
+                    !submission.holders.iter().any(|holder| {
+                        holder.face == *face
+                            && matches!(holder.state, CopyState::Complete | CopyState::Refused)
+                    })
                 })
-            })
         };
         self.last_batch_at < self.copy_handover_deadline
             && self.submissions.iter_submissions().any(is_needed)
@@ -62,7 +64,10 @@ impl<S: Storage> Executor<S> {
                     self.send_fence(key, face, out);
                     announcement.description = None;
                 }
-                let accepts_copies = !self.announcement.draining;
+                let byte_count = (announcement.description.as_ref())
+                    .map_or(0, |description| description.byte_count);
+                let accepts_copies = !self.announcement.draining
+                    && self.engine.get_storage().get_free_bytes() > byte_count;
                 (self.submissions).handle_announcement(
                     now,
                     (face, id),
@@ -72,10 +77,15 @@ impl<S: Storage> Executor<S> {
                 );
                 self.schedule_sweep(now);
             }
-            SubmissionMessage::Acknowledgement { sent_at_ns, state } => {
+            SubmissionMessage::Acknowledgement {
+                sent_at_ns,
+                state,
+                is_stored,
+            } => {
                 if let Some(submission) = self.submissions.find_submission(id) {
                     let holder = submission.ensure_holder(face);
                     (holder.state, holder.confirmed_at) = (state, Time::from_nanos(sent_at_ns));
+                    holder.is_stored = is_stored;
                 }
             }
             SubmissionMessage::End => self.end_submission(now, id, out),
@@ -120,7 +130,33 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    pub(crate) fn load_submissions(&mut self, now: Time) {
+        self.submissions.load_copies(now, &mut self.engine);
+        if self.submissions.count_submissions() > 0 {
+            self.schedule_sweep(now);
+        }
+    }
+
+    /// An accepted submission is on the disks of two replicas, and an ended one on at most one.
+    fn review_loaded_copies(&mut self, out: &mut impl Outbox) {
+        let loaded =
+            (self.submissions.iter_submissions()).filter(|submission| submission.may_have_ended);
+        for (id, key) in Vec::from_iter(loaded.map(|submission| (submission.id, submission.key))) {
+            let faces = self.list_replica_faces(key);
+            let submission = (self.submissions.find_submission(id)).expect("the copy exists");
+            let copy_count = submission.count_holders(&faces, CopyState::Complete)
+                + usize::from(self.engine.is_replica(key));
+            let missing_count = submission.count_holders(&faces, CopyState::Missing);
+            if copy_count >= QUORUM {
+                submission.may_have_ended = false;
+            } else if missing_count + QUORUM > self.engine.count_replicas(key) {
+                self.submissions.remove_copy(id, out);
+            }
+        }
+    }
+
     pub(super) fn sweep_submissions(&mut self, now: Time, out: &mut impl Outbox) {
+        self.review_loaded_copies(out);
         let complete = self
             .submissions
             .iter_submissions()

@@ -4,6 +4,7 @@
 //! when no holder has one. A holder only stands in for a device that retries, so claims still decide
 //! who runs. See `journal/submitted-jobs.md`.
 
+mod disk;
 mod submission;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
+use self::disk::PendingWrites;
 pub(crate) use self::submission::{ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Submission};
 use crate::recent_map::RecentMap;
 use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
@@ -29,6 +31,7 @@ pub(crate) struct SubmissionTable {
     ids_by_key: BTreeSet<(Key, u64)>,
     /// Keeps a holder that has missed the end of a submission from spreading it again.
     ended_ids: RecentMap<u64, ()>,
+    pending_writes: PendingWrites,
     capacity_bytes: u64,
 }
 
@@ -40,6 +43,7 @@ impl SubmissionTable {
             submissions: BTreeMap::new(),
             ids_by_key: BTreeSet::new(),
             ended_ids: RecentMap::default(),
+            pending_writes: PendingWrites::default(),
             capacity_bytes,
         }
     }
@@ -66,7 +70,7 @@ impl SubmissionTable {
 
     pub fn find_complete(&self, key: Key) -> Option<&Submission> {
         self.iter_by_key(key)
-            .find(|submission| submission.is_complete())
+            .find(|submission| submission.is_complete() && !submission.may_have_ended)
     }
 
     pub fn find_submission(&mut self, id: u64) -> Option<&mut Submission> {
@@ -83,7 +87,7 @@ impl SubmissionTable {
         let (mut free_bytes, mut caller_bytes) = (self.capacity_bytes, 0);
         for Submission { description, .. } in self.submissions.values() {
             let charge = OVERHEAD_BYTES + description.byte_count;
-            free_bytes -= charge;
+            free_bytes = free_bytes.saturating_sub(charge);
             caller_bytes += charge * u64::from(description.caller == caller);
         }
         OVERHEAD_BYTES + byte_count <= free_bytes && caller_bytes < free_bytes
@@ -101,8 +105,25 @@ impl SubmissionTable {
             return None;
         }
         let submission = Submission::new(now, id, description, contents);
-        self.ids_by_key.insert((submission.key, id));
-        Some(self.submissions.entry(id).or_insert(submission))
+        if submission.is_complete() {
+            self.pending_writes.add_copy(&submission);
+        }
+        Some(self.insert_copy(submission))
+    }
+
+    fn insert_copy(&mut self, submission: Submission) -> &mut Submission {
+        self.ids_by_key.insert((submission.key, submission.id));
+        self.submissions.entry(submission.id).or_insert(submission)
+    }
+
+    /// More than one device has submitted the request `id`.
+    pub fn mark_shared(&mut self, id: u64) {
+        if let Some(submission) = self.submissions.get_mut(&id)
+            && !std::mem::replace(&mut submission.is_shared, true)
+            && submission.is_complete()
+        {
+            self.pending_writes.add_copy(submission);
+        }
     }
 
     /// Other holders keep theirs, because one of them may have accepted the submission.
@@ -148,7 +169,14 @@ impl SubmissionTable {
         };
         if let Some(state) = refusal {
             let sent_at_ns = announcement.sent_at_ns;
-            return SubmissionMessage::Acknowledgement { sent_at_ns, state }.send(id, face, out);
+            let message = SubmissionMessage::Acknowledgement {
+                sent_at_ns,
+                state,
+                is_stored: false,
+            };
+            return message.send(id, face, out);
+        } else if announcement.is_shared {
+            self.mark_shared(id);
         }
         let submission = self.submissions.get_mut(&id).expect("the copy exists");
         submission.record_announcement(now, face, &announcement);
@@ -194,7 +222,7 @@ impl SubmissionTable {
             .expect("a fetch ends with its copy");
         submission.contents.push(content);
         match submission.is_complete() {
-            true => submission.send_acknowledgements(|_| true, out),
+            true => self.pending_writes.add_copy(submission),
             false => self.fetch_next_input(now, id, out),
         }
     }
@@ -223,9 +251,11 @@ impl SubmissionTable {
         }
     }
 
-    fn remove_copy(&mut self, id: u64, out: &mut impl Outbox) -> Option<Submission> {
+    /// Removes only this node's copy.
+    pub fn remove_copy(&mut self, id: u64, out: &mut impl Outbox) -> Option<Submission> {
         let submission = self.submissions.remove(&id)?;
         self.ids_by_key.remove(&(submission.key, id));
+        self.pending_writes.remove_copy(&submission);
         self.fetcher.cancel(&id, &mut send_to(out));
         Some(submission)
     }

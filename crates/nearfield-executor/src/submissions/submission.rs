@@ -30,6 +30,8 @@ const _: () = assert!(
 pub(crate) struct Holder {
     pub face: FaceId,
     pub state: CopyState,
+    /// It has synced its copy.
+    pub is_stored: bool,
     /// When this node sent the latest announcement that the holder has acknowledged.
     pub confirmed_at: Time,
     /// The `sent_at_ns` of the holder's latest announcement.
@@ -54,6 +56,11 @@ pub(crate) struct Submission {
     pub is_shared: bool,
     /// This node has created the submission, and has not yet told a device that it is accepted.
     pub is_unaccepted: bool,
+    /// This node has synced its copy.
+    pub is_stored: bool,
+    /// The copy is from the disk, and the submission may have ended while this node was down. It
+    /// neither spreads nor starts a job until two replicas are known to have it.
+    pub may_have_ended: bool,
     /// This node cannot run the function, and has asked the others for an offer.
     pub awaits_offer: bool,
     pub holders: SmallVec<[Holder; 3]>,
@@ -74,6 +81,8 @@ impl Submission {
             contents,
             is_shared: false,
             is_unaccepted: false,
+            is_stored: false,
+            may_have_ended: false,
             awaits_offer: false,
             holders: SmallVec::new(),
             created_at: now,
@@ -104,7 +113,8 @@ impl Submission {
     /// A holder that no other answers starts nothing, because it may have missed a cancellation.
     pub fn should_start_job(&self, now: Time) -> bool {
         let is_reachable = |holder: &Holder| now - holder.confirmed_at < ACKNOWLEDGEMENT_TIMEOUT;
-        !self.has_recent_job(now)
+        !self.may_have_ended
+            && !self.has_recent_job(now)
             && self.earliest_start <= now
             && self.holders.iter().any(is_reachable)
     }
@@ -117,12 +127,24 @@ impl Submission {
         self.last_job_at = Time::ZERO;
     }
 
+    /// Counts the nodes behind `faces` that have reported `state`.
+    pub fn count_holders(&self, faces: &[FaceId], state: CopyState) -> usize {
+        let holders = self
+            .holders
+            .iter()
+            .filter(|holder| faces.contains(&holder.face));
+        holders
+            .filter(|holder| holder.state == state && holder.confirmed_at > Time::ZERO)
+            .count()
+    }
+
     pub fn ensure_holder(&mut self, face: FaceId) -> &mut Holder {
         let index = self.holders.iter().position(|holder| holder.face == face);
         let index = index.unwrap_or_else(|| {
             self.holders.push(Holder {
                 face,
                 state: CopyState::Missing,
+                is_stored: false,
                 confirmed_at: Time::ZERO,
                 announced_at_ns: 0,
             });
@@ -150,14 +172,14 @@ impl Submission {
                 has_job,
                 epoch,
                 is_shared: self.is_shared,
-                description: (!holder.has_copy()).then(|| self.description.clone().into()),
+                description: (!holder.has_copy() && !self.may_have_ended)
+                    .then(|| self.description.clone().into()),
             };
             SubmissionMessage::Announcement(announcement).send(self.id, holder.face, out);
         }
     }
 
     pub fn record_announcement(&mut self, now: Time, face: FaceId, announcement: &Announcement) {
-        self.is_shared |= announcement.is_shared;
         if announcement.has_job {
             (self.last_job_at, self.awaits_offer) = (now, false);
         }
@@ -181,11 +203,12 @@ impl Submission {
             .filter(|holder| is_selected(holder.face))
         {
             let sent_at_ns = holder.announced_at_ns;
-            SubmissionMessage::Acknowledgement { sent_at_ns, state }.send(
-                self.id,
-                holder.face,
-                out,
-            );
+            SubmissionMessage::Acknowledgement {
+                sent_at_ns,
+                state,
+                is_stored: self.is_stored,
+            }
+            .send(self.id, holder.face, out);
         }
     }
 }

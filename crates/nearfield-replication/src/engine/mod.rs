@@ -20,6 +20,7 @@ mod repair;
 mod report;
 mod search;
 mod shared;
+mod submissions;
 mod uploads;
 mod wakeup;
 
@@ -69,6 +70,8 @@ pub struct Engine<S> {
     parking: Parking,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
+    /// The latest sync that the executor waits for.
+    awaited_sync: SyncId,
     next_maintenance: Time,
     next_deletion: Time,
     storage_error: Option<StorageError>,
@@ -105,6 +108,7 @@ impl<S: Storage> Engine<S> {
             reads: Reads::new(None),
             parking: Parking::default(),
             requesters: Vec::new(),
+            awaited_sync: SyncId::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
             storage_error: None,
@@ -169,7 +173,9 @@ impl<S: Storage> Engine<S> {
                 .is_some_and(|operation| operation.awaits_first_remote_vote(local)),
             _ => false,
         };
-        self.repair.has_steps() || !self.acceptor.iter_unsynced_messages().all(can_wait)
+        !self.is_synced(self.awaited_sync)
+            || self.repair.has_steps()
+            || !self.acceptor.iter_unsynced_messages().all(can_wait)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

@@ -103,6 +103,12 @@ impl<S: Storage> Engine<S> {
             .map(|grant| grant.ballot.owner)
     }
 
+    /// Counts the live and dead replicas of `key`.
+    pub fn count_replicas(&self, key: Key) -> usize {
+        let configuration = self.shared.topology.get_configuration(key.get_shard());
+        configuration.members.len()
+    }
+
     pub fn is_dead(&self, incarnation: Incarnation) -> bool {
         self.shared.topology.is_dead(incarnation)
     }

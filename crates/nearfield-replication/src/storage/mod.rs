@@ -14,7 +14,7 @@ pub enum Table {
     /// reads one absent key and writes it once. Most values are a few hundred bytes, and none
     /// exceeds 128 KiB.
     Outcomes,
-    /// Large results, in values of up to 64 KiB under consecutive keys, each written once.
+    /// Large results and submitted requests, in values of about 64 KiB under consecutive keys.
     Segments,
     /// The order in which `Outcomes` was written, for catch-up. Keys ascend within each shard. It is
     /// only scanned.

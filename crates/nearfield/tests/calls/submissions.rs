@@ -125,3 +125,39 @@ fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Res
     assert_failure(&reply, "unknown-function", "/child");
     Ok(())
 }
+
+#[test]
+fn jobs_survive_a_stop_of_the_whole_cluster_unless_cancelled() -> Result<()> {
+    let mut project = Project::start(&[])?;
+    let script = "echo >> $SHARED/runs; wait_for_file released; printf %s ${#params}";
+    project.deploy_program(
+        "/job",
+        "1",
+        "nodes = ['compute-0']\nconcurrency = 1",
+        script,
+    )?;
+    let requests = [1, 3_000_000].map(|length| format!(r#"{{"text":"{}"}}"#, "x".repeat(length)));
+    for params in &requests {
+        assert_eq!(project.send_request("submit/job", params)?.status, 202);
+    }
+    project.run_command("submit /job --params {}")?;
+    // This node misses the cancellation, and keeps its copy on its disk.
+    project
+        .cluster
+        .apply_fault(FaultAction::Kill, "compute-2")?;
+    wait_for_value("the cancellation succeeds", TIMEOUT, || {
+        Ok((project.send_request("cancel/job", "{}")?.status == 200).then_some(()))
+    })?;
+    project.wait_for_file("runs")?;
+    project.cluster.stop()?;
+    fs::write(project.get_shared_path("released"), "")?;
+    project.cluster.resume(&[])?;
+    for params in &requests {
+        assert_eq!(
+            wait_for_result(&project, "/job", params)?,
+            params.len().to_string()
+        );
+    }
+    assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
+    Ok(())
+}

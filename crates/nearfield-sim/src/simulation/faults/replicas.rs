@@ -113,7 +113,7 @@ impl Simulation {
     }
 
     /// Cuts the power of every node at once. Some return much later than the others.
-    pub(super) fn inject_site_power_loss(&mut self, duration: Duration) {
+    pub fn inject_site_power_loss(&mut self, duration: Duration) {
         for host in 0..self.list_hosts(Role::Device).start {
             let duration = match self.timeline.rng.random_ratio(1, 5) {
                 true => duration + self.timeline.draw_duration(LONG_OUTAGE_SECONDS),
