@@ -45,7 +45,8 @@ def is_new_generation(
     has_crashed = alive_at < rerun.time + CLOCK_TOLERANCE and not (
         history.is_healthy(alive_at, alive_at + REAPER_TIMEOUT) or has_released_claim(history, last)
     )
-    if has_crashed and not is_delivered and len(generation) < MAX_RUN_COUNT:
+    has_survived = rerun.executor == last.executor and not history.has_worker_crashed(last)
+    if has_crashed and not has_survived and not is_delivered and len(generation) < MAX_RUN_COUNT:
         return False
     latest_time = rerun.time + CLOCK_TOLERANCE
     removals = history.find_removals(last if is_delivered else generation[0])
