@@ -15,6 +15,9 @@ pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 /// An edge router that bypasses its zone routers probes them this often, to keep its versions fresh.
 pub const VERSION_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A frame that is read this soon after its arrival shows that the router has no backlog.
+pub const MAX_PROMPT_READ_DELAY: Duration = Duration::from_millis(10);
+
 /// A timer this late means that the router itself was not running.
 pub const LATE_TIMER_THRESHOLD: Duration = Duration::from_millis(30);
 /// How long the router then reads its sockets before it lets an entry time out.

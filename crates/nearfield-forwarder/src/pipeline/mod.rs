@@ -46,7 +46,7 @@ use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
 use crate::table::pit::Pit;
-use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
+use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD, MAX_PROMPT_READ_DELAY};
 use crate::{ForwarderConfig, Observer, Statistics};
 
 /// The input bytes that a router may resend at once: the pending images of a busy edge router.
@@ -92,6 +92,8 @@ pub struct Forwarder<O = ()> {
     next_liveness_check: Time,
     /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
+    /// When a frame was last read without a wait in its socket.
+    prompt_read_at: Time,
     next_version_refresh: Time,
     drain_started_at: Option<Time>,
 }
@@ -145,6 +147,7 @@ impl<O: Observer> Forwarder<O> {
             waiter_count: 0,
             next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
+            prompt_read_at: Time::ZERO,
             next_version_refresh: Time::ZERO,
             drain_started_at: None,
             config,
@@ -207,6 +210,9 @@ impl<O: Observer> Forwarder<O> {
         let Some(face) = self.faces.get(id).map(Rc::clone) else {
             return;
         };
+        if out.get_read_delay() <= MAX_PROMPT_READ_DELAY {
+            self.prompt_read_at = now;
+        }
         // A busy reply would only lengthen the queue of a device that does not read.
         if face.is_device()
             && out.get_queued_bytes(id)

@@ -51,6 +51,8 @@ impl<O: Observer> Forwarder<O> {
         target: &Target,
         attachments: Attachments<'_>,
     ) -> bool {
+        // Bytes behind a lost packet also wait in the socket, however idle this router is.
+        let read_delay = now - waiter.arrived_at.max(self.prompt_read_at);
         let Some(window) = self.find_window(waiter, target) else {
             return true;
         };
@@ -58,7 +60,7 @@ impl<O: Observer> Forwarder<O> {
             true => Duration::MAX,
             false => waiter.deadline - waiter.arrived_at,
         };
-        window.record_read_delay(now, now - waiter.arrived_at, timeout);
+        window.record_read_delay(now, read_delay, timeout);
         let offer_count = &waiter.face.admitted_offer_count;
         if offer_count.get() > 0 && attachments.count_bytes() > 0 {
             offer_count.update(|count| count - 1);

@@ -191,6 +191,24 @@ fn requests_that_a_responsive_node_cannot_finish_do_not_close_the_window() {
 }
 
 #[test]
+fn waits_in_sockets_close_the_window_unless_other_frames_are_read_promptly() {
+    for (other_delay_ms, is_shed) in [(400, true), (0, false)] {
+        let (mut network, zone) = create_direct_zone(1, |_| {});
+        for id in 0..200 {
+            network.advance_ms(5);
+            let delay_ms = if id % 10 == 0 { other_delay_ms } else { 400 };
+            network.out.read_delay = Duration::from_millis(delay_ms);
+            let call = Call {
+                lifetime_ms: 2000,
+                ..Call::new(id)
+            };
+            network.start_job(&zone, &call);
+        }
+        assert_eq!(network.get_statistics(zone.edges[0]).shed > 0, is_shed);
+    }
+}
+
+#[test]
 fn window_closes_while_results_stop_and_opens_afterwards() {
     let (mut load, rates) = (Load::new(10, 100), [2; 10]);
     load.run_seconds(1, &rates);

@@ -2,6 +2,7 @@
 //! them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use slotmap::SlotMap;
 
@@ -51,6 +52,8 @@ pub struct Network<F = Vec<u8>> {
     /// As in [`MemoryOutbox`](crate::MemoryOutbox).
     pub dials: Vec<(String, Option<String>)>,
     pub sent_bytes: usize,
+    /// What [`Outbox::get_read_delay`] returns.
+    pub read_delay: Duration,
     faces: SlotMap<FaceId, Face<F>>,
     /// The dialer's face, by dialer and listener.
     dialed_faces: BTreeMap<(usize, usize), FaceId>,
@@ -65,6 +68,7 @@ impl<F> Default for Network<F> {
             blocked_links: BTreeSet::new(),
             dials: Vec::new(),
             sent_bytes: 0,
+            read_delay: Duration::ZERO,
             faces: SlotMap::default(),
             dialed_faces: BTreeMap::new(),
             send_order: BTreeMap::new(),
@@ -236,6 +240,10 @@ impl Outbox for Network {
                 Input::Open | Input::Close => 0,
             })
             .sum()
+    }
+
+    fn get_read_delay(&self) -> Duration {
+        self.read_delay
     }
 
     fn close(&mut self, face: FaceId) {
