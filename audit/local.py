@@ -16,8 +16,8 @@ from audit.load import LoadOptions, send_crash_requests
 from audit.probes import run_probes
 from audit.replay import run_replay
 
-# `deployment` is absent, because it runs once in a cluster's life, and `submission`, because it
-# requires that at most one replica of a request crashes.
+# `deployment` is absent, because it runs once in a cluster's life, and `crash-cancellation`,
+# because it kills nodes beside the round's fault.
 RANDOM_SCENARIOS = [
     "overload",
     "cancellation",
@@ -27,6 +27,7 @@ RANDOM_SCENARIOS = [
     "pipeline",
     "reference-deletion",
     "rollback",
+    "submission",
     "running-cancellation",
     "parent-cancellation",
 ]
@@ -128,8 +129,9 @@ class LocalAudit:
         cluster.wait_until_recovered()
 
         cluster.mark_phase("kill of every compute node")
-        self._hold_fault("kill", 0, *cluster.list_names("compute"))
-        cluster.wait_until_recovered()
+        with self._run_scenarios(1, "submission"):
+            time.sleep(1)
+            self._hold_fault("kill", 0, *cluster.list_names("compute"))
 
     def _run_random_round(self, random: Random, schedule: Schedule) -> None:
         fault = random.choice(schedule.faults or FAULTS)
