@@ -50,7 +50,7 @@ fn main() -> ExitCode {
             | Command::Controller(nearfield_daemon::controller::Command::Controller { .. })
     );
     if is_node {
-        allocator::configure_for_event_loop();
+        allocator::start_purge_thread();
     }
     let outcome = match command {
         Command::Client(command) => command.run(),

@@ -1,30 +1,22 @@
 //! The global allocator, and the thread that returns its free memory to the kernel.
 
-mod block_cache;
-
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_thread_init};
 use nix::sys::signal::{SigSet, SigmaskHow};
 
-// mimalloc's `no_thp` feature is on, because in a virtual machine faulting a huge page in can take 10 ms.
+// Its `no_thp` feature is on, because in a virtual machine faulting a huge page in can take 10 ms.
 #[global_allocator]
-static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// mimalloc's default delay.
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Tunes the allocator for an event loop that runs on this thread until the process exits.
-pub fn configure_for_event_loop() {
-    block_cache::enable_on_this_thread();
-    start_purge_thread();
-}
-
 /// Keeps purges off a node's event loop. By default mimalloc purges all free memory within some
 /// `free`, which takes tens of milliseconds after a burst of uploads, and so makes replies late.
-fn start_purge_thread() {
+pub fn start_purge_thread() {
     let purge_periodically = || loop {
         // SAFETY: these functions have no preconditions. Other threads purge only after the delay,
         // which each collection restarts.
