@@ -36,6 +36,8 @@ with four runs on each. Other changes lie between the builds.
 | References, later runs | 4.5 to 5.8 | 3.0 to 4.5 |
 | A parent | 5.4 to 8.4 | 4.1 to 6.8 |
 
+A fourth cluster, of a later build, gave 5.6 and then 3.5 to 4.5 with references, and 4.2 to 8.4 with a parent.
+
 **Missed:** a first run exceeds the goal of 5. An edge router that has been idle for 5 s sends through a zone router, so each
 attached frame crosses two links, which adds 1.0. Pulling it instead would save that, but add round trips just when links are
 idle. One pull for all of a node's jobs was not built, since the frame already reaches each of the six nodes about once.
