@@ -262,6 +262,8 @@ pub(crate) struct Job {
     pub is_looking_up: bool,
     /// The job has left its first lookup to a sweep, and that lookup has not ended.
     pub has_deferred_lookup: bool,
+    /// A lookup or a claim has found no saved outcome.
+    pub was_found_unsaved: bool,
     /// The job does not stem from a delayed copy of a call that was cancelled.
     pub has_confirmed_caller: bool,
     /// When the routers were last asked for that confirmation.
@@ -294,6 +296,7 @@ impl Job {
             result_age_seconds: None,
             is_looking_up: false,
             has_deferred_lookup: false,
+            was_found_unsaved: false,
             has_confirmed_caller: false,
             callers_checked_at: now,
             orphan_deadline: Time::ZERO,

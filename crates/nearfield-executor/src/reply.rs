@@ -74,7 +74,7 @@ pub(crate) enum Refusal {
     TooManyJobs,
     #[error("too many lookups and cancellations are pending")]
     TooManyQueries,
-    #[error("the edge router is overloaded, and accepts no new work")]
+    #[error("no result is saved, and the edge router is limiting new work during an overload")]
     Shed,
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,

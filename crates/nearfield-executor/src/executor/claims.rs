@@ -52,6 +52,9 @@ impl<S: Storage> Executor<S> {
         } else if let Event::NotFound { key } = event {
             self.jobs.get_job_mut(key).end_lookup();
         }
+        if let Event::NotFound { key } | Event::Granted { key, .. } = event {
+            self.jobs.get_job_mut(key).was_found_unsaved = true;
+        }
         match event {
             Event::Step(step) => self.steps.push(step),
             Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),

@@ -57,7 +57,13 @@ impl<S: Storage> Executor<S> {
         let runtime = self.scheduler.get_runtime(index).unwrap_or_default();
         let is_long = self.catalog.get_installed(index).class == FunctionClass::Long
             || runtime >= MIN_LONG_RUNTIME;
-        if !job.waiters.is_abandoned(now) {
+        if !job.waiters.is_abandoned(now) && !job.was_found_unsaved {
+            // A saved outcome needs no worker. Without one, the job is admitted or refused anew.
+            let mut work = self.take_work(now, key, out);
+            work.ticket = None;
+            self.set_phase(key, Phase::LookingUp(Some(work)));
+            self.start_lookup(now, key);
+        } else if !job.waiters.is_abandoned(now) {
             let retry_after = self.scheduler.predict_retry_delay(now, index);
             self.abort_job(now, key, Refusal::TooLate { retry_after }.into(), out);
         } else if is_long {

@@ -77,6 +77,21 @@ fn queued_request_that_can_no_longer_finish_gets_busy_and_never_runs() {
 }
 
 #[test]
+fn queued_request_is_not_refused_as_late_before_its_lookup_ends() {
+    let mut cluster = create_cluster(1);
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = true);
+    // These jobs claim next, so the last stays queued.
+    (2..5).for_each(|number| _ = cluster.send_call(0, &create_plain_identity(number), Call::new()));
+    let token = cluster.send_call(0, &create_plain_identity(5), Call::new().with_lifetime(700));
+    cluster.advance_time(660);
+    assert_eq!(cluster.get_reply(token), None);
+    (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = false);
+    cluster.advance_time(OVERFLOW_MS + 5);
+    assert_eq!(cluster.get_reply(token), BUSY);
+}
+
+#[test]
 fn queue_is_served_by_priority_and_then_evenly_among_callers() {
     let mut cluster = create_cluster(1);
     let (normal, high, low) = (Priority::Normal, Priority::High, Priority::Low);
