@@ -161,8 +161,8 @@ impl<S: Storage> Executor<S> {
         self.engine.cancel_operation(now, key);
         let work = self.take_work(now, key, out);
         let token = self.work_stealer.begin_handoff(key, work.function_index);
-        let job = self.jobs.get_job_mut(key);
-        job.record_advance(now, None);
+        // The move is no advance: the job may duplicate a stalled execution.
+        let job = self.jobs.get_job(key);
         let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
         let mut inputs = work.inputs.list_contents(identity);
         if self.inputs.are_shared(&work.inputs) {

@@ -79,7 +79,10 @@ impl<S: Storage> Executor<S> {
                 }
                 Phase::Parked(_) | Phase::Granted { .. } => job.record_advance(now, None),
                 Phase::Suspended(_) => self.review_suspended_job(now, key, out),
-                Phase::HandedOff { .. } if is_stalled(now, job, HANDOFF_TIMEOUT) => {
+                Phase::HandedOff { .. }
+                    if now - job.phase_started_at >= HANDOFF_TIMEOUT
+                        && is_stalled(now, job, HANDOFF_TIMEOUT) =>
+                {
                     self.look_up_handoff(now, key, out);
                 }
                 _ => {}

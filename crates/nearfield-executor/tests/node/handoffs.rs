@@ -207,3 +207,23 @@ fn workers_of_other_nodes_lengthen_the_queue_that_they_serve() {
         .filter(|token| cluster.get_reply(**token) == BUSY);
     assert_eq!((cluster.count_executions(), refused.count()), (3, 1));
 }
+
+#[test]
+fn handoff_of_a_stalled_request_reports_no_progress() {
+    let mut cluster = Cluster::with_slots(1);
+    let stalled_identity = create_plain_identity(1);
+    cluster.send_interest(1, &stalled_identity);
+    cluster.send_interest(0, &create_plain_identity(2));
+    cluster.advance_time(2000);
+    // Node 0's lookup waits for the silent executor, and node 2 is idle.
+    cluster.hosts[1].is_paused = true;
+    let token = cluster.send_call(0, &stalled_identity, Call::new());
+    cluster.advance_time(1000);
+    assert_eq!(cluster.hosts[0].get_statistics().counters.handoffs, 1);
+    assert!(
+        cluster.hosts[0]
+            .progress
+            .iter()
+            .all(|report| report.token != token)
+    );
+}
