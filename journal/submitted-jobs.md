@@ -40,7 +40,8 @@ Those corrections had also excused a lost job after any crash of a worker. With 
 With copies only in memory, stopping `nearfield up` or a power loss dropped accepted jobs silently. Each holder now syncs its copy before it acknowledges it, 2 MiB for each sync, in the table of segments.
 The table of metadata would have doubled the memory, since the store mirrors it.
 
-The risk is the opposite fault: a node that was down during a cancellation returns with the job. Durable tombstones would need an expiry. Instead a commit syncs its deletions, so an
-accepted job is on two replicas' disks and a cancelled one on at most one. A copy from the disk counts once a second replica has it, and is deleted once two lack it.
+The risk is the opposite fault: a node that was down during a cancellation returns with the job. My first rule needed no tombstones: a copy from the disk counted once a second replica had it, and was
+deleted once two lacked it. An independent audit then lost 9 of 14 jobs, because one replica had never had them and another returned with an empty disk. Absence proves nothing. So ended submissions now leave a
+tombstone, which a commit syncs, and a copy from the disk counts once every replica has answered without one.
 
 With site power losses in `jobs`, 114 of 4,000 seeds failed: one running replica answered `not-found` for a job on the other two's disks. That reply now needs a quorum too.

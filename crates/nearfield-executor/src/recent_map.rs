@@ -27,14 +27,14 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         self.entries.get(&key)
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
+    /// Returns the key that `key` has evicted.
+    pub fn insert(&mut self, key: K, value: V) -> Option<K> {
         if self.entries.insert(key, value).is_none() {
             self.insertion_order.push_back(key);
         }
-        if self.entries.len() > MAX_ENTRY_COUNT
-            && let Some(oldest) = self.insertion_order.pop_front()
-        {
-            self.entries.remove(&oldest);
-        }
+        let is_full = self.entries.len() > MAX_ENTRY_COUNT;
+        let oldest = is_full.then(|| self.insertion_order.pop_front())??;
+        self.entries.remove(&oldest);
+        Some(oldest)
     }
 }

@@ -1,6 +1,6 @@
 //! The messages with which the holders of a submitted request keep their copies.
 
-use nearfield_wire::{Identity, Priority, Sha256Digest, Traceparent};
+use nearfield_wire::{Identity, Key, Priority, Sha256Digest, Traceparent};
 use serde::{Deserialize, Serialize};
 
 /// A submitted request, without the content of its inputs.
@@ -17,6 +17,8 @@ pub(crate) struct Description {
     pub traceparent: Option<Traceparent>,
     /// That of the accepting node. An older map may lack the request's versions.
     pub map_version: u64,
+    /// That of the latest cancellation of the identity that the accepting node knew.
+    pub epoch: u64,
     pub has_private_inputs: bool,
 }
 
@@ -46,6 +48,7 @@ pub(crate) enum SubmissionMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
+    pub key: Key,
     /// On the sender's clock.
     pub sent_at_ns: u64,
     pub has_job: bool,

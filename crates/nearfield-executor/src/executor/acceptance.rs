@@ -138,6 +138,7 @@ impl<S: Storage> Executor<S> {
             depth: lineage.depth,
             traceparent: lineage.traceparent,
             map_version: self.engine.get_map_version(),
+            epoch: self.cancellations.get_epoch(key),
             has_private_inputs: lineage.has_private_inputs,
         };
         let submission = self.submissions.try_insert(now, id, description, contents);

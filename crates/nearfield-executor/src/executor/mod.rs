@@ -62,7 +62,7 @@ pub struct Executor<S> {
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
-    /// Answers to commits that have deleted copies of submissions.
+    /// Answers to commits that have ended submissions.
     unsynced_answers: Vec<(SyncId, Requester, QueryResult)>,
     directory: JobDirectory,
     cancellations: CancellationTable,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use nearfield_membership::QUORUM;
 use nearfield_replication::Storage;
 use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
@@ -56,10 +55,9 @@ impl<S: Storage> Executor<S> {
         match message {
             SubmissionMessage::Announcement(mut announcement) => {
                 // A new copy may stem from a `submit` that predates a cancellation.
-                if let Some(description) = &announcement.description
-                    && let key = description.identity.compute_key()
-                    && (announcement.epoch < self.cancellations.get_epoch(key)
-                        || self.cancellations.is_locked(now, key))
+                let key = announcement.key;
+                if announcement.epoch < self.cancellations.get_epoch(key)
+                    || self.cancellations.is_locked(now, key)
                 {
                     self.send_fence(key, face, out);
                     announcement.description = None;
@@ -137,20 +135,28 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// An accepted submission is on the disks of two replicas, and an ended one on at most one.
+    /// A copy from the disk is valid once every replica has answered without ending it. That two
+    /// lack it proves nothing, because one of them may have lost its disk.
     fn review_loaded_copies(&mut self, out: &mut impl Outbox) {
         let loaded =
             (self.submissions.iter_submissions()).filter(|submission| submission.may_have_ended);
         for (id, key) in Vec::from_iter(loaded.map(|submission| (submission.id, submission.key))) {
+            let replicas = self.engine.iter_other_replicas(key);
+            let face_count = replicas
+                .filter_map(|node| self.engine.find_face(node))
+                .count();
             let faces = self.list_replica_faces(key);
             let submission = (self.submissions.find_submission(id)).expect("the copy exists");
-            let copy_count = submission.count_holders(&faces, CopyState::Complete)
-                + usize::from(self.engine.is_replica(key));
-            let missing_count = submission.count_holders(&faces, CopyState::Missing);
-            if copy_count >= QUORUM {
-                submission.may_have_ended = false;
-            } else if missing_count + QUORUM > self.engine.count_replicas(key) {
+            let is_answered = face_count + usize::from(self.engine.is_replica(key))
+                == self.engine.count_replicas(key)
+                && faces.iter().all(|face| submission.has_answer_from(*face));
+            // A cancellation cannot name a submission whose only holder is down.
+            let is_fenced = submission.description.epoch < self.cancellations.get_epoch(key)
+                && !submission.holders.iter().any(|holder| holder.has_copy());
+            if is_answered && is_fenced {
                 self.submissions.remove_copy(id, out);
+            } else if is_answered {
+                submission.may_have_ended = false;
             }
         }
     }

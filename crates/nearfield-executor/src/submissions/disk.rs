@@ -1,9 +1,10 @@
 //! Keeps this node's copies on its disk too, so that they survive the loss of every replica's memory.
 //!
 //! Chunk 0 of a copy is its header, and the later ones are its inputs. The header is written last and
-//! deleted first, so a header on the disk has all of its inputs.
+//! deleted first, so a header on the disk has all of its inputs. An ended submission has a tombstone
+//! instead, for the holders that were down when it ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use nearfield_replication::{Engine, Storage, SyncId};
@@ -17,6 +18,9 @@ const CHUNK_BYTES: usize = 64 << 10;
 
 /// More would delay the event loop, and the claims that share the sync.
 const MAX_CHUNKS_PER_SYNC: usize = 32;
+
+/// The chunk of a tombstone. It has a sequence number, which orders evictions.
+const TOMBSTONE_INDEX: u32 = u32::MAX;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -32,6 +36,9 @@ pub(super) struct PendingWrites {
     chunk_counts: BTreeMap<u64, usize>,
     /// Each removed copy, with the index of its last chunk.
     deletions: Vec<(u64, usize)>,
+    /// Each ended submission, with the one whose tombstone it replaces.
+    tombstones: Vec<(u64, Option<u64>)>,
+    last_tombstone_number: u64,
     /// The submissions whose headers `sync` covers.
     unsynced_ids: Vec<u64>,
     sync: SyncId,
@@ -47,6 +54,10 @@ impl PendingWrites {
         (self.chunk_counts.entry(submission.id)).or_insert(written_count);
     }
 
+    pub fn add_tombstone(&mut self, id: u64, evicted_id: Option<u64>) {
+        self.tombstones.push((id, evicted_id));
+    }
+
     pub fn remove_copy(&mut self, submission: &Submission) {
         self.chunk_counts.remove(&submission.id);
         self.unsynced_ids.retain(|id| *id != submission.id);
@@ -57,9 +68,24 @@ impl PendingWrites {
 impl SubmissionTable {
     /// Reads the copies of earlier incarnations, and deletes the remains of incomplete ones.
     pub fn load_copies(&mut self, now: Time, engine: &mut Engine<impl Storage>) {
-        let chunks = engine.read_submission_chunks(now);
+        let mut chunks = engine.read_submission_chunks(now);
+        let tombstones = chunks.extract_if(.., |((_, index), _)| *index == TOMBSTONE_INDEX);
+        let numbers = tombstones.map(|((id, _), number)| {
+            (
+                number
+                    .first_chunk()
+                    .map_or(0, |bytes| u64::from_be_bytes(*bytes)),
+                id,
+            )
+        });
+        for (number, id) in BTreeSet::from_iter(numbers) {
+            self.pending_writes.last_tombstone_number = number;
+            if let Some(evicted_id) = self.ended_ids.insert(id, ()) {
+                engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
+            }
+        }
         for chunks in chunks.chunk_by(|((id, _), _), ((other_id, _), _)| id == other_id) {
-            match decode_copy(now, chunks) {
+            match decode_copy(now, chunks).filter(|submission| !self.has_ended(submission.id)) {
                 Some(submission) => _ = self.insert_copy(submission),
                 None => {
                     (chunks.iter()).for_each(|(id, _)| engine.delete_submission_chunk(now, *id))
@@ -76,6 +102,14 @@ impl SubmissionTable {
         out: &mut impl Outbox,
     ) {
         let writes = &mut self.pending_writes;
+        for (id, evicted_id) in writes.tombstones.drain(..) {
+            writes.last_tombstone_number += 1;
+            let number = Bytes::copy_from_slice(&writes.last_tombstone_number.to_be_bytes());
+            engine.write_submission_chunk(now, (id, TOMBSTONE_INDEX), number);
+            if let Some(evicted_id) = evicted_id {
+                engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
+            }
+        }
         for (id, last_index) in writes.deletions.drain(..) {
             (0..=last_index)
                 .for_each(|index| engine.delete_submission_chunk(now, (id, index as u32)));

@@ -137,7 +137,10 @@ impl SubmissionTable {
 
     /// Ends the submission `id` on every holder, and returns its key if this node was one.
     pub fn end_submission(&mut self, id: u64, out: &mut impl Outbox) -> Option<Key> {
-        self.ended_ids.insert(id, ());
+        if !self.has_ended(id) {
+            let evicted_id = self.ended_ids.insert(id, ());
+            self.pending_writes.add_tombstone(id, evicted_id);
+        }
         let submission = self.remove_copy(id, out)?;
         for holder in &submission.holders {
             SubmissionMessage::End.send(id, holder.face, out);

@@ -59,7 +59,7 @@ pub(crate) struct Submission {
     /// This node has synced its copy.
     pub is_stored: bool,
     /// The copy is from the disk, and the submission may have ended while this node was down. It
-    /// neither spreads nor starts a job until two replicas are known to have it.
+    /// neither spreads nor starts a job until every replica has answered.
     pub may_have_ended: bool,
     /// This node cannot run the function, and has asked the others for an offer.
     pub awaits_offer: bool,
@@ -127,15 +127,8 @@ impl Submission {
         self.last_job_at = Time::ZERO;
     }
 
-    /// Counts the nodes behind `faces` that have reported `state`.
-    pub fn count_holders(&self, faces: &[FaceId], state: CopyState) -> usize {
-        let holders = self
-            .holders
-            .iter()
-            .filter(|holder| faces.contains(&holder.face));
-        holders
-            .filter(|holder| holder.state == state && holder.confirmed_at > Time::ZERO)
-            .count()
+    pub fn has_answer_from(&self, face: FaceId) -> bool {
+        (self.holders.iter()).any(|holder| holder.face == face && holder.confirmed_at > Time::ZERO)
     }
 
     pub fn ensure_holder(&mut self, face: FaceId) -> &mut Holder {
@@ -168,6 +161,7 @@ impl Submission {
         }
         for holder in &self.holders {
             let announcement = Announcement {
+                key: self.key,
                 sent_at_ns: now.as_nanos(),
                 has_job,
                 epoch,

@@ -161,3 +161,27 @@ fn jobs_survive_a_stop_of_the_whole_cluster_unless_cancelled() -> Result<()> {
     assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
     Ok(())
 }
+
+#[test]
+fn job_survives_on_one_disk() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/job", "1", "", "wait_for_file released; printf done")?;
+    project
+        .cluster
+        .apply_fault(FaultAction::Kill, "compute-2")?;
+    wait_for_value("the job is accepted", TIMEOUT, || {
+        Ok((project.send_request("submit/job", "{}")?.status == 202).then_some(()))
+    })?;
+    for (action, node) in [
+        (FaultAction::Kill, "compute-0"),
+        (FaultAction::Kill, "compute-1"),
+        (FaultAction::RestartEmpty, "compute-0"),
+        (FaultAction::Restart, "compute-1"),
+        (FaultAction::Restart, "compute-2"),
+    ] {
+        project.cluster.apply_fault(action, node)?;
+    }
+    fs::write(project.get_shared_path("released"), "")?;
+    assert_eq!(wait_for_result(&project, "/job", "{}")?, "done");
+    Ok(())
+}
