@@ -12,8 +12,9 @@ use crate::job::{Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::work_stealer::Offer;
 
-/// A job that waits less would start no sooner on another node.
-const MIN_MOVED_WAIT: Duration = Duration::from_millis(10);
+/// A job moves only if it would wait for this many round trips. A hand-off takes several, and its
+/// messages would slow a congested cluster further. See `journal/zone-loss.md`.
+const MIN_MOVED_WAIT_ROUND_TRIPS: u32 = 6;
 
 /// A job that was handed to this node moves again only after this long, when the run that it was
 /// meant to follow has overrun.
@@ -158,9 +159,10 @@ impl<S: Storage> Executor<S> {
         let key = movable_key?;
         let queued_at = self.jobs.get_job(key).phase_started_at;
         let wait = (now - queued_at) + self.scheduler.predict_backlog_wait(now, index);
-        if wait < MIN_MOVED_WAIT {
-            self.next_balancing = self.next_balancing.min(queued_at + MIN_MOVED_WAIT);
+        let min_wait = MIN_MOVED_WAIT_ROUND_TRIPS * self.scheduler.estimate_round_trip();
+        if wait < min_wait {
+            self.next_balancing = self.next_balancing.min(queued_at + min_wait);
         }
-        (wait >= MIN_MOVED_WAIT).then_some((key, wait))
+        (wait >= min_wait).then_some((key, wait))
     }
 }

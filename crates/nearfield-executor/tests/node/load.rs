@@ -106,3 +106,25 @@ fn deferred_lookup_that_fails_just_before_a_sweep_is_not_repeated() {
     let expected = Reply::Failure(ErrorCode::Unavailable);
     assert_eq!(cluster.get_reply(token), Some(expected));
 }
+
+#[test]
+fn queued_job_waits_longer_for_a_handoff_while_claims_are_slow() {
+    let mut cluster = Cluster::new();
+    for number in 10..40 {
+        (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = true);
+        cluster.send_call(0, &create_plain_identity(number), Call::new());
+        cluster.advance_time(40);
+        (1..NODE_COUNT).for_each(|index| cluster.hosts[index].is_paused = false);
+        cluster.advance_time(1);
+        cluster.finish_execution(0, Ok(b""));
+    }
+    let count_moved = |cluster: &Cluster| cluster.hosts[0].get_statistics().counters.handoffs;
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    // The run is then overdue, so the next job does not claim ahead of its end.
+    cluster.advance_time(100);
+    cluster.send_call(0, &create_plain_identity(2), Call::new());
+    cluster.advance_time(25);
+    assert_eq!(count_moved(&cluster), 0);
+    cluster.advance_time(250);
+    assert_eq!(count_moved(&cluster), 1);
+}
