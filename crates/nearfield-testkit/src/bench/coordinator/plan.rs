@@ -16,7 +16,9 @@ use crate::bench::schedule::{ScheduleSummary, Source};
 use crate::bench::stand_ins::FUNCTIONS;
 use crate::bench::topology::Topology;
 
-const MAX_DEVICES_PER_PROCESS: u64 = 5_000;
+/// On a busy host a process gets a fraction of a core, and one that needs more falls ever further
+/// behind its schedule. See `journal/one-host-latency.md`.
+const MAX_DEVICES_PER_PROCESS: u64 = 1_250;
 /// At this rate, with a system call per request, a load process uses well under one core.
 const REQUESTS_PER_SECOND_PER_PROCESS: u64 = 10_000;
 /// The same for the image bytes that a load process encrypts.

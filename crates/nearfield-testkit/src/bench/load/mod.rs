@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nearfield_client::DeviceCredentials;
 use nearfield_transport::security::{Access, CredentialsDirectory};
-use nearfield_transport::{Dialer, Reactor, create_runtime};
+use nearfield_transport::{Dialer, Reactor, create_runtime, request_short_time_slice};
 use tokio::time::{Instant, sleep};
 
 use self::fleet::{Fleet, parse_device_position};
@@ -29,6 +29,8 @@ const RECORDS_PER_MESSAGE: usize = 4096;
 
 pub fn run_load_process() -> Result<()> {
     let assignment = read_message(&mut stdin()).context("`nearfield bench` starts this command")?;
+    // The client library's threads do the same. Otherwise every node that a send wakes preempts it.
+    request_short_time_slice();
     match create_runtime()?.block_on(run_devices(assignment)) {
         Ok(()) => Ok(()),
         Err(error) => send_message(&LoadMessage::Failed(format!("{error:#}"))),
