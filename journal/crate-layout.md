@@ -20,7 +20,7 @@ Two types stood in the way.
   callers compile unchanged.
 
 The administration commands stayed in the daemon, beside the request types that they share with the controller. The
-client still compiles hyper, whose connector races IPv6 and IPv4; replacing it would mean writing RFC 8305 here.
+client compiled hyper, whose connector races IPv6 and IPv4, until [a socket option](idle-links.md#pacing-outlived-bbr) needed our own loop.
 
 ## Import cycles
 

@@ -51,3 +51,18 @@ With the sysctl, the dev profile and one run each: 4.6 round trips at 20 request
 host. In three runs at 1,000 requests/s, the longest wait with unsent data was none, 4 and 40 ms. The host's load average was about 100,
 and I did not identify the socket that waited 40 ms, so the stall is not shown to be gone. An edge router of this version kept its four
 links to a 0.4.0 cluster through 12 s of idleness.
+
+## Pacing outlived BBR
+
+The suspicion above was right. Over 500 bursts of 66,000 bytes with a 1,460-byte MSS, `perf` counted the kernel's `tcp_pace_kick` timers:
+
+| Sender | Timers |
+|---|---|
+| BBR | 3 |
+| Reno, set after `connect` on a BBR host | 500 |
+| Reno, set before `connect` | 0 |
+
+So the first fix had given every image a pacing delay that BBR itself did not have. Dialers and listeners now set the algorithm before the
+handshake. hyper's connector cannot, so a loop of a dozen lines races the addresses in its place. With loopback's large MTU the servers' CPU
+time did not change. At an MTU of 1,500 on a quiet host, three runs saw no socket wait with unsent data. Two runs with the old order saw
+none and one of 4 ms, so these runs do not show that the 40 ms stall is gone.

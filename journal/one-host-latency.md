@@ -117,3 +117,27 @@ The p50 was 23.2 to 23.9 ms throughout. The regression is real, and has two part
 Nothing was changed. The probes are what lets a device leave a silent or slow edge router ([device-failover.md](device-failover.md)).
 A random phase for the batches and keepalives would remove no work, and would help only where many nodes share a host.
 `router.result_log_bytes = 0` turns the result log off. Runs of 12 s did not reproduce the p50 of 0.7 s, and we did not compare long runs.
+
+## The collapse was the load generator's
+
+On a slower host, 120 s at the port's size collapsed in 0.4.0 and in main alike, with a p50 of 8 and 13 s. Nearly all of that was send
+lag, and in main's run seven cores were idle or stolen. Each of the six load processes needs almost half a core. Among 562 event loops it
+gets less, and since those ask for a 100 µs slice, each node that it wakes preempts it. Once it is late, its devices probe and fail over,
+which costs it more.
+
+One run of 10 s each, in this order, with thin LTO and `--longest-plan 100ms`:
+
+| Load processes | Their slice | The nodes' slice | p50; p99, ms | Send lag p99, ms | Steal, cores |
+|---|---|---|---|---|---|
+| 6 | 100 µs | 100 µs | 2,199; 10,704 | 10,649 | 4.7 |
+| 24 | Default | 100 µs | 83; 3,028 | 2,901 | 2.1 |
+| **24** | **100 µs** | **100 µs** | 38; 99 | 24 | 1.8 |
+| 24 | Default | Default | 33; 76 | 15 | 2.0 |
+| 6 | `SCHED_BATCH` | `SCHED_BATCH` | 65; 736 | 667 | 3.0 |
+| 6, as before | Default | 100 µs | 2,674; 11,326 | 11,271 | 5.0 |
+
+Steal differs between the rows, and a collapsed run may attract it by idling. On another machine, with fat LTO, six load processes and
+15 s, p99 was 2,659 ms unchanged, 348 without the nodes' slice and 44 under `chrt --batch 0`, at a steal of 0.2, 0.3 and 1.0.
+
+The generator now has the third row's settings. The nodes keep their slice, which protects them from functions on their own machine
+([blob-transfer.md](blob-transfer.md)). Whoever crowds a host can start `up` under `chrt --batch 0`.

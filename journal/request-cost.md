@@ -62,3 +62,45 @@ now queues at its replica where 0.4.0 tried another node.
 
 In two runs on a busy host, in which the Rust client's added p99 was 25 and 70 ms, over 1% of the HTTPS requests got no result. The
 generator opens a connection for each concurrent request, so a stall probably causes handshakes that prolong it. That was not examined.
+
+## A second search
+
+I expected to find messages or timers that had been added since 0.4.0. System calls per first-seen request, in six compute nodes at 1,200
+first-seen requests/s, show none:
+
+| | Socket writes | Syncs | `epoll_wait` | Of those, without an event |
+|---|---|---|---|---|
+| Without duplicates | 6.0 | 3.0 | 5.9 | 0.4 |
+| With one duplicate each | 7.9 | 3.6 | 8.0 | 0.4 |
+
+Six writes are the protocol's minimum: a claim, a store, two votes, the worker's request and the reply. The third copy and the commit cause
+no write or sync of their own. The host was busy, so some of the four syncs and eight wake-ups were shared.
+
+On a quiet machine with tmpfs and thin LTO, one run each, the benchmark's duplicates are a quarter of the cost:
+
+| µs per first-seen request | Edge routers | Compute loops | All servers |
+|---|---|---|---|
+| Three edge routers, no duplicates | 296 | 720 | 1,141 |
+| One duplicate each | 483 | 899 | 1,525 |
+| The same through 16 edge routers | 683 | 961 | 1,792 |
+
+A duplicate in another zone reaches another replica, with its image. One replica for all zones would merge it there, but two thirds of
+all images would then cross zones, so that was not built.
+
+Then eight clusters ran at once on 32 cores, three times. Ranges are of the event loops' CPU against the unchanged build:
+
+| Change | Edge router | Compute node | Kept |
+|---|---|---|---|
+| Lists of the most recently freed blocks in front of mimalloc | 0.95 to 0.97 | 0.96 to 1.00 | No: commit 87642e3, reverted. It is an allocator of our own. |
+| tcmalloc | 0.95 to 0.97 | 0.96 to 0.98 | No, as above |
+| Those lists, and a private copy of the code in huge pages | 0.99 to 1.00 | 1.04 to 1.07 | No |
+| And huge pages for the heap | 0.98 to 0.99 | 1.04 to 1.06 | No |
+| `opt-level = "s"` | 1.08 to 1.10 | 1.36 to 1.37 | No |
+| Reno for devices too | 0.99 to 1.00 | 0.98 to 0.99 | No |
+
+I expected smaller code and huge pages to help a process that wakes with cold caches, and both were worse. A private copy probably loses the
+cache lines that nodes on one host share. `const-hex` would save under 1% by the profile, but it accepts and writes a `0x` prefix, so it is
+no replacement for `hex`. On ext4 without a journal, a fifth of the sync thread writes the inode's modification time, which no flag avoids.
+
+Half of the peer's CPU is about the [roofline](../docs/performance.md#against-a-peer) with idle cores. What remains within reach is the
+syncs' hand-off, 10% to 13%, which needs an event loop that another thread can take over during a sync. That was not built.

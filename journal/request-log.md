@@ -46,3 +46,13 @@ That did not reach 2%. Beside a cluster with `router.result_log_bytes = 0`, at 1
 the log costs the event loop 1.9, 3.5 and 2.9 µs per request and its thread 2.8 to 3.0, which is 4% of 138 µs. With images the same
 time is about 2.5% (calculated). I expected the thread to gain a third, as page faults and unmapping had that share of its profile. It
 gained nothing: it now builds the strings itself. A binary file would remove its JSON and most of its compression, and was not built.
+
+A later profile counted the log's samples among all of an edge router's, at 150 requests/s each, in one run per row on a busy host:
+
+| | Its thread | Queuing the record | The parameters' digest | Sum |
+|---|---|---|---|---|
+| The image request | 0.9% | 0.7% | 0.3% | 1.9% |
+| No images or TLS | 1.8% | 1.1% | 0.4% | 3.3% |
+
+A third of the thread is Zstandard, a third JSON and a sixth hexadecimal. A binary file could therefore bring the second row to about 2%
+(calculated), but `zstdcat` could no longer read a dead router's log. The format stays.
