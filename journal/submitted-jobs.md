@@ -45,3 +45,5 @@ deleted once two lacked it. An independent audit then lost 9 of 14 jobs, because
 tombstone, which a commit syncs, and a copy from the disk counts once every replica has answered without one.
 
 With site power losses in `jobs`, 114 of 4,000 seeds failed: one running replica answered `not-found` for a job on the other two's disks. That reply now needs a quorum too.
+
+Copies could also fill a small store, which then granted no claim to the jobs that would have freed it. A node now refuses a copy unless four times the size of all its copies is free.

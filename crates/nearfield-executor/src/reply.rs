@@ -79,7 +79,7 @@ pub(crate) enum Refusal {
     #[error("other requests hold all of compute.input_memory_bytes")]
     NoInputMemory,
     #[error(
-        "submitted jobs hold this device's share of compute.submission_memory_bytes, or the disks are full"
+        "submitted jobs hold this device's share of compute.submission_memory_bytes, or of the free disk space"
     )]
     NoSubmissionMemory,
     #[error("other results hold all of compute.result_memory_bytes")]

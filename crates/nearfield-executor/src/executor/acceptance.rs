@@ -141,6 +141,9 @@ impl<S: Storage> Executor<S> {
             epoch: self.cancellations.get_epoch(key),
             has_private_inputs: lineage.has_private_inputs,
         };
+        if !self.has_disk_space(description.byte_count) {
+            return Err(Refusal::NoSubmissionMemory.into());
+        }
         let submission = self.submissions.try_insert(now, id, description, contents);
         submission.ok_or(Refusal::NoSubmissionMemory)?.is_unaccepted = true;
         Ok(id)

@@ -17,6 +17,9 @@ use crate::submissions::{ANNOUNCEMENT_INTERVAL, Submission};
 /// A draining node waits at most this long for the replicas to fetch its copies.
 pub(super) const COPY_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The store's free space lags its writes by about a second, and ended copies return theirs later.
+const FREE_BYTES_PER_COPY_BYTE: u64 = 4;
+
 impl<S: Storage> Executor<S> {
     /// Lists the faces of the other replicas of `key` that can hold a copy.
     pub(super) fn list_replica_faces(&self, key: Key) -> SmallVec<[FaceId; 3]> {
@@ -27,6 +30,15 @@ impl<S: Storage> Executor<S> {
 
     fn can_hold_copies(&self, face: FaceId) -> bool {
         !(self.engine).lacks_capability(face, Capabilities::SUBMISSIONS)
+    }
+
+    /// Returns whether the disk may take a copy of `byte_count`. A full disk grants no claim, so the
+    /// jobs whose copies had filled it could never end.
+    pub(super) fn has_disk_space(&self, byte_count: u64) -> bool {
+        let copies = self.submissions.iter_submissions();
+        let held_bytes: u64 = copies.map(|copy| copy.description.byte_count).sum();
+        self.engine.get_storage().get_free_bytes() / FREE_BYTES_PER_COPY_BYTE
+            > held_bytes + byte_count
     }
 
     /// Returns whether the node is draining, and some replica has yet to fetch one of its copies.
@@ -64,8 +76,7 @@ impl<S: Storage> Executor<S> {
                 }
                 let byte_count = (announcement.description.as_ref())
                     .map_or(0, |description| description.byte_count);
-                let accepts_copies = !self.announcement.draining
-                    && self.engine.get_storage().get_free_bytes() > byte_count;
+                let accepts_copies = !self.announcement.draining && self.has_disk_space(byte_count);
                 (self.submissions).handle_announcement(
                     now,
                     (face, id),

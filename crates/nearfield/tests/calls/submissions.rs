@@ -185,3 +185,33 @@ fn job_survives_on_one_disk() -> Result<()> {
     assert_eq!(wait_for_result(&project, "/job", "{}")?, "done");
     Ok(())
 }
+
+#[test]
+fn copies_of_jobs_leave_the_disk_space_that_the_jobs_need() -> Result<()> {
+    let project = Project::start(&["--set", "store.max_bytes=67108864"])?;
+    project.deploy_program(
+        "/job",
+        "1",
+        "concurrency = 1",
+        "wait_for_file released; printf done",
+    )?;
+    let mut accepted_requests = Vec::new();
+    for number in 0..40 {
+        let params = format!(
+            r#"{{"number":{number},"text":"{}"}}"#,
+            "x".repeat(2_000_000)
+        );
+        let reply = project.send_request("submit/job", &params)?;
+        if reply.status != 202 {
+            assert_failure(&reply, "busy", "free disk space");
+            break;
+        }
+        accepted_requests.push(params);
+    }
+    assert!((1..=8).contains(&accepted_requests.len()));
+    fs::write(project.get_shared_path("released"), "")?;
+    for params in &accepted_requests {
+        assert_eq!(wait_for_result(&project, "/job", params)?, "done");
+    }
+    Ok(())
+}
