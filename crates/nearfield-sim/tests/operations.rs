@@ -85,6 +85,11 @@ fn cancellation_around_a_fault_kills_one_run_and_only_a_later_call_restarts_it()
 }
 
 #[test]
+fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
+    assert_eq!(run_suite_seed(Suite::Jobs, 15_045, false).failure, None);
+}
+
+#[test]
 fn submissions_keep_the_promises_under_overlapping_faults() {
     let coverage = run_seeds(Suite::JobFaults, 60);
     assert!(coverage.get_count("status", "pending") >= 60, "{coverage}");

@@ -166,8 +166,11 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Also repeats a lookup that a hand-off has interrupted, since its job reports no progress yet.
     fn start_deferred_lookups(&mut self, now: Time) {
-        let is_due = |job: &Job| job.has_deferred_lookup && matches!(job.phase, Phase::Queued(_));
+        let is_due = |job: &Job| {
+            (job.has_deferred_lookup || job.is_looking_up) && matches!(job.phase, Phase::Queued(_))
+        };
         for key in self.jobs.list_keys(is_due) {
             self.start_lookup(now, key);
         }
