@@ -50,3 +50,24 @@ not profiled. The lower threshold at first let the framer reserve an unchecked l
 The audit once read a reply 32 ms after its deadline. A draining edge router closes the connection with each reply, and the audit
 recorded no read delay after a close. A TLS server that replies and closes while the client is blocked for 35 ms reproduces that:
 the audit recorded 0 ms, and now records 36. That matches the original record, in which the client was blocked for 35 ms.
+
+## The last late replies
+
+For each late reply I read the CPU time and the run-queue time of the edge router's event loop from `/proc/PID/schedstat`, between its timer and the reply, which has 25 ms.
+There were two kinds. In one, the loop had waited 20 to 30 ms for a core on a host at a load average of 30 to 70. In the other it had run for 24 to 36 ms, also at a real-time
+priority. Half of its profile was page faults, which are slow in a virtual machine.
+
+- Each new stream copied 128 KiB before it first waited for a turn, so a burst of 80 made one turn of 10 MB. The earlier limit of 16 KiB probably failed because a stream took its
+  permit in a task that ran only after all the others. Waiting streams are now counted at once, and others then get 8 KiB.
+- A reply shared its stream's count of bytes, and could wait for a turn behind all uploads. A small write now never waits.
+- Another thread maps the pages of a body above 256 KiB.
+
+| Code; five alternating runs | The loop's longest CPU time before a reply, ms, with up to 10 from sampling | Late of 500 |
+|---|---|---|
+| Before | 15, 16, 24, 15, 17 | 1, 0, 0, 2, 4 |
+| The first two changes | 15, 21, 16, 15, 37 | 2, 0, 0, 1, 12 |
+| All three | 16, 18, 16, 21, 15 | 0, 1, 1, 15, 8 |
+
+So on that busy host the run queue decided, and these runs show no gain. In four alternating runs at a load average of about 30, the earlier code had 0, 1, 2 and 1 late replies, after 28 to 36 ms of
+CPU time. The new code had 3, 0, 0 and 0, and the one of them that I read followed 32 ms in the run queue and 3 ms of CPU time. Eight runs of the final code at a load average of 40 had none in six, and
+four in two. An idle host was not available.

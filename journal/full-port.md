@@ -21,7 +21,7 @@ The congested cluster did not return to its earlier latency in the 20 s between 
 requests as timed out, at a p50 of a second, so the window does not keep a congested network's queues short.
 
 Most missing replies were sent within seconds of a heal. An upload that waits for retransmissions starts its deadline late at the edge router,
-which may answer probes promptly again by then. That would explain them without a dropped reply, but it is not confirmed.
+which may answer probes promptly again by then. That explains them without a dropped reply, and was later [reproduced](load-shares.md#missing-replies-reproduced).
 
 ## A zone's return is the remaining bottleneck
 
