@@ -360,3 +360,47 @@ processes now run at niceness 10, and six of six pass, in 131 to 179 s. No toler
 both violations of 5c above appeared.
 
 Confined to two of the loaded host's busy cores, the audit collapsed: edge routers waited 25 times as long as they ran, and `delete` could not reach them for 90 s.
+
+## Release 0.5.0
+
+A run of 87cb740 on twelve machines (2,047,367 requests) had left three extra runs, one late reply and eight outcomes that were not replayed.
+Another model, which wrote none of the product, read the release's design changes and aimed a schedule at each.
+
+### What directed schedules found
+
+| Finding | How | After the fix |
+|---|---|---|
+| A cancellation left the waiters on other nodes to restart the work. If a killed node prolonged it, it ended that run too: the three extra runs. | I aimed kills at cancellations in flight, and no check failed. The traces showed the restart in 133 of about 700 cancellations, with both nodes alive. The permission for one new run had hidden it, so check 4j is new. | None, with the [fence](lookup-and-cancel.md) |
+| A parent that was called again after its cancellation got `unavailable`, because its new child call got `cancelled`. | One violation of 2b in a rehearsal; then 15 of about 60 with a call aimed at it | None |
+| A cancelled submission ran on another node. | 4i, 1 of about 330 | None |
+| A saved request got `cancelled` during a one-way partition. | 3d, three calls on separate machines. `crash-cancellation` now aims at it. | None of 9,229 |
+| Referenced bytes outlived `delete` after a parent had passed them on. | 3f, 495 of 11,052 probes, at all three sizes. Plain calls and submissions leaked in none. | None of 5,868 |
+| A stall's notice came after 5 s, or never. | 5c, three calls. I first took it for the documented pause of a relay, but in the second trace the executor ran throughout. Pausing a relay 2 s into many stalls, so that the call moves to a full node, gave 21 of 204 (0.4.0: 3). | 0 of 204; a hand-off had counted as progress. |
+| An accepted job was deleted although one synced copy survived. | By reading the rule that drops a copy which two replicas lack. With a zone down at the submission, a crash of the rest and one empty disk, 9 of 14 jobs were lost; with intact disks, none. Random kills and disk faults had lost none of 1,303. | 0 of 14 |
+
+### Where the check was wrong
+
+- **Eight nested outcomes were not replayed.** That record is lost, so this is an inference. A changed outcome would have failed 3a, and the parent has
+  one binding. Compute machines record nested calls, and a parent that first runs in a client's replay makes new ones. With the compute machines replaying
+  last, none was missed. Check 3c now says whether the replay failed to request an outcome or to get it.
+- **A cancelled run counted as a crash** if its node drained or died afterwards: 30 violations of 8b, 13 of 2b and one of 4a. A crash now needs a fault,
+  a run that was not cancelled long before, and another process for the rerun. Each of the three removes an excuse for a rerun that has no permission.
+- **The replay gave up after a minute of `busy`**, which it caused itself: that function's workers were 98 to 100% busy for two minutes. It also never
+  repeated a refused submission. Together these were 115 violations of 2c.
+- **An exiting edge router refuses new calls with a second text**, which 2b took for a dropped call. It is allowed only from the stopping router, within 20 ms
+  and before any progress. A second model checked this change.
+
+### Two findings of release 0.4.0
+
+- The reply 32 ms late from a draining edge router was the [client's measurement](arrival-times.md#the-late-reply-of-a-draining-edge-router). With that corrected, three
+  edge routers drained under load on separate machines, and none of that phase's 37,896 replies was late.
+- The silence of all edge routers for 3.4 s after a start did not recur. In ten starts each, alternating, on 32 vCPUs at a load average of 45 to 87, the slowest call
+  of the first 6 s took 158 ms on 0.3.0 and 71 ms on main. Since the old release does not show it either, this proves no fix, and the cause is unknown.
+
+### Tests that others had changed
+
+| Change | Verdict |
+|---|---|
+| The simulator's check of submitted jobs, relaxed twice | Weaker. A crash's tombstone counted as an outcome, one crash as exhaustion, and any retryable failure of a cancellation excused a lost job. Restored, and reviewed again. |
+| The forwarder's test of a lookup without a version | It lost the case that another version's result is never returned. Restored as an executor test. |
+| An offered blob of 65,536 instead of 70,000 bytes | The behavior had changed on purpose, but no test covered the larger offer any more. Restored. |
