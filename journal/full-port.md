@@ -48,6 +48,10 @@ lost most of their time outside the compute node, and router machines retransmit
 when its load restarted after an idle minute, so the cause is not a new store. Twelve machines had 53 ms in their first second. By the code, an edge router
 whose version lease has ended sends through a zone router, so 402 of them start on nine. That and TCP's first windows were not separated.
 
+An emulated cluster later counted those requests, with twelve edge routers at 150 requests/s each and a 3 ms round trip. Two starts sent 23 and 20 through zone
+routers, all in the first second. In proportion, the port sends about 700, which cannot explain five slow seconds. The first windows of 50,000 connections
+remain the likely cause, and that is unconfirmed.
+
 ## A slow compute node (reverted)
 
 One of twelve machines sent 20 ms late. Routers left it, its mean claim time decayed, and it regained its share every 3 s: about 80 requests

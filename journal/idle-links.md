@@ -64,5 +64,12 @@ The suspicion above was right. Over 500 bursts of 66,000 bytes with a 1,460-byte
 
 So the first fix had given every image a pacing delay that BBR itself did not have. Dialers and listeners now set the algorithm before the
 handshake. hyper's connector cannot, so a loop of a dozen lines races the addresses in its place. With loopback's large MTU the servers' CPU
-time did not change. At an MTU of 1,500 on a quiet host, three runs saw no socket wait with unsent data. Two runs with the old order saw
-none and one of 4 ms, so these runs do not show that the 40 ms stall is gone.
+time did not change. At an MTU of 1,500 on a quiet host, fifteen runs, six or seven at a time, saw no socket wait with unsent data. Two runs with the old order saw
+none and one of 4 ms, so a quiet host rarely shows the 40 ms stall either way.
+
+Round trips were then measured as above, with the sysctl on nodes and devices, in one run each on a busy host:
+
+| Mean idleness of a device | BBR host: median; p90 | Reno host |
+|---|---|---|
+| 0.3 s: 3 devices, 10 requests/s | 4.5; 4.5 | 4.2; 4.3 |
+| 10 s: 20 devices, 2 requests/s | 4.8; 5.8 | 4.2; 5.3 |
