@@ -142,3 +142,70 @@ One cluster ran 0.4.0 and a build of the new load mechanisms, once each, at 19,2
 
 A full-disk test later showed that `busy` relayed by a zone router carries no delay, so the edge window took full disks for a backlog, and
 refused a request after space had returned. An edge router with direct links now ignores those replies.
+
+## Six nodes observed a whole zone
+
+At the full port 11% to 12% of the requests failed for 6 to 9 s after a return, and none did on 48 machines. Four changes followed.
+The first two were guesses from a small cluster and from one host. The cause was found only by sampling every node's counters each second.
+
+### Two limits that did not cure it
+
+| Change | Evidence before | Gain by itself |
+|---|---|---|
+| A replica that is saving outcomes limits its copy rate | On twelve machines, the event loops' CPU time rose by up to 90% in the second of a return. | With the next row, that second's p99 went from 303 and 138 ms to 93 and 129. At twelve nodes the next row's limit is 12 ms, so it probably adds little. |
+| Map versions are 1 ms apart per compute node | On one host, 50 returning nodes caused 300 versions, and each node applies and syncs every one. | About 50 versions per return at the full port. Its effect on latency was not measured alone. |
+
+The copy limit is at the source, since several receivers share it. Its options:
+
+| Option | Outcome |
+|---|---|
+| A fixed rate | Never ends if writes are faster. Each write therefore allows four more copies. |
+| A pause in proportion to the receiver's round trip | Calculated: at 30 ms between zones it copies more slowly than the port writes. Not built. |
+| Always 64 outcomes a reply | A test with 8,000 writes/s never caught up, at one reply per round trip. The batch now grows with the writes, to 256. |
+
+With both limits the full port was worse than before: 16% failed in the 12 s after a return, and five surviving nodes were killed by their own lease timers.
+
+### The cause
+
+The nodes that stalled were the first three of each surviving zone. A replica's observers are the nodes that follow its ID in each other zone,
+and `bootstrap` numbered the nodes in the order of the cluster file. So all 50 nodes of a zone had the same six observers. They recorded every gap
+report of the cluster, and sent 40,000 segments a second against 14,000. For each map version they also searched all 250 copysets for each stored report,
+and each closed gap searched all reports. I did not profile an observer, so which search stalled them is inferred from the code.
+
+| Option | Outcome |
+|---|---|
+| Choose observers by the replica's rank in its zone | It would also help existing clusters. But a 0.4.0 coordinator would report to the old set while a survivor asks the new one, which could run a request twice. Rejected. |
+| **`bootstrap` alternates the zones' IDs, and both searches use an index** | Chosen. No protocol changes. A cluster from 0.4.0, or one that grew a zone at a time, keeps its six observers and gains only the indexes. That case has not been run. |
+
+The same run found a panic. A deferred lookup that timed out in the wake-up of a sweep was started again, and outlived its job.
+
+### Hand-offs were a positive feedback
+
+No node stalled after that, but claims still took 18 ms during a cut and 30 ms after it, against 5. A job moved once it would wait 10 ms, so slow claims moved
+up to 28% of the jobs. Each move costs the image again, a claim on two remote replicas, and during a cut a gap report to six observers. The threshold
+is now six round trips, which is 24 ms on a healthy test network. 48 machines, one run each, p99 in ms:
+
+| Load; threshold | Seconds 2 to 6 of the cut | The 2 s after the return | The next 3 s | Hand-offs/s in those 3 s | `busy` |
+|---|---|---|---|---|---|
+| 1.1 times; 10 ms | 102 | 310 | 158 | 1,227 | 0 |
+| 1.1 times; four round trips | 80 | 246 | 152 | 714 | 0 |
+| 1.25 times; 10 ms | 234 | 369 | 325 | 4,077 | 111 |
+| 1.25 times; eight round trips | 175 | 201 | 184 | 1,059 | 26 |
+
+### The full port after each step
+
+Each row is another set of machines, with two cores per compute machine, and a build without LTO.
+
+| Build | From 1 s after the cut: p99; without a result | Without a result after the return |
+|---|---|---|
+| Both limits | 417; 0.14% | 16% for 12 s, and no recovery before the next cut |
+| And the observers | 455, 348; 0.48%, 0.14% | 2.8% and 2.9% of 9 s |
+| And the hand-off threshold | 229, 243; 0.008%, 0.006% | 3.3% and 1.8% of 8 s |
+| The same machines, with the zone's packets dropped instead of its tunnels closed | 439; 0.32% | 0.17% of 9 s |
+
+The remaining failures are `busy`, nearly all in the first 2 s. A partition of the test network closes its tunnels, so a heal opens about 70,000 connections, against 28,000
+when packets are only dropped. The floor's p99 is then 210 to 310 ms, while the nodes' own CPU time has not yet risen. A surviving machine
+already uses 1.4 of its 2 cores, of which the node has 0.45, and another 0.2 is stolen. A queue of eight per slot holds only 160 ms of the resulting backlog.
+A longer default queue would hold it, but doubling it also doubles every latency under a lasting overload, so it stays.
+
+The emulator's case with a limit on packets still fails: 0%, 12% and 18% had no result after the heal, on a busy host.
