@@ -17,7 +17,7 @@ const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 const SLOW_PROBE_WEIGHT: u8 = 4;
 /// The device leaves at this value, and dials another edge router one slow probe earlier.
 const MAX_SLOWNESS: u8 = 4 * SLOW_PROBE_WEIGHT + 1;
-/// The time between probes after a late probe reply or a late refusal.
+/// The time from a late probe reply to the next probe.
 const CONGESTED_PROBE_SPACING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,8 +46,6 @@ pub(super) struct Connection {
     /// The time and the round trip of the last probe reply.
     last_sample: Option<(Time, Duration)>,
     pub slowness: u8,
-    /// When the device last got a `busy` reply that took longer than a prompt probe.
-    pub late_refusal_at: Option<Time>,
     /// Until then, the device makes it the active connection only for lack of another.
     pub avoid_until: Time,
     /// The same, after the device has left it for slowness.
@@ -69,7 +67,6 @@ impl Connection {
             backlog_bytes: 0,
             last_sample: None,
             slowness: 0,
-            late_refusal_at: None,
             avoid_until: Time::ZERO,
             slow_until: Time::ZERO,
             redial_time: Time::MAX,
@@ -93,12 +90,7 @@ impl Connection {
     /// Returns the earliest time for another probe. Slow links get few, as they may be congested.
     pub fn get_earliest_probe(&self) -> Time {
         let (answered_at, _) = self.last_sample.unwrap_or_default();
-        match self.late_refusal_at {
-            _ if !self.was_prompt() => answered_at + CONGESTED_PROBE_SPACING,
-            Some(time) => answered_at.min(time) + CONGESTED_PROBE_SPACING,
-            None => answered_at,
-        }
-        .max(answered_at)
+        answered_at + CONGESTED_PROBE_SPACING * u32::from(!self.was_prompt())
     }
 
     /// Whether it has answered a probe, however slowly, and may take the device's calls.

@@ -102,14 +102,8 @@ impl Links {
         }
     }
 
-    /// A refusal needs no work, so a late one shows a backlog that probes would only sustain.
-    pub fn record_busy(&mut self, now: Time, submit_time: Time) {
+    pub fn record_busy(&mut self, now: Time) {
         self.overloaded_until = now + OVERLOAD_DIAL_INTERVAL;
-        if now - submit_time >= self.prober.probe_timeout {
-            for open in self.pool.connections.iter_mut().flatten() {
-                open.late_refusal_at = Some(now);
-            }
-        }
     }
 
     fn postpone_return(&mut self, now: Time, edge: usize) {

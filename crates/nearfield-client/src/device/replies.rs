@@ -171,10 +171,8 @@ impl Device {
         if matches!(failure.code, ErrorCode::Busy | ErrorCode::DeadlineExceeded) {
             self.uploads.record_overload();
         }
-        if failure.code == ErrorCode::Busy
-            && let Some(call) = self.calls.get(&id)
-        {
-            self.links.record_busy(now, call.get_submit_time());
+        if failure.code == ErrorCode::Busy {
+            self.links.record_busy(now);
         }
         if failure.code == ErrorCode::MissingBlob
             && let Some(call) = self.calls.get_mut(&id)

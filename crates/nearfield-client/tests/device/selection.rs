@@ -128,19 +128,3 @@ fn leaves_an_edge_that_is_not_ready_only_for_one_that_is() {
     harness.advance_with_delays(&[(first, 0), (second, 0)], 3_050);
     assert_eq!(harness.complete_call(), second);
 }
-
-#[test]
-fn late_refusal_spaces_probes_and_prompt_refusal_does_not() {
-    for (latency_ms, is_probed) in [(10, true), (150, false)] {
-        let (mut harness, face) = Harness::start();
-        harness.submit(1, build_request());
-        let interest = harness.take_interest(face);
-        harness.advance_responsively_to(face, latency_ms);
-        harness.send_nack(face, &interest, ErrorCode::Busy);
-        harness.submit(2, build_request());
-        harness.advance_to(900);
-        assert_eq!(!harness.take_probes(face).is_empty(), is_probed);
-        harness.advance_to(1_150);
-        assert!(!harness.take_probes(face).is_empty());
-    }
-}
