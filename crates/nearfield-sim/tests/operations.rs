@@ -90,6 +90,14 @@ fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
 }
 
 #[test]
+fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
+    assert_eq!(
+        run_suite_seed(Suite::Interleavings, 2249, false).failure,
+        None
+    );
+}
+
+#[test]
 fn submissions_keep_the_promises_under_overlapping_faults() {
     let coverage = run_seeds(Suite::JobFaults, 60);
     assert!(coverage.get_count("status", "pending") >= 60, "{coverage}");

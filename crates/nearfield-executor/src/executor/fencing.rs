@@ -56,14 +56,10 @@ impl<S: Storage> Executor<S> {
         let Some(job) = self.jobs.find_job_mut(key) else {
             return;
         };
-        let may_run = job.phase.is_waiting()
-            || matches!(
-                job.phase,
-                Phase::Suspended(_)
-                    | Phase::Settling { .. }
-                    | Phase::HandedOff { .. }
-                    | Phase::Crashed { .. }
-            );
+        let may_run = !matches!(
+            job.phase,
+            Phase::Running(_) | Phase::Saving | Phase::Hashing { .. }
+        );
         job.has_confirmed_caller = !may_run || job.waiters.has_other_detached_caller(fence.caller);
         if job.has_confirmed_caller {
             return self.update_suspension(now, key, out);
