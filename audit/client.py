@@ -142,6 +142,7 @@ class Client:
     ) -> None:
         headers = {"Authorization": f"Bearer {token}"}
         call.device = compute_body_digest(token.encode())[:6]
+        call.client_port = connection.local_port
         body = spell_params(request.params, self._random)
         if request.reference:
             headers["Nearfield-Input"] = request.reference

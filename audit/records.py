@@ -30,6 +30,7 @@ class Call:
     blob_defect: str = ""  # One of `client.BLOB_DEFECTS`, if the blobs differ from their digests.
     abandon_after: float = 0  # If set, the caller disconnects after this many seconds.
     device: str = ""  # A digest of the token.
+    client_port: int = 0  # Identifies the connection in a packet capture.
     may_cancel_running: bool = False
     sent_at: float = 0
     write_delay: float = 0  # From `sent_at` until the kernel had the request.

@@ -53,6 +53,7 @@ class Connection:
     address: str
     reader: TimedReader
     writer: asyncio.StreamWriter
+    local_port: int
 
     def send_request(self, method: str, path: str, headers: dict[str, str], body: bytes) -> None:
         headers = {"Host": self.address, "Content-Length": str(len(body))} | headers
@@ -99,4 +100,5 @@ async def open_connection(address: str, context: ssl.SSLContext | None) -> Conne
     opening = loop.create_connection(lambda: protocol, host, int(port), ssl=context)
     transport, _ = await asyncio.wait_for(opening, CONNECT_TIMEOUT)
     reader.tcp_socket = transport.get_extra_info("socket")
-    return Connection(address, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+    writer = asyncio.StreamWriter(transport, protocol, reader, loop)
+    return Connection(address, reader, writer, transport.get_extra_info("sockname", ("", 0))[1])
