@@ -404,3 +404,14 @@ Another model, which wrote none of the product, read the release's design change
 | The simulator's check of submitted jobs, relaxed twice | Weaker. A crash's tombstone counted as an outcome, one crash as exhaustion, and any retryable failure of a cancellation excused a lost job. Restored, and reviewed again. |
 | The forwarder's test of a lookup without a version | It lost the case that another version's result is never returned. Restored as an executor test. |
 | An offered blob of 65,536 instead of 70,000 bytes | The behavior had changed on purpose, but no test covered the larger offer any more. Restored. |
+
+## The last check before release 0.5.0
+
+A further model, which wrote none of the product, checked a release build of fd6d3e0.
+
+### Upgrades
+
+| Audit, on one machine | Requests | Outcomes that the replay returned unchanged | Violations |
+|---|---|---|---|
+| `upgrade` from 0.3.0 (e07d2e4) | 15,583 | 5,193 | 0 |
+| `rolling-upgrade` from 0.4.0 (1867206) | 22,385 | 5,292 | 0 |
