@@ -22,16 +22,16 @@ class Parent:
         self._run_coroutine = asyncio.new_event_loop().run_until_complete
         self._client = self._run_coroutine(create_client())
 
-    def call_stages(self, parent_key: str) -> bool:
-        """Returns whether every stage has returned a result."""
+    def call_stages(self, parent_key: str) -> Call:
+        """Returns the first call that failed, or else the last one."""
         kind, name, size = parent_key.split("/")
         if kind == "slow-parent":
-            return self._call_stage(f"slow-child/{name}/{size}").code == "result"
+            return self._call_stage(f"slow-child/{name}/{size}")
         key = f"first-stage/{name.partition('.')[0]}/{size}"
         call = self._call_stage(key, content=False)
         if call.code == "result":
             call = self._call_stage(f"second-stage/{call.reference}")
-        return call.code == "result"
+        return call
 
     def _call_stage(self, key: str, *, content: bool = True) -> Call:
         call = self._client.call_from_parent(key, DEADLINE, content=content, is_nested=True)

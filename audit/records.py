@@ -110,6 +110,7 @@ class Finish:
     body_digest: str
     time: float
     error: str = ""  # "saved" or "transient", unless the execution returned a result.
+    exhausted_child: str = ""  # The key of its nested call that got `attempts-exhausted`.
 
 
 @dataclass(slots=True)

@@ -162,11 +162,13 @@ class Worker:
             os.kill(os.getpid(), signal.SIGKILL)
 
     def _finish_execution(self, execution_id: str, request_id: int, params: dict[str, Any]) -> None:
-        has_failed = "parent_key" in params and not self._parent.call_stages(params["parent_key"])
+        child = self._parent.call_stages(params["parent_key"]) if "parent_key" in params else None
         label = f"execution={execution_id};version={self._version};"
         body = label.encode() + os.urandom(params.get("result_bytes", 0))
         finish = Finish(execution_id, compute_body_digest(body), self._clock.get_time())
-        if has_failed or finish.time < params.get("transient_until", 0):
+        if child and child.code == "attempts-exhausted":
+            finish.exhausted_child = child.key
+        if (child and child.code != "result") or finish.time < params.get("transient_until", 0):
             finish.error, label = "transient", TRANSIENT_LABEL + execution_id
         elif params.get("error"):
             finish.error = "saved"

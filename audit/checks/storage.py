@@ -7,7 +7,7 @@ from audit.checks.verdict import Verdict
 from audit.clock import CLOCK_TOLERANCE
 from audit.functions import DEPLOYED_FUNCTION, PARENT_FUNCTION, PARENT_VERSION, SHORT_FUNCTION
 from audit.history import History
-from audit.records import Call, Start
+from audit.records import TRANSIENT_LABEL, Call, Start
 
 
 def find_first_delivery(history: History, generation: list[Start]) -> Call | None:
@@ -90,7 +90,18 @@ def check_removal(history: History) -> Iterator[Verdict]:
 def check_termination(history: History) -> Iterator[Verdict]:
     """After recovery, no request remains blocked."""
     for calls in history.calls_by_key.values():
-        has_ended = any(
+        has_ended = has_exhausted_child(history, calls[-1]) or any(
             call.reply_count and not call.retryable and call.code != "cancelled" for call in calls
         )
         yield Verdict(calls[-1].ended_at, calls[-1], "" if has_ended else "no final reply")
+
+
+def has_exhausted_child(history: History, call: Call) -> bool:
+    """A parent's error after `attempts-exhausted` is not saved, so it recurs until a `reset`."""
+    finish = history.finish_by_id.get(call.message.partition(TRANSIENT_LABEL)[2])
+    if not (finish and call.replayed):
+        return False
+    child_calls = history.calls_by_key.get(finish.exhausted_child, [])
+    child_codes = {child_call.code for child_call in child_calls if child_call.replayed}
+    is_own_run = history.start_by_id[finish.execution_id].get_request() == call.get_request()
+    return is_own_run and "attempts-exhausted" in child_codes and "result" not in child_codes
