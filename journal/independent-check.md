@@ -415,3 +415,31 @@ A further model, which wrote none of the product, checked a release build of fd6
 |---|---|---|---|
 | `upgrade` from 0.3.0 (e07d2e4) | 15,583 | 5,193 | 0 |
 | `rolling-upgrade` from 0.4.0 (1867206) | 22,385 | 5,292 | 0 |
+
+### Late replies after a power loss
+
+The cluster ran on twelve virtual machines: nine servers with 2 vCPUs, and three with 4 for six edge routers and the clients. Five power losses of all
+servers in 145 s made 159 of 256,469 replies over 20 ms late, by up to 380 ms, and 49 calls were silent for 3.2 to 3.45 s. The profiler was running, and this run had no replay.
+
+| Suspect | Measurement | Result |
+|---|---|---|
+| The client's measurement | Kernel timestamps of the request's first packet and the reply's last | No: 157 of the 159 were over 20 ms late there too. |
+| The hypervisor | Steal time, and a real-time thread on each vCPU | No: mostly under 20 ms on all four vCPUs together |
+| The run queue | `schedstat` of the event loop every 4 ms | Secondary: the loop ran for longer than it waited before 133 of the 159. |
+| Hashing or TLS handshakes, as guessed before | `perf` samples between each timer and its reply | No: each under 5% |
+| Page faults | The same samples | **Yes:** 73% of 1,559, against 9% in the whole run. A new page cost 2 to 3 µs. |
+
+The trigger is the servers' return: 145 of the 159 came within 2 s of it. Call stacks of page faults, taken on one machine, show the router encoding every request that had waited
+for a route, with its image, in one turn and into one buffer that doubles. A quarter of the fault samples were in `memset`, without a stack. By reading, that is the
+content store, which each `delete` replaces with 8 MiB of zeros.
+
+### Other findings
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| A forward step of the wall clock fails fresh requests. | Found by reading. With 25 simulated steps a second, 19 violations of 2a and 2b in 2,249 calls, and none without steps. A 10 s deadline was "exceeded" after 1 ms. | A socket's timestamp is on the wall clock, so a step before the read counts as the request's age. |
+| A draining edge router fails nested HTTP calls. | 69 violations of 2b in one drain. The local audit drained no edge router under `pipeline`. | The gateway moves to another edge router only if it cannot connect, and a function has only the gateway's address. |
+| A device cancels another's call without the right. | One violation of 2d on separate machines, then 8 with a step aimed at it | An edge router reports a merged second caller lazily, after 25 to 50 ms per hop. A cancel through another router arrives first. |
+
+Check 2c was wrong for three parents whose child was exhausted: their error is documented as unsaved, so they have no final reply. It now accepts that only if the parent's
+own run recorded the child's reply, and the replay confirms it.
