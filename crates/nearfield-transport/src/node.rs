@@ -9,7 +9,6 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig, split_address};
-use tokio::net::TcpListener;
 
 use crate::authenticator::Authenticator;
 use crate::refusal::Refusal;
@@ -43,7 +42,7 @@ impl LocalNode {
     }
 
     /// Nodes connect to the NDN listener of every role but an edge router.
-    pub(crate) fn get_tcp_settings(&self, listener: Listener) -> TcpSettings {
+    fn get_tcp_settings(&self, listener: Listener) -> TcpSettings {
         match listener {
             Listener::Ndn if self.node.role != Role::Edge => NODE_TCP_SETTINGS,
             _ => DEVICE_TCP_SETTINGS,
@@ -51,7 +50,7 @@ impl LocalNode {
     }
 
     /// Binds `listener`. Off loopback it needs credentials, unless `open_listeners` names it.
-    pub fn bind_listener(&self, listener: Listener) -> anyhow::Result<TcpListener> {
+    pub(crate) fn bind_listener(&self, listener: Listener) -> anyhow::Result<socket::Acceptor> {
         let (key, text) = (listener.as_str(), self.node.get_address(listener));
         let is_protected =
             self.authenticator.is_some() || self.node.open_listeners.contains(&listener);
@@ -66,7 +65,7 @@ impl LocalNode {
              or add {key:?} to the node's `open_listeners` to accept anyone",
             self.node.name
         );
-        socket::bind_listener(address, self.get_tcp_settings(listener))
+        socket::Acceptor::bind(address, self.get_tcp_settings(listener))
             .with_context(|| format!("cannot listen on {key}_address {address}"))
     }
 

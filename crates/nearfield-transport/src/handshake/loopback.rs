@@ -5,29 +5,28 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use nearfield_wire::{ErrorCode, Failure, compute_sha256};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use super::{HANDSHAKE_TIMEOUT, Hello};
 use crate::BoxedStream;
 use crate::security::{NodeTls, SecurityError};
-use crate::socket::{DEVICE_TCP_SETTINGS, accept_stream, bind_listener};
+use crate::socket::{Acceptor, DEVICE_TCP_SETTINGS};
 use crate::tls::accept_tls;
 
 /// Listens on a port that the kernel chooses.
-pub struct LoopbackListener(TcpListener);
+pub struct LoopbackListener(Acceptor);
 
 impl LoopbackListener {
     pub fn bind() -> io::Result<Self> {
-        bind_listener((Ipv4Addr::LOCALHOST, 0).into(), DEVICE_TCP_SETTINGS).map(Self)
+        Acceptor::bind((Ipv4Addr::LOCALHOST, 0).into(), DEVICE_TCP_SETTINGS).map(Self)
     }
 
     pub fn get_address(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.0.get_address()
     }
 
     pub async fn accept(&self) -> BoxedStream {
-        accept_stream(&self.0, DEVICE_TCP_SETTINGS).await.0
+        self.0.accept_stream().await.0
     }
 }
 

@@ -28,7 +28,6 @@ use nearfield_wire::{ErrorCode, Failure, Traceparent};
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::security::{Grant, read_client_grant};
-use crate::socket::{DEVICE_TCP_SETTINGS, accept_stream};
 use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, LocalNode, spawn_task};
 
@@ -65,7 +64,7 @@ where
     let (context, handler) = (context.clone(), Rc::new(handler));
     spawn_task(async move {
         loop {
-            let (stream, address) = accept_stream(&listener, DEVICE_TCP_SETTINGS).await;
+            let (stream, address) = listener.accept_stream().await;
             let connection = Connection::new(context.clone(), address, refusal_observer.clone());
             let handler = handler.clone();
             spawn_task(async move {

@@ -1,8 +1,10 @@
 //! TCP sockets and their options.
 
+mod acceptor;
 mod connection_table;
 mod last_arrival;
 mod stream;
+mod timestamp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -14,10 +16,10 @@ use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use self::connection_table::register_connection;
+pub(crate) use self::acceptor::Acceptor;
 pub use self::last_arrival::LastArrival;
 pub use self::stream::{BoxedStream, Socket, Stream};
 
@@ -56,10 +58,8 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// With 64 KiB packets, as on loopback, the default receive window can shrink below one packet. The
 /// sender then waits 200 ms for its probe timer. See `journal/one-host-latency.md`.
 const MIN_RECEIVE_BUFFER_BYTES: c_int = 1 << 20;
-const LISTEN_BACKLOG: u32 = 4096;
 /// A host name's next address is tried after this long without an answer.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Raising the low-water mark grows the buffer, and restoring it does not shrink it. `SO_RCVBUF` would
 /// end the kernel's automatic tuning, and is capped by `rmem_max`.
@@ -101,42 +101,6 @@ fn create_socket(address: SocketAddr, settings: TcpSettings) -> io::Result<TcpSo
         SockRef::from(&socket).set_tcp_congestion(algorithm.as_bytes())?;
     }
     Ok(socket)
-}
-
-pub(crate) fn bind_listener(address: SocketAddr, settings: TcpSettings) -> io::Result<TcpListener> {
-    let socket = create_socket(address, settings)?;
-    socket.set_reuseaddr(true)?;
-    // The kernel then also stamps the input of a connection that has yet to be accepted.
-    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
-/// Returns the next connection, outlasting errors such as a full descriptor table.
-pub(crate) async fn accept_stream(
-    listener: &TcpListener,
-    settings: TcpSettings,
-) -> (BoxedStream, SocketAddr) {
-    let (mut socket, address) = accept_socket(listener, settings).await;
-    let (descriptor, arrival) = (socket.stream.as_raw_fd(), socket.last_arrival.clone());
-    socket.table_entry = Some(register_connection(address.ip(), descriptor, arrival).await);
-    (Box::new(socket), address)
-}
-
-async fn accept_socket(listener: &TcpListener, settings: TcpSettings) -> (Socket, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok((stream, address)) => {
-                if let Ok(socket) = configure_stream(stream, settings) {
-                    return (socket, address);
-                }
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
 }
 
 /// Resolves `address` and connects to one of its IP addresses. `connect_timeout` applies to each of
@@ -184,10 +148,10 @@ mod tests {
     const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
     async fn connect_pair(settings: TcpSettings) -> anyhow::Result<[Socket; 2]> {
-        let listener = bind_listener("127.0.0.1:0".parse()?, settings)?;
-        let address = listener.local_addr()?.to_string();
+        let listener = Acceptor::bind("127.0.0.1:0".parse()?, settings)?;
+        let address = listener.get_address()?.to_string();
         let dialer = connect_stream(&address, None, TEST_TIMEOUT, settings).await?;
-        Ok([dialer, accept_socket(&listener, settings).await.0])
+        Ok([dialer, listener.accept_socket().await.0])
     }
 
     #[tokio::test]
@@ -201,8 +165,8 @@ mod tests {
 
     #[tokio::test]
     async fn node_listener_selects_reno_before_any_handshake() -> anyhow::Result<()> {
-        let listener = bind_listener("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
-        let algorithm = SockRef::from(&listener).tcp_congestion()?;
+        let listener = Acceptor::bind("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
+        let algorithm = SockRef::from(&listener.listener).tcp_congestion()?;
         assert!(algorithm.starts_with(b"reno"));
         Ok(())
     }
@@ -241,11 +205,11 @@ mod tests {
     #[test]
     fn receive_buffer_is_large_and_one_byte_wakes_its_reader() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
-            let listener = bind_listener("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
-            let address = listener.local_addr()?.to_string();
+            let listener = Acceptor::bind("127.0.0.1:0".parse()?, NODE_TCP_SETTINGS)?;
+            let address = listener.get_address()?.to_string();
             let mut writer =
                 connect_stream(&address, None, TEST_TIMEOUT, NODE_TCP_SETTINGS).await?;
-            let (mut reader, _) = accept_socket(&listener, NODE_TCP_SETTINGS).await;
+            let (mut reader, _) = listener.accept_socket().await;
             for socket in [&reader, &writer] {
                 let buffer_bytes = SockRef::from(&socket.stream).recv_buffer_size()?;
                 assert!(buffer_bytes >= MIN_RECEIVE_BUFFER_BYTES as usize);
@@ -261,8 +225,8 @@ mod tests {
     fn arrival_precedes_a_late_read() -> anyhow::Result<()> {
         crate::create_runtime()?.block_on(async {
             let pause = Duration::from_millis(200);
-            let listener = bind_listener("127.0.0.1:0".parse()?, DEVICE_TCP_SETTINGS)?;
-            let address = listener.local_addr()?.to_string();
+            let listener = Acceptor::bind("127.0.0.1:0".parse()?, DEVICE_TCP_SETTINGS)?;
+            let address = listener.get_address()?.to_string();
             let mut writer =
                 connect_stream(&address, None, TEST_TIMEOUT, DEVICE_TCP_SETTINGS).await?;
             // The kernel starts its timestamps shortly after the first socket asks for them.
@@ -271,7 +235,7 @@ mod tests {
             writer.write_u8(7).await?;
             tokio::time::sleep(pause).await;
             let accepted_at = crate::read_clock();
-            let (mut reader, _) = accept_stream(&listener, DEVICE_TCP_SETTINGS).await;
+            let (mut reader, _) = listener.accept_stream().await;
             reader.read_u8().await?;
             let arrival = reader.get_socket().unwrap().last_arrival.get_time();
             assert!((sent_at..accepted_at - pause / 2).contains(&arrival));

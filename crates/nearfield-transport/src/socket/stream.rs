@@ -15,7 +15,7 @@ use tokio::net::{TcpStream, UnixStream};
 
 use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
-use crate::read_clock;
+use super::timestamp::ClockSample;
 
 /// Room for one `SCM_TIMESTAMPNS` message.
 const CONTROL_BUFFER_BYTES: usize = 64;
@@ -45,15 +45,18 @@ pub struct Socket {
     pub(crate) table_entry: Option<Entry>,
     pub(crate) stream: TcpStream,
     pub(crate) last_arrival: LastArrival,
+    pub(super) last_read: ClockSample,
 }
 
 impl Socket {
     /// `stream` must have `SO_TIMESTAMPNS`.
     pub(super) fn new(stream: TcpStream) -> Self {
+        let now = ClockSample::read_clocks();
         Self {
             table_entry: None,
             stream,
-            last_arrival: LastArrival::new(read_clock()),
+            last_arrival: LastArrival::new(now.time),
+            last_read: now,
         }
     }
 
@@ -70,28 +73,35 @@ impl Socket {
         let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
     }
 
-    fn receive_bytes(&self, output: &mut ReadBuf<'_>) -> io::Result<()> {
-        // SAFETY: only the kernel accesses the slice, and it only writes.
-        let bytes = unsafe { &mut *(output.unfilled_mut() as *mut [MaybeUninit<u8>] as *mut [u8]) };
-        let mut slices = [IoSliceMut::new(bytes)];
-        let mut control = ControlBuffer([0; CONTROL_BUFFER_BYTES]);
-        let (descriptor, flags) = (self.stream.as_raw_fd(), MsgFlags::empty());
-        let message = recvmsg::<()>(descriptor, &mut slices, Some(&mut control.0), flags)?;
-        // The timestamp is on the wall clock, which may step. Only its age is used.
-        let age = match message.cmsgs()?.next() {
-            Some(ControlMessageOwned::ScmTimestampns(timestamp)) => {
-                let arrival = SystemTime::UNIX_EPOCH + Duration::from(timestamp);
-                arrival.elapsed().unwrap_or_default()
-            }
-            _ => Duration::ZERO,
-        };
-        self.last_arrival.set_time(read_clock() - age);
-        let byte_count = message.bytes;
-        // SAFETY: the kernel has written `byte_count` bytes.
-        unsafe { output.assume_init(byte_count) };
-        output.advance(byte_count);
-        Ok(())
+    fn record_arrival(&mut self, timestamp: Option<SystemTime>) {
+        let now = ClockSample::read_clocks();
+        let previous = std::mem::replace(&mut self.last_read, now);
+        let arrival = timestamp.map_or(now.time, |timestamp| {
+            now.compute_arrival(previous, timestamp)
+        });
+        self.last_arrival.set_time(arrival);
     }
+}
+
+/// Returns the kernel's timestamp of the last byte.
+fn receive_bytes(stream: &TcpStream, output: &mut ReadBuf<'_>) -> io::Result<Option<SystemTime>> {
+    // SAFETY: only the kernel accesses the slice, and it only writes.
+    let bytes = unsafe { &mut *(output.unfilled_mut() as *mut [MaybeUninit<u8>] as *mut [u8]) };
+    let mut slices = [IoSliceMut::new(bytes)];
+    let mut control = ControlBuffer([0; CONTROL_BUFFER_BYTES]);
+    let (descriptor, flags) = (stream.as_raw_fd(), MsgFlags::empty());
+    let message = recvmsg::<()>(descriptor, &mut slices, Some(&mut control.0), flags)?;
+    let timestamp = match message.cmsgs()?.next() {
+        Some(ControlMessageOwned::ScmTimestampns(timestamp)) => {
+            Some(SystemTime::UNIX_EPOCH + Duration::from(timestamp))
+        }
+        _ => None,
+    };
+    let byte_count = message.bytes;
+    // SAFETY: the kernel has written `byte_count` bytes.
+    unsafe { output.assume_init(byte_count) };
+    output.advance(byte_count);
+    Ok(timestamp)
 }
 
 /// Aligned for a `cmsghdr`.
@@ -106,15 +116,16 @@ impl Stream for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let capacity = output.remaining();
         loop {
             ready!(self.stream.poll_read_ready(context))?;
+            let mut timestamp = None;
             let outcome = self.stream.try_io(Interest::READABLE, || {
-                self.receive_bytes(output)?;
+                timestamp = receive_bytes(&self.stream, output)?;
                 // A short read has emptied the socket. Clearing its readiness saves a system call.
                 match (1..capacity).contains(&output.remaining()) {
                     true => Err(io::ErrorKind::WouldBlock.into()),
@@ -122,9 +133,15 @@ impl AsyncRead for Socket {
                 }
             });
             match outcome {
-                Err(_) if output.remaining() < capacity => return Poll::Ready(Ok(())),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => return Poll::Ready(outcome),
+                Err(error) if output.remaining() == capacity => {
+                    if error.kind() != io::ErrorKind::WouldBlock {
+                        return Poll::Ready(Err(error));
+                    }
+                }
+                _ => {
+                    self.record_arrival(timestamp);
+                    return Poll::Ready(Ok(()));
+                }
             }
         }
     }

@@ -13,7 +13,6 @@ use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
 use crate::reactor::redial::RedialBackoff;
-use crate::socket::accept_stream;
 use crate::{
     BoxedStream, DeviceCredentials, LocalNode, connect_device, spawn_scoped_task, spawn_task,
 };
@@ -40,10 +39,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let listener = context.bind_listener(Listener::Ndn)?;
         let reactor = Self::new(endpoint, Dialer::Node(context.clone()));
         let (acceptor, context) = (reactor.clone(), context.clone());
-        let settings = context.get_tcp_settings(Listener::Ndn);
         spawn_task(async move {
             loop {
-                let (stream, address) = accept_stream(&listener, settings).await;
+                let (stream, address) = listener.accept_stream().await;
                 let (reactor, context) = (acceptor.clone(), context.clone());
                 spawn_task(async move {
                     if let Err(error) = reactor.serve_accepted(&context, stream, address).await {

@@ -1,0 +1,67 @@
+//! Converts the kernel's receive timestamps, which are on the wall clock, to monotonic time.
+
+use std::time::SystemTime;
+
+use nearfield_wire::Time;
+
+use crate::read_clock;
+
+/// Both clocks at one instant.
+#[derive(Clone, Copy)]
+pub(super) struct ClockSample {
+    wall_time: SystemTime,
+    pub(super) time: Time,
+}
+
+impl ClockSample {
+    pub(super) fn read_clocks() -> Self {
+        // In this order, a pause between the reads can only make a timestamp seem later.
+        let wall_time = SystemTime::now();
+        let time = read_clock();
+        Self { wall_time, time }
+    }
+
+    /// Returns the arrival time of input that is read at `self`.
+    ///
+    /// If the wall clock has stepped since `previous`, `timestamp` may be from either side of the
+    /// step. The later interpretation is taken, so that no deadline ends early.
+    pub(super) fn compute_arrival(self, previous: Self, timestamp: SystemTime) -> Time {
+        let arrival = self.convert_timestamp(timestamp);
+        (arrival.max(previous.convert_timestamp(timestamp))).min(self.time)
+    }
+
+    fn convert_timestamp(self, timestamp: SystemTime) -> Time {
+        match timestamp.duration_since(self.wall_time) {
+            Ok(elapsed) => self.time + elapsed,
+            Err(error) => self.time - error.duration(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_wall_clock_step_never_makes_an_arrival_earlier() {
+        let create_sample = |time_s, offset_s: u64| ClockSample {
+            wall_time: SystemTime::UNIX_EPOCH + Duration::from_secs(time_s + offset_s),
+            time: Time::ZERO + Duration::from_secs(time_s),
+        };
+        // The previous read is at 100 s with an offset of 1,000 s, the arrival at 105 s, and its read at 107 s.
+        for (arrival_offset_s, read_offset_s, expected_s) in [
+            (1000, 1000, 105),
+            (1000, 1030, 105),
+            (1030, 1030, 107),
+            (1000, 970, 107),
+            (970, 970, 105),
+        ] {
+            let timestamp = create_sample(105, arrival_offset_s).wall_time;
+            let arrival = create_sample(107, read_offset_s)
+                .compute_arrival(create_sample(100, 1000), timestamp);
+            assert_eq!(arrival, Time::ZERO + Duration::from_secs(expected_s));
+        }
+    }
+}
