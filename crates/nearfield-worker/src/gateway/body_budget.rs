@@ -1,7 +1,7 @@
 //! Bounds the memory of the HTTP request bodies that a node's functions send.
 //!
-//! A body holds its reservation only while its bytes move, never while its call awaits a reply. So a
-//! parent holds none while it waits for a child.
+//! A body holds its reservation only while it may still be sent, which does not depend on a reply. So a
+//! parent that waits for a child cannot block that child's calls.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -66,7 +66,8 @@ impl BodyBudget {
         let declared_bytes = body.size_hint().exact().map(|length| length as usize);
         let max_bytes = declared_bytes.unwrap_or(MAX_MULTIPART_BYTES);
         check_size("the request body", max_bytes, MAX_MULTIPART_BYTES)?;
-        let (mut body, mut buffer, mut permit) = (pin!(body), Vec::new(), None);
+        let (mut body, mut buffer) = (pin!(body), Vec::new());
+        let mut permit: Option<OwnedSemaphorePermit> = None;
         loop {
             let frame = match permit {
                 None => body.frame().await,
@@ -75,6 +76,9 @@ impl BodyBudget {
                 })?,
             };
             let Some(frame) = frame else {
+                // A body of unknown length has reserved the maximum.
+                buffer.shrink_to_fit();
+                let permit = permit.and_then(|mut permit| permit.split(buffer.len()));
                 let _permit = permit.map(Arc::new);
                 return Ok((buffer.into(), Reservation { _permit }));
             };
@@ -139,7 +143,7 @@ mod tests {
         let read_body = |length| budget.read_body(Full::new(vec![7; length].into()), MAX_WAIT);
         let mut unsent_bodies = Vec::new();
         for _ in 0..2 {
-            let body = create_chunked_body(UNCOUNTED_BYTES + 1, true);
+            let body = create_chunked_body(MAX_MULTIPART_BYTES, true);
             let (content, reservation) = budget.read_body(body, MAX_WAIT).await.unwrap();
             unsent_bodies.push(reservation.attach_to(content));
         }
@@ -150,6 +154,15 @@ mod tests {
             unsent_bodies.pop();
         });
         assert!(result.unwrap().0 == vec![7; 1 << 20]);
+    }
+
+    #[tokio::test]
+    async fn complete_body_keeps_only_its_own_length_reserved() {
+        let (budget, length) = (BodyBudget::new(), UNCOUNTED_BYTES + 1);
+        let _body = budget
+            .read_body(create_chunked_body(length, true), MAX_WAIT)
+            .await;
+        assert_eq!(budget.0.available_permits(), CAPACITY_BYTES - length);
     }
 
     #[tokio::test]

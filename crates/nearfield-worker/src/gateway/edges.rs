@@ -25,25 +25,27 @@ impl Edges {
         Ok(self.connect_any(first_index, connect).await?.0)
     }
 
-    /// Returns a connection to an HTTP listener, and that listener's address.
-    pub(crate) async fn connect_http(&self) -> io::Result<(BoxedStream, &str)> {
+    /// Connects likewise to an HTTP listener, and also returns the index of its edge router.
+    pub(crate) async fn connect_http(
+        &self,
+        first_index: usize,
+    ) -> io::Result<(BoxedStream, usize)> {
         let connect = async |node: &NodeConfig| {
             connect_device_http(&node.http_address, self.credentials.as_ref()).await
         };
-        let (stream, node) = self.connect_any(0, connect).await?;
-        Ok((stream, &node.http_address))
+        self.connect_any(first_index, connect).await
     }
 
     async fn connect_any(
         &self,
         first_index: usize,
         connect: impl AsyncFn(&NodeConfig) -> io::Result<BoxedStream>,
-    ) -> io::Result<(BoxedStream, &NodeConfig)> {
+    ) -> io::Result<(BoxedStream, usize)> {
         let mut last_error = io::Error::other("the cluster file has no edge router");
-        let nodes = self.nodes.iter().cycle().skip(first_index);
-        for node in nodes.take(self.nodes.len()) {
+        let nodes = self.nodes.iter().enumerate().cycle().skip(first_index);
+        for (index, node) in nodes.take(self.nodes.len()) {
             match tokio::time::timeout(CONNECT_TIMEOUT, connect(node)).await {
-                Ok(Ok(stream)) => return Ok((stream, node)),
+                Ok(Ok(stream)) => return Ok((stream, index)),
                 Ok(Err(error)) => last_error = error,
                 Err(elapsed) => last_error = elapsed.into(),
             }

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -26,9 +27,12 @@ use percent_encoding::percent_decode_str;
 use super::session::Session;
 use crate::gateway::event_stream::EventFilter;
 use crate::gateway::http_body::{
-    BufferedBody, BufferedRequest, attach_parent_blobs, build_request,
+    BufferedBody, BufferedRequest, attach_parent_blobs, build_request, create_body,
 };
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
+
+/// A call can be sent again for this long. Its body keeps its reservation meanwhile.
+const FAILOVER_PERIOD: Duration = Duration::from_millis(500);
 
 struct Connection {
     session: Rc<Session>,
@@ -40,6 +44,7 @@ struct Connection {
 
 struct Upstream {
     sender: SendRequest<BufferedBody>,
+    edge_index: usize,
     host: HeaderValue,
     _task: Task<hyper::Result<()>>,
 }
@@ -81,7 +86,11 @@ impl Connection {
     async fn relay_request(&self, mut request: Request) -> Result<Response, Failure> {
         if matches!(request.uri().path(), "/healthz" | "/readyz") {
             let request = build_request(request.into_parts().0, Vec::new());
-            return Ok(relay_body(self.send_request(request).await?, Some));
+            let upstream = self.take_upstream(0).await?;
+            return Ok(relay_body(
+                self.send_request(upstream, request).await?,
+                Some,
+            ));
         }
         let call = match self.begin_call(&mut request) {
             Ok(call) => call,
@@ -183,22 +192,45 @@ impl Connection {
         let content = budget.read_body(&mut body, call.timeout).await;
         discard_body(body);
         let blobs = call.get_parent().map(|parent| parent.blobs.clone());
-        let (mut request, params) =
+        let (request, params) =
             attach_parent_blobs(head, content?, blobs.unwrap_or_default()).await?;
         if let Some(params) = params.filter(|_| request.uri().path().starts_with("/v1/call/")) {
             call.record_work(params.into());
         }
-        let timeout_ms = (call.get_remaining_time().as_millis()).clamp(1, u32::MAX.into());
-        let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
-        *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
-        self.send_request(request).await
+        self.send_with_failover(call, request).await
+    }
+
+    /// Moves to the next edge router if one fails or refuses because it is draining. A function has only
+    /// one HTTP address, so it cannot fail over by itself.
+    async fn send_with_failover(
+        &self,
+        call: &ChildCall,
+        request: BufferedRequest,
+    ) -> Result<hyper::Response<Incoming>, Failure> {
+        let mut remaining_attempts = self.session.gateway.edges.nodes.len();
+        let mut edge_index = 0;
+        loop {
+            let upstream = self.take_upstream(edge_index).await?;
+            (edge_index, remaining_attempts) = (upstream.edge_index + 1, remaining_attempts - 1);
+            let attempt = add_deadline(request.clone(), call.get_remaining_time())?;
+            let mut sending = pin!(self.send_request(upstream, attempt));
+            match tokio::time::timeout(FAILOVER_PERIOD, &mut sending).await {
+                Ok(Ok(response)) if !is_drain_refusal(&response) => return Ok(response),
+                Ok(outcome) if remaining_attempts == 0 => return outcome,
+                Ok(_) => self.upstream.set(None),
+                Err(_) => {
+                    drop(request);
+                    return sending.await;
+                }
+            }
+        }
     }
 
     async fn send_request(
         &self,
+        mut upstream: Upstream,
         mut request: BufferedRequest,
     ) -> Result<hyper::Response<Incoming>, Failure> {
-        let mut upstream = self.take_upstream().await.map_err(refuse_unreachable)?;
         let headers = request.headers_mut();
         headers.insert(header::HOST, upstream.host.clone());
         if let Some(credentials) = &self.session.gateway.edges.credentials {
@@ -208,26 +240,48 @@ impl Connection {
                 authorization.parse().map_err(refuse_unreachable)?,
             );
         }
-        let response = upstream.sender.send_request(request).await;
+        let response = upstream.sender.send_request(request.map(create_body)).await;
         self.upstream.set(Some(upstream));
         response.map_err(refuse_unreachable)
     }
 
-    async fn take_upstream(&self) -> io::Result<Upstream> {
+    async fn take_upstream(&self, first_index: usize) -> Result<Upstream, Failure> {
         if let Some(mut upstream) = self.upstream.take()
             && upstream.sender.ready().await.is_ok()
         {
             return Ok(upstream);
         }
-        let (stream, address) = self.session.gateway.edges.connect_http().await?;
+        let edges = &self.session.gateway.edges;
+        let (stream, edge_index) = edges
+            .connect_http(first_index)
+            .await
+            .map_err(refuse_unreachable)?;
         let stream = TokioIo::new(YieldingStream::new(stream));
-        let (sender, connection) = handshake(stream).await.map_err(io::Error::other)?;
+        let (sender, connection) = handshake(stream).await.map_err(refuse_unreachable)?;
+        let address = &edges.nodes[edge_index].http_address;
         Ok(Upstream {
             sender,
-            host: address.parse().map_err(io::Error::other)?,
+            edge_index,
+            host: address.parse().map_err(refuse_unreachable)?,
             _task: spawn_scoped_task(connection),
         })
     }
+}
+
+fn add_deadline(
+    mut request: BufferedRequest,
+    timeout: Duration,
+) -> Result<BufferedRequest, Failure> {
+    let timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into());
+    let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
+    *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
+    Ok(request)
+}
+
+fn is_drain_refusal(response: &hyper::Response<Incoming>) -> bool {
+    let connection = response.headers().get(header::CONNECTION);
+    response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && connection.is_some_and(|value| value == "close")
 }
 
 /// Returns the path of `/v1/METHOD/NAME`, and the function that it names.

@@ -20,7 +20,7 @@ use crate::gateway::child_request::convert_params;
 
 pub(crate) type BufferedBody =
     StreamBody<stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
-pub(crate) type BufferedRequest = hyper::Request<BufferedBody>;
+pub(crate) type BufferedRequest = hyper::Request<Vec<Bytes>>;
 
 /// Returns the request with the `parent_blobs` that it names and lacks, and its parameters as its
 /// identity has them, unless they are invalid.
@@ -55,11 +55,18 @@ pub(crate) async fn attach_parent_blobs(
 
 pub(crate) fn build_request(mut head: Parts, chunks: Vec<Bytes>) -> BufferedRequest {
     let length: usize = chunks.iter().map(Bytes::len).sum();
+    // Only a draining edge router then closes the connection.
+    head.version = hyper::Version::HTTP_11;
+    head.headers.remove(header::CONNECTION);
     head.headers.remove(header::EXPECT);
     head.headers.remove(header::TRANSFER_ENCODING);
     head.headers.insert(header::CONTENT_LENGTH, length.into());
+    BufferedRequest::from_parts(head, chunks)
+}
+
+pub(crate) fn create_body(chunks: Vec<Bytes>) -> BufferedBody {
     let frames = Vec::from_iter(chunks.into_iter().map(|chunk| Ok(Frame::data(chunk))));
-    BufferedRequest::from_parts(head, StreamBody::new(stream::iter(frames)))
+    StreamBody::new(stream::iter(frames))
 }
 
 /// Returns whether it has added a blob. The edge router reports invalid `params`.

@@ -2,6 +2,7 @@
 
 mod bindings;
 mod blobs;
+mod failover;
 mod failures;
 mod lifetime;
 mod lineage;
