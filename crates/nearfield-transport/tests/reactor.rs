@@ -176,3 +176,20 @@ fn input_that_arrived_during_a_pause_precedes_the_timeout() {
         );
     });
 }
+
+#[test]
+fn backlog_of_several_buffers_is_counted_and_keeps_its_order() {
+    run_with_reactor(async |reactor| {
+        let (mut stream, face) = attach_pipe(&reactor).await;
+        let frames = Vec::from_iter((0..50).map(|fill| create_frame(fill, 60_000)));
+        let expected = frames.concat();
+        reactor.with(|_, _, out| {
+            for frame in &frames {
+                out.send(face, |buffer| buffer.extend_from_slice(frame));
+            }
+            assert_eq!(out.get_queued_bytes(face), expected.len());
+        });
+        expect_bytes(&mut stream, &expected).await;
+        reactor.with(|_, _, out| assert_eq!(out.get_queued_bytes(face), 0));
+    });
+}

@@ -10,6 +10,10 @@ use crate::replier::Reply;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
 
+/// One turn of the event loop resends about this much input, so that timers and replies are not
+/// delayed by copying a whole backlog.
+const MAX_REROUTED_BYTES_PER_TURN: usize = 256 << 10;
+
 impl<O: Observer> Forwarder<O> {
     /// Moves the entries of a closed next hop. One without an alternative waits for a route until
     /// its progress timeout, which lets it outlast a restart.
@@ -28,15 +32,7 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
         self.awaits_alternative = false;
         for id in self.pit.list_entries(None).into_iter().rev() {
-            if self.pit.get(id).target.has_version() {
-                self.reroute_entry(now, id, Cause::NoNextHop, out);
-            } else if self.fib.has_functions() {
-                // If the function exists, `finish_entry` admits the waiters under its version.
-                let (code, message) =
-                    refuse_unknown_function(self.pit.get(id).target.function.as_bytes());
-                let failure = self.replier.create_failure(code, message);
-                self.finish_entry(now, id, Reply::Failure(&failure), out);
-            }
+            self.reroute_entry(now, id, Cause::NoNextHop, out);
         }
         // The scan of millions of entries is wasted if none can move.
         let has_alternative = |blocked| {
@@ -69,7 +65,29 @@ impl<O: Observer> Forwarder<O> {
     }
 
     fn reroute_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
+        let input_bytes = self.pit.get(id).get_attachments().count_bytes();
+        if input_bytes > 0 && self.rerouted_bytes >= MAX_REROUTED_BYTES_PER_TURN {
+            self.next_reroute = now;
+            return;
+        }
+        let forwarded_count = self.replier.statistics.forwarded;
+        self.move_entry(now, id, cause, out);
+        if self.replier.statistics.forwarded > forwarded_count {
+            self.rerouted_bytes += input_bytes;
+        }
+    }
+
+    fn move_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let entry = self.pit.get(id);
+        if !entry.target.has_version() {
+            if self.fib.has_functions() {
+                // If the function exists, `finish_entry` admits the waiters under its version.
+                let (code, message) = refuse_unknown_function(entry.target.function.as_bytes());
+                let failure = self.replier.create_failure(code, message);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
+            }
+            return;
+        }
         if entry.is_pinned() {
             if cause == Cause::NoNextHop {
                 let message = "the link closed during the cancellation; repeat it";

@@ -8,7 +8,6 @@ use nearfield_wire::{FunctionName, Time, Trace};
 
 use super::Forwarder;
 use crate::Observer;
-use crate::table::content_store::ContentStore;
 use crate::table::entry_id::EntryId;
 use crate::table::fib::Fib;
 use crate::table::target::Target;
@@ -17,7 +16,7 @@ impl<O: Observer> Forwarder<O> {
     /// Ensures that no later request for `function` gets a result that this router holds or has
     /// already asked for. It empties the whole content store.
     pub fn clear_cached_results(&mut self, function: &FunctionName) {
-        self.content_store = ContentStore::new(self.config.limits.content_store_bytes);
+        self.content_store.clear();
         for id in self.list_all_entries() {
             let entry = self.pit.get_mut(id);
             if entry.target.function == *function {

@@ -32,7 +32,9 @@ impl<O: Observer> Forwarder<O> {
         }
         if hop.silence.get_unanswered_probe().is_some() {
             self.next_liveness_check = self.next_liveness_check.min(now + MIN_SILENCE_TIMEOUT);
-            self.has_new_alternative |= self.awaits_alternative;
+            if self.awaits_alternative {
+                self.next_reroute = now;
+            }
         }
         // An activation waits for an edge router's zone routers, but not for its compute nodes.
         if self.config.role != Role::Edge || hop.locality == Locality::Parent {
@@ -71,7 +73,7 @@ impl<O: Observer> Forwarder<O> {
         }
         if needs_alternative {
             self.probe_idle_hops(now, out);
-            self.has_new_alternative = true;
+            self.next_reroute = now;
         }
     }
 

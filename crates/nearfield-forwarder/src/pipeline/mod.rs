@@ -78,7 +78,10 @@ pub struct Forwarder<O = ()> {
     /// An entry of a silent next hop waits for another to answer a probe.
     awaits_alternative: bool,
     /// One may have done so in the current batch of events.
-    has_new_alternative: bool,
+    /// Since when a blocked entry may be able to move, or `Time::MAX`.
+    next_reroute: Time,
+    /// The input that entries have taken to another next hop in this turn of the event loop.
+    rerouted_bytes: usize,
     /// When a next hop last announced or closed, or else when the first request arrived.
     routes_changed_at: Option<Time>,
     first_route_change_at: Option<Time>,
@@ -138,7 +141,8 @@ impl<O: Observer> Forwarder<O> {
             announcer: Announcer::default(),
             has_route_change: false,
             awaits_alternative: false,
-            has_new_alternative: false,
+            next_reroute: Time::MAX,
+            rerouted_bytes: 0,
             routes_changed_at: None,
             first_route_change_at: None,
             progress_batches: BTreeMap::new(),
@@ -380,9 +384,10 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             self.update_announcements(out);
             self.update_direct_links(now, out);
         }
-        if std::mem::take(&mut self.has_new_alternative) || has_route_change {
+        if std::mem::replace(&mut self.next_reroute, Time::MAX) <= now || has_route_change {
             self.reroute_blocked_entries(now, out);
         }
+        self.rerouted_bytes = 0;
     }
 
     fn poll_timeout(&self) -> Option<Time> {
@@ -395,6 +400,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .pit
             .get_next_timer()
             .min(self.next_liveness_check)
+            .min(self.next_reroute)
             .min(self.next_orphan_check)
             .min(self.load_schedule.get_update_time())
             .min(self.replier.get_pacing_time());

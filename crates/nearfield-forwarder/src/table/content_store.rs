@@ -88,6 +88,14 @@ impl ContentStore {
         }
     }
 
+    /// Keeps the log's memory, since the page faults of a new one would stall the event loop.
+    pub fn clear(&mut self) {
+        self.head = 2 * self.log.len() as u64;
+        self.buckets.fill(Bucket::default());
+        self.large_results.clear();
+        self.large_bytes = 0;
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         let log_bytes = self.log.len() as u64;
         (self.head - 2 * log_bytes).min(log_bytes) + self.large_bytes as u64

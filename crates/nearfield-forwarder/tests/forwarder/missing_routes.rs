@@ -121,3 +121,25 @@ fn edge_leaves_a_zone_router_that_withdraws_its_routes() {
     network.send_result(&retry);
     network.assert_result(quay.devices[0], 1);
 }
+
+#[test]
+fn backlog_of_images_is_forwarded_over_several_turns_without_delay() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (edge, device) = start_edge(&mut network);
+    for id in 0..100 {
+        let content = bytes::Bytes::from(vec![id as u8; 64 << 10]);
+        let attachments = vec![(nearfield_wire::compute_sha256(&content), content)];
+        network.send_call(
+            device,
+            &Call {
+                attachments,
+                ..Call::new(id)
+            },
+        );
+    }
+    network.connect_nodes(edge, zone.routers[0]);
+    let first_count = network.take_jobs(&zone.computes).len();
+    assert!((1..50).contains(&first_count), "{first_count}");
+    network.advance_ms(0);
+    assert_eq!(first_count + network.take_jobs(&zone.computes).len(), 100);
+}

@@ -82,6 +82,9 @@ struct Link {
     /// The output of which `written_count` bytes are in the socket.
     writing: Vec<u8>,
     written_count: usize,
+    /// Earlier contents of `queued`. A single buffer would copy a whole backlog each time it grew.
+    full_buffers: VecDeque<Vec<u8>>,
+    full_buffer_bytes: usize,
     queued: Vec<u8>,
     bulk: VecDeque<Bulk>,
     /// The first of `bulk` is partly written, so nothing may overtake it.
@@ -98,7 +101,8 @@ struct Link {
 
 impl Link {
     fn get_queued_bytes(&self) -> usize {
-        self.writing.len() - self.written_count + self.queued.len() + self.bulk_bytes
+        let waiting_bytes = self.full_buffer_bytes + self.queued.len() + self.bulk_bytes;
+        self.writing.len() - self.written_count + waiting_bytes
     }
 
     fn mark_dirty(&mut self, face: FaceId, dirty: &mut Vec<FaceId>) {
@@ -108,6 +112,11 @@ impl Link {
     }
 
     fn get_queue(&mut self) -> &mut Vec<u8> {
+        if self.queued.len() >= MAX_SPARE_BUFFER_BYTES / 2 {
+            self.full_buffer_bytes += self.queued.len();
+            self.full_buffers
+                .push_back(std::mem::take(&mut self.queued));
+        }
         if self.queued.capacity() == 0 {
             self.queued = take_buffer();
         }
@@ -135,6 +144,11 @@ impl Link {
             }
             recycle_buffer(std::mem::take(&mut self.writing));
             self.written_count = 0;
+            if let Some(buffer) = self.full_buffers.pop_front_if(|_| !self.is_inside_frame) {
+                self.full_buffer_bytes -= buffer.len();
+                self.writing = buffer;
+                continue;
+            }
             if !self.queued.is_empty() && !self.is_inside_frame {
                 self.writing = std::mem::take(&mut self.queued);
                 continue;
@@ -178,6 +192,8 @@ impl Links {
             task: Waker::noop().clone(),
             writing: Vec::new(),
             written_count: 0,
+            full_buffers: VecDeque::new(),
+            full_buffer_bytes: 0,
             queued: Vec::new(),
             bulk: VecDeque::new(),
             is_inside_frame: false,
@@ -334,8 +350,8 @@ impl Outbox for Links {
     fn abort(&mut self, face: FaceId) {
         if let Some(link) = find_open_link(&mut self.links, face) {
             (link.stream.get_socket()).inspect(|socket| socket.discard_output_on_close());
-            (link.writing, link.queued, link.bulk) = Default::default();
-            (link.written_count, link.bulk_bytes) = (0, 0);
+            (link.writing, link.full_buffers, link.queued, link.bulk) = Default::default();
+            (link.written_count, link.full_buffer_bytes, link.bulk_bytes) = (0, 0, 0);
             link.begin_close();
         }
     }
