@@ -19,6 +19,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
+#[cfg(any(feature = "server", test))]
 pub(crate) use self::acceptor::Acceptor;
 pub use self::last_arrival::LastArrival;
 pub use self::stream::{BoxedStream, Socket, Stream};
