@@ -12,10 +12,12 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod blobs;
 mod config;
 mod local;
 mod params;
 mod pipeline;
+mod progress;
 mod replier;
 mod statistics;
 mod strategy;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
-use nearfield_wire::link::{CANNOT_SERVE, StatusReply, decode_token};
+use nearfield_wire::link::{CANNOT_SERVE, ProgressReport, StatusReply, decode_token};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{
     Capabilities, Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace,
@@ -90,6 +90,16 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
+    pub(super) fn handle_progress(&mut self, now: Time, hop: HopIndex, reports: &[ProgressReport]) {
+        for report in reports {
+            if let Some(id) = self.find_awaiting_entry(hop, report.token) {
+                let advanced_at = now - Duration::from_millis(report.age_ms.into());
+                let (entry, events) = (self.pit.get_mut(id), &mut self.replier.local_events);
+                (self.progress).record_progress(now, entry, advanced_at, report.fraction, events);
+            }
+        }
+    }
+
     pub(super) fn handle_nack(
         &mut self,
         now: Time,
@@ -124,7 +134,10 @@ impl<O: Observer> Forwarder<O> {
             ErrorCode::Unavailable if failure.retry_after_ms.is_some() => {
                 self.finish_entry(now, id, Reply::Failure(&failure), out)
             }
-            ErrorCode::MissingBlob if is_current_hop && self.reopen_blob_searches(id) => {
+            ErrorCode::MissingBlob
+                if is_current_hop
+                    && (self.blob_relay.cache).reopen_blob_searches(self.pit.get_mut(id)) =>
+            {
                 self.send_interest(now, id, &digest, hop, out);
             }
             // Progress has arrived on another path, so only this one has stalled.
@@ -236,7 +249,7 @@ impl<O: Observer> Forwarder<O> {
                 self.result_fetcher.cancel(&id, &mut send_to(out));
             }
             for relay_id in extension.inputs.relay_ids {
-                self.interrupt_relay(relay_id, out);
+                (self.blob_relay).interrupt_relay(&mut self.pit, relay_id, out);
             }
             for (digest, upload) in extension.inputs.uploads {
                 self.faces.release_usage(&upload.owner, upload.get_usage());

@@ -21,7 +21,7 @@ impl<O: Observer> Forwarder<O> {
     /// Discards the replies to the face's pending requests. Work that has started continues.
     pub fn close_local(&mut self, face: LocalFace) {
         if let Some(face) = self.faces.close_local(face) {
-            self.orphaned_entries.extend(face.take_requests());
+            self.orphans.add_entries(face.take_requests());
         }
     }
 

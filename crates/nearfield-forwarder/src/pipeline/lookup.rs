@@ -11,9 +11,9 @@ use nearfield_wire::{
 };
 
 use super::Forwarder;
-use super::attachments::Inputs;
 use super::invalidation::compute_cached_age;
 use crate::Observer;
+use crate::blobs::Inputs;
 use crate::replier::{Reply, Request};
 use crate::table::entry::{Entry, Scope, WAITER_USAGE, WindowState};
 use crate::table::entry_id::EntryId;
@@ -139,7 +139,8 @@ impl<O: Observer> Forwarder<O> {
 
         let inputs = match pending {
             None if waiter.method.may_start_work() && scope != Scope::Shed => {
-                self.collect_attachments(attachments, &uploads, waiter.has_private_inputs())
+                let is_private = waiter.has_private_inputs();
+                (self.blob_relay.cache).collect_attachments(attachments, &uploads, is_private)
             }
             _ => Some(Inputs::new()),
         };

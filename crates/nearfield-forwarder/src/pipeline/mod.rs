@@ -1,9 +1,7 @@
 //! The forwarder and the dispatch of its events. Each submodule is one stage of the pipeline.
 
 mod admission;
-mod attachments;
 mod authorization;
-mod blob_relay;
 mod completion;
 mod confirmation;
 mod direct_links;
@@ -15,13 +13,11 @@ mod liveness;
 mod load;
 mod local_faces;
 mod lookup;
-mod progress;
 mod refusal;
 mod result_fetch;
 mod routing;
 mod saved_outcomes;
 mod shedding;
-mod stored_blobs;
 mod updates;
 mod version_selection;
 
@@ -29,22 +25,22 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use foldhash::fast::FixedState;
-use nearfield_wire::link::{LinkMessage, ProgressReport, TransferMessage, ZoneLoad};
+use nearfield_wire::link::{LinkMessage, TransferMessage, ZoneLoad};
 use nearfield_wire::transfer::{Fetcher, send_to};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
 
-use self::blob_relay::RelayTable;
 use self::load::LoadSchedule;
 use self::routing::Announcer;
-use self::stored_blobs::BlobTransfers;
+use crate::blobs::BlobRelay;
 use crate::params::PreparedFrame;
+use crate::progress::ProgressRelay;
 use crate::replier::Replier;
-use crate::table::blob_store::BlobStore;
 use crate::table::content_store::ContentStore;
 use crate::table::entry_id::EntryId;
 use crate::table::face::{Face, FaceTable};
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
+use crate::table::orphans::OrphanQueue;
 use crate::table::pit::Pit;
 use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD, MAX_PROMPT_READ_DELAY};
 use crate::{ForwarderConfig, Observer, Statistics};
@@ -63,13 +59,11 @@ pub struct Forwarder<O = ()> {
     content_store: ContentStore,
     replier: Replier<O>,
     result_fetcher: Fetcher<FaceId, EntryId>,
-    relays: RelayTable,
-    blob_store: BlobStore,
+    blob_relay: BlobRelay,
     retry_budget: RetryBudget,
     load_schedule: LoadSchedule,
     /// What a zone router last sent to the other zone routers, and to its edge routers.
     zone_load_reports: [ZoneLoad; 2],
-    blob_transfers: BlobTransfers,
     /// The address of each compute node that an edge router dials, by name.
     direct_links: BTreeMap<String, String>,
     announcer: Announcer,
@@ -85,11 +79,8 @@ pub struct Forwarder<O = ()> {
     /// When a next hop last announced or closed, or else when the first request arrived.
     routes_changed_at: Option<Time>,
     first_route_change_at: Option<Time>,
-    /// Reports to send when the current batch of events ends.
-    progress_batches: BTreeMap<FaceId, Vec<ProgressReport>>,
-    /// Entries with a waiter whose face has closed.
-    orphaned_entries: Vec<EntryId>,
-    next_orphan_check: Time,
+    progress: ProgressRelay,
+    orphans: OrphanQueue,
     waiter_count: u64,
     /// No next hop needs a probe or a suspicion before this time.
     next_liveness_check: Time,
@@ -124,19 +115,10 @@ impl<O: Observer> Forwarder<O> {
                 config.work_spawner.clone(),
             )
             .for_offers(),
-            relays: RelayTable::default(),
-            blob_store: BlobStore::new(
-                if config.role == Role::Edge {
-                    config.limits.blob_store_bytes
-                } else {
-                    0
-                },
-                FixedState::with_seed(config.seed),
-            ),
+            blob_relay: BlobRelay::new(&config),
             retry_budget: RetryBudget::new(RETRY_BURST_BYTES),
             load_schedule: LoadSchedule::default(),
             zone_load_reports: [zone_load.clone(), zone_load],
-            blob_transfers: BlobTransfers::default(),
             direct_links: BTreeMap::new(),
             announcer: Announcer::default(),
             has_route_change: false,
@@ -145,9 +127,8 @@ impl<O: Observer> Forwarder<O> {
             rerouted_bytes: 0,
             routes_changed_at: None,
             first_route_change_at: None,
-            progress_batches: BTreeMap::new(),
-            orphaned_entries: Vec::new(),
-            next_orphan_check: Time::MAX,
+            progress: ProgressRelay::default(),
+            orphans: OrphanQueue::new(),
             waiter_count: 0,
             next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
@@ -173,10 +154,10 @@ impl<O: Observer> Forwarder<O> {
             waiters: self.waiter_count,
             pending_bytes: self.faces.get_total_usage().bytes as u64,
             content_store_bytes: self.content_store.get_used_bytes(),
-            blob_store_bytes: self.blob_store.get_used_bytes(),
+            blob_store_bytes: self.blob_relay.cache.get_used_bytes(),
             transfer_bytes: self.result_fetcher.get_reserved_bytes()
                 + self.replier.get_held_bytes(),
-            blob_relays: self.relays.get_count() as u64,
+            blob_relays: self.blob_relay.get_count() as u64,
             device_faces: self.faces.iter().filter(|face| face.is_device()).count() as u64,
             next_hops: (self.fib.iter_hops())
                 .filter(|(_, hop)| {
@@ -302,7 +283,8 @@ impl<O: Observer> Forwarder<O> {
             (TransferMessage::Request(request), Some(hop))
                 if !self.replier.offers.contains(id, &request) =>
             {
-                self.relay_request(hop, &request, out);
+                let entry = self.find_awaiting_entry(hop, request.token);
+                (self.blob_relay).handle_request(&mut self.pit, id, entry, &request, out);
             }
             (TransferMessage::Request(request), _) => {
                 self.replier.downloads.record_request(now, id, &request);
@@ -313,10 +295,17 @@ impl<O: Observer> Forwarder<O> {
             }
             (TransferMessage::Close { transfer, reason }, _) => {
                 self.replier.end_download(now, id, transfer, out);
-                self.relay_close(id, transfer, reason, out)
+                (self.blob_relay).close_transfer(
+                    &mut self.pit,
+                    &self.faces,
+                    id,
+                    transfer,
+                    reason,
+                    out,
+                )
             }
             _ => {
-                if !self.relay_response(id, message, out) {
+                if !(self.blob_relay).relay_response(&mut self.pit, id, message, out) {
                     self.result_fetcher
                         .handle_message(now, id, &message, &mut send_to(out));
                     self.handle_fetch_events(now, out);
@@ -344,10 +333,9 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         let Some(face) = self.faces.close(id) else {
             return;
         };
-        self.orphaned_entries.extend(face.take_requests());
+        self.orphans.add_entries(face.take_requests());
         self.replier.offers.handle_close(id);
-        self.close_face_relays(id, out);
-        self.blob_transfers.handle_close(id);
+        self.blob_relay.handle_close(&mut self.pit, id, out);
         if let Some(hop) = face.hop {
             self.result_fetcher.handle_close(now, id, &mut send_to(out));
             self.remove_next_hop(now, hop, out);
@@ -373,7 +361,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
     }
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
-        self.send_progress_batches(out);
+        self.progress.send_batches(out);
         self.check_orphaned_entries(now, out);
         let has_route_change = std::mem::take(&mut self.has_route_change);
         if has_route_change {
@@ -401,7 +389,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .get_next_timer()
             .min(self.next_liveness_check)
             .min(self.next_reroute)
-            .min(self.next_orphan_check)
+            .min(self.orphans.get_check_time())
             .min(self.load_schedule.get_update_time())
             .min(self.replier.get_pacing_time());
         Some(transfer_times.into_iter().flatten().fold(time, Time::min))

@@ -42,8 +42,9 @@ impl<O: Observer> Forwarder<O> {
     }
 
     fn record_transfer_progress(&mut self, now: Time, id: EntryId) {
-        if now - self.pit.get(id).last_progress >= PROGRESS_INTERVAL {
-            self.record_progress(now, id, now, None);
+        let (entry, events) = (self.pit.get_mut(id), &mut self.replier.local_events);
+        if now - entry.last_progress >= PROGRESS_INTERVAL {
+            self.progress.record_progress(now, entry, now, None, events);
         }
     }
 

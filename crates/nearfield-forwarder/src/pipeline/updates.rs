@@ -12,9 +12,6 @@ use crate::table::face::Face;
 use crate::table::scheduling::SCHEDULING_FLAGS;
 use crate::table::waiter::Waiter;
 
-/// A link that closes with many entries pending must not delay other traffic.
-const MAX_CHECKS_PER_BATCH: usize = 256;
-
 impl<O: Observer> Forwarder<O> {
     /// Applies an update from downstream. A device may only withdraw from its request.
     pub(super) fn handle_update(
@@ -61,12 +58,7 @@ impl<O: Observer> Forwarder<O> {
 
     /// Checks some entries of the faces that have closed, and schedules the rest.
     pub(super) fn check_orphaned_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        let remaining_count = self
-            .orphaned_entries
-            .len()
-            .saturating_sub(MAX_CHECKS_PER_BATCH);
-        self.next_orphan_check = if remaining_count > 0 { now } else { Time::MAX };
-        for id in self.orphaned_entries.split_off(remaining_count) {
+        for id in self.orphans.take_batch(now) {
             if self.pit.find_token(id.to_token()).is_some() {
                 self.check_abandonment(now, id, out);
             }

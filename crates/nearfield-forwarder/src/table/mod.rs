@@ -11,6 +11,7 @@ pub mod fib;
 pub mod inputs;
 mod lists;
 pub mod next_hop;
+pub mod orphans;
 pub mod pit;
 mod prefetch;
 mod request_counts;

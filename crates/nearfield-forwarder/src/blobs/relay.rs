@@ -10,11 +10,12 @@ use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
 use nearfield_wire::transfer::{WINDOW_BYTES, send_to, serve_range};
 use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
-use super::Forwarder;
-use crate::Observer;
+use super::cache::BlobCache;
+use crate::ForwarderConfig;
 use crate::table::entry_id::EntryId;
+use crate::table::face::FaceTable;
 use crate::table::inputs::BlobSearch;
-use crate::table::next_hop::HopIndex;
+use crate::table::pit::Pit;
 
 /// Separates relay identifiers from those of the router's own result fetches, which count from 1.
 const RELAY_ID_FLAG: u64 = 1 << 62;
@@ -31,33 +32,56 @@ struct Relay {
     credit_bytes: u32,
 }
 
+impl Relay {
+    fn penalize_source(&self, pit: &mut Pit, amount: u32) {
+        let search = pit
+            .get_mut(self.entry)
+            .ensure_extension()
+            .inputs
+            .blob_searches
+            .entry(self.digest)
+            .or_default();
+        let penalty = search.penalties.entry(self.source).or_default();
+        *penalty = penalty.saturating_add(amount);
+    }
+}
+
 /// A relay's key is also its transfer identifier towards the source.
-#[derive(Debug, Default)]
-pub struct RelayTable {
+#[derive(Debug)]
+pub struct BlobRelay {
+    pub cache: BlobCache,
     relays: BTreeMap<u64, Relay>,
     by_upstream: BTreeMap<(FaceId, u64), u64>,
     created_count: u64,
 }
 
-impl RelayTable {
+impl BlobRelay {
+    pub fn new(config: &ForwarderConfig) -> Self {
+        Self {
+            cache: BlobCache::new(config),
+            relays: BTreeMap::new(),
+            by_upstream: BTreeMap::new(),
+            created_count: 0,
+        }
+    }
+
     pub fn get_count(&self) -> usize {
         self.relays.len()
     }
-}
 
-impl<O: Observer> Forwarder<O> {
-    pub(super) fn relay_request(
+    /// `entry` is the one that `request` names, if the next hop behind `face` owes it a reply.
+    pub fn handle_request(
         &mut self,
-        hop: HopIndex,
+        pit: &mut Pit,
+        face: FaceId,
+        entry: Option<EntryId>,
         request: &RangeRequest,
         out: &mut impl Outbox,
     ) {
-        let upstream = (self.fib.get_hop(hop).face, request.transfer);
-        let entry = self.find_awaiting_entry(hop, request.token);
-        let existing_id = self.relays.by_upstream.get(&upstream).copied();
+        let upstream = (face, request.transfer);
+        let existing_id = self.by_upstream.get(&upstream).copied();
         let upload = entry.and_then(|id| {
-            self.pit
-                .get(id)
+            pit.get(id)
                 .extension
                 .as_ref()?
                 .inputs
@@ -65,33 +89,24 @@ impl<O: Observer> Forwarder<O> {
                 .get(&request.digest)
         });
         if let (None, Some(upload)) = (existing_id, upload) {
-            serve_range(
-                upstream.0,
-                request,
-                Some(&upload.content),
-                &mut send_to(out),
-            );
+            serve_range(face, request, Some(&upload.content), &mut send_to(out));
             return;
         }
-        if existing_id.is_none()
-            && entry.is_some()
-            && self.serve_stored_blob(upstream.0, request, out)
-        {
+        if existing_id.is_none() && entry.is_some() && self.cache.serve_blob(face, request, out) {
             return;
         }
         let send = &mut send_to(out);
         let Some(relay_id) =
-            existing_id.or_else(|| self.create_relay(entry?, upstream, request.digest))
+            existing_id.or_else(|| self.create_relay(pit, entry?, upstream, request.digest))
         else {
             return send(
-                upstream.0,
+                face,
                 TransferMessage::Missing {
                     transfer: request.transfer,
                 },
             );
         };
         let relay = self
-            .relays
             .relays
             .get_mut(&relay_id)
             .expect("an indexed relay exists");
@@ -109,15 +124,15 @@ impl<O: Observer> Forwarder<O> {
     }
 
     /// Passes a source's message upstream. Returns false if it belongs to no relay.
-    pub(super) fn relay_response(
+    pub fn relay_response(
         &mut self,
+        pit: &mut Pit,
         face: FaceId,
         message: TransferMessage<'_>,
         out: &mut impl Outbox,
     ) -> bool {
         let relay_id = message.get_transfer();
         let Some(relay) = self
-            .relays
             .relays
             .get_mut(&relay_id)
             .filter(|relay| relay.source.0 == face)
@@ -130,8 +145,9 @@ impl<O: Observer> Forwarder<O> {
             {
                 relay.credit_bytes -= segment.bytes.len().max(1) as u32;
                 let (digest, (face, transfer)) = (relay.digest, relay.upstream);
-                if !self.pit.get(relay.entry).has_private_inputs() {
-                    self.assemble_segment((face, transfer), digest, &segment);
+                if !pit.get(relay.entry).has_private_inputs() {
+                    self.cache
+                        .assemble_segment((face, transfer), digest, &segment);
                 }
                 send_to(out)(
                     face,
@@ -141,96 +157,67 @@ impl<O: Observer> Forwarder<O> {
                     }),
                 );
             }
-            TransferMessage::Interrupted { .. } => self.interrupt_relay(relay_id, out),
+            TransferMessage::Interrupted { .. } => self.interrupt_relay(pit, relay_id, out),
             _ => {
-                let relay = *relay;
-                self.penalize_source(&relay, BlobSearch::EXCLUDED);
-                self.interrupt_relay(relay_id, out);
+                relay.penalize_source(pit, BlobSearch::EXCLUDED);
+                self.interrupt_relay(pit, relay_id, out);
             }
         }
         true
     }
 
-    pub(super) fn relay_close(
+    pub fn close_transfer(
         &mut self,
+        pit: &mut Pit,
+        faces: &FaceTable,
         face: FaceId,
         transfer: u64,
         reason: CloseReason,
         out: &mut impl Outbox,
     ) {
-        self.close_stored_transfer((face, transfer), reason);
-        let Some(&relay_id) = self.relays.by_upstream.get(&(face, transfer)) else {
+        self.cache.close_transfer((face, transfer), reason);
+        let Some(&relay_id) = self.by_upstream.get(&(face, transfer)) else {
             return;
         };
-        let relay = self.remove_relay(relay_id, reason, out);
-        let is_device = self
-            .faces
+        let relay = self.remove_relay(pit, relay_id, reason, out);
+        let is_device = faces
             .get(relay.source.0)
             .is_some_and(|face| face.is_device());
         match reason {
             CloseReason::Finished => {}
-            CloseReason::Corrupt if is_device => self.penalize_source(&relay, BlobSearch::EXCLUDED),
+            CloseReason::Corrupt if is_device => relay.penalize_source(pit, BlobSearch::EXCLUDED),
             // Other devices behind a router may have the right bytes.
-            CloseReason::Corrupt | CloseReason::Stalled => self.penalize_source(&relay, 1),
+            CloseReason::Corrupt | CloseReason::Stalled => relay.penalize_source(pit, 1),
         }
     }
 
-    pub(super) fn close_face_relays(&mut self, face: FaceId, out: &mut impl Outbox) {
-        let relays = self.relays.relays.iter();
+    pub fn handle_close(&mut self, pit: &mut Pit, face: FaceId, out: &mut impl Outbox) {
+        let relays = self.relays.iter();
         let relay_ids: Vec<_> = relays
             .filter(|(_, relay)| relay.upstream.0 == face || relay.source.0 == face)
             .map(|(&id, _)| id)
             .collect();
         for relay_id in relay_ids {
-            self.interrupt_relay(relay_id, out);
+            self.interrupt_relay(pit, relay_id, out);
         }
+        self.cache.handle_close(face);
     }
 
-    pub(super) fn interrupt_relay(&mut self, relay_id: u64, out: &mut impl Outbox) {
+    pub fn interrupt_relay(&mut self, pit: &mut Pit, relay_id: u64, out: &mut impl Outbox) {
         let (face, transfer) = self
-            .remove_relay(relay_id, CloseReason::Finished, out)
+            .remove_relay(pit, relay_id, CloseReason::Finished, out)
             .upstream;
         send_to(out)(face, TransferMessage::Interrupted { transfer });
     }
 
-    /// Returns whether a possible source has joined since the router answered that a blob is
-    /// missing. That waiter must not get `missing-blob` without having been asked.
-    pub(super) fn reopen_blob_searches(&mut self, id: EntryId) -> bool {
-        let entry = self.pit.get(id);
-        let has_new_source = entry.extension.as_ref().is_some_and(|extension| {
-            extension
-                .inputs
-                .blob_searches
-                .iter()
-                .any(|(digest, search)| {
-                    search.is_exhausted
-                        && (extension.inputs.uploads.contains_key(digest)
-                            || self.blob_store.find(digest).is_some()
-                            || entry.select_blob_source(digest).is_some())
-                })
-        });
-        if has_new_source {
-            for search in self
-                .pit
-                .get_mut(id)
-                .ensure_extension()
-                .inputs
-                .blob_searches
-                .values_mut()
-            {
-                search.is_exhausted = false;
-            }
-        }
-        has_new_source
-    }
-
     fn create_relay(
         &mut self,
+        pit: &mut Pit,
         id: EntryId,
         upstream: (FaceId, u64),
         digest: Sha256Digest,
     ) -> Option<u64> {
-        let entry = self.pit.get_mut(id);
+        let entry = pit.get_mut(id);
         let source = entry.select_blob_source(&digest);
         let extension = entry.ensure_extension();
         let Some(source) = source else {
@@ -242,10 +229,10 @@ impl<O: Observer> Forwarder<O> {
                 .is_exhausted = true;
             return None;
         };
-        self.relays.created_count += 1;
-        let relay_id = RELAY_ID_FLAG | self.relays.created_count;
+        self.created_count += 1;
+        let relay_id = RELAY_ID_FLAG | self.created_count;
         extension.inputs.relay_ids.push(relay_id);
-        self.relays.relays.insert(
+        self.relays.insert(
             relay_id,
             Relay {
                 entry: id,
@@ -255,21 +242,25 @@ impl<O: Observer> Forwarder<O> {
                 credit_bytes: 0,
             },
         );
-        self.relays.by_upstream.insert(upstream, relay_id);
+        self.by_upstream.insert(upstream, relay_id);
         Some(relay_id)
     }
 
-    fn remove_relay(&mut self, relay_id: u64, reason: CloseReason, out: &mut impl Outbox) -> Relay {
+    fn remove_relay(
+        &mut self,
+        pit: &mut Pit,
+        relay_id: u64,
+        reason: CloseReason,
+        out: &mut impl Outbox,
+    ) -> Relay {
         let relay = self
-            .relays
             .relays
             .remove(&relay_id)
             .expect("an indexed relay exists");
-        self.relays.by_upstream.remove(&relay.upstream);
-        self.blob_transfers.discard_assembly(relay.upstream);
-        if let Some(id) = self.pit.find_token(relay.entry.to_token()) {
-            self.pit
-                .get_mut(id)
+        self.by_upstream.remove(&relay.upstream);
+        self.cache.discard_assembly(relay.upstream);
+        if let Some(id) = pit.find_token(relay.entry.to_token()) {
+            pit.get_mut(id)
                 .ensure_extension()
                 .inputs
                 .relay_ids
@@ -283,18 +274,5 @@ impl<O: Observer> Forwarder<O> {
             },
         );
         relay
-    }
-
-    fn penalize_source(&mut self, relay: &Relay, amount: u32) {
-        let search = self
-            .pit
-            .get_mut(relay.entry)
-            .ensure_extension()
-            .inputs
-            .blob_searches
-            .entry(relay.digest)
-            .or_default();
-        let penalty = search.penalties.entry(relay.source).or_default();
-        *penalty = penalty.saturating_add(amount);
     }
 }
