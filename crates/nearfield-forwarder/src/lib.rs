@@ -5,7 +5,9 @@
 //! forwarder may resend an Interest on a mere suspicion.
 //!
 //! - `table` holds the state: faces, FIB, PIT and content store.
-//! - `strategy` selects a next hop.
+//! - `strategy` selects a next hop, and `shedding` limits new work.
+//! - `routing` exchanges announcements, load reports and probes with the neighbours.
+//! - `blobs` relays inputs upstream; `progress` and `replier` send reports and replies downstream.
 //! - `pipeline` moves packets through the tables, one stage per module.
 //!
 //! The crate may depend on `nearfield-wire` only.
@@ -19,6 +21,8 @@ mod params;
 mod pipeline;
 mod progress;
 mod replier;
+mod routing;
+mod shedding;
 mod statistics;
 mod strategy;
 mod table;

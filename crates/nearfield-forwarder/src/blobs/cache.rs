@@ -52,6 +52,7 @@ impl BlobCache {
 
     /// Returns the inputs to attach to the Interests of a request with `attachments` or `uploads`,
     /// or `None` if the device has offered a blob that it must send first.
+    #[inline]
     pub fn collect_attachments(
         &mut self,
         attachments: Attachments<'_>,

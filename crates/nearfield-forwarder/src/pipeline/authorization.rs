@@ -67,6 +67,7 @@ impl<O: Observer> Forwarder<O> {
     ) -> Result<Rc<Target>, Refusal> {
         match format_name(function).parse::<FunctionName>() {
             Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
+                .route_changes
                 .expects_routes(now)
                 .then(|| Target::without_version(name))
                 .ok_or_else(refuse_without_routes),

@@ -14,6 +14,7 @@ use super::invalidation::compute_cache_expiry;
 use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
+use crate::shedding::{leave_window, record_busy_reply};
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
 use crate::table::entry_id::EntryId;
@@ -48,11 +49,7 @@ impl<O: Observer> Forwarder<O> {
             );
             return self.finish_entry(now, id, Reply::Failure(&failure), out);
         }
-        let sender = self
-            .faces
-            .get(self.fib.get_hop(hop).face)
-            .expect("the next hop's face is open")
-            .clone();
+        let sender = self.faces.get_hop_face(self.fib.get_hop(hop)).clone();
         let trace = data.trace.unwrap_or(Trace {
             node: &sender.peer.name,
             ..Trace::default()
@@ -181,7 +178,7 @@ impl<O: Observer> Forwarder<O> {
         // The relayed reply has no delay, and is typically about full disks rather than a backlog.
         let is_fallback = next_hop.locality == Locality::Parent && !self.direct_links.is_empty();
         if !cannot_serve && !is_fallback {
-            self.record_busy_reply(now, id, delay_ms);
+            record_busy_reply(now, &mut self.fib, entry, delay_ms);
         }
         self.handle_refusal(now, id, hop, (failure, cannot_serve), out);
     }
@@ -222,7 +219,7 @@ impl<O: Observer> Forwarder<O> {
         };
         let entry = self.pit.remove(id);
         let is_pinned = entry.is_pinned();
-        self.leave_window(now, &entry, reply);
+        leave_window(now, &mut self.fib, &entry, reply);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
             target: &entry.target,
@@ -287,12 +284,7 @@ impl<O: Observer> Forwarder<O> {
     }
 
     pub(super) fn get_hop_name(&self, hop: HopIndex) -> &str {
-        &self
-            .faces
-            .get(self.fib.get_hop(hop).face)
-            .expect("the next hop's face is open")
-            .peer
-            .name
+        &self.faces.get_hop_face(self.fib.get_hop(hop)).peer.name
     }
 
     /// Returns the entry that `token` names, if `hop` owes it a reply.
@@ -308,11 +300,9 @@ impl<O: Observer> Forwarder<O> {
     fn match_reply(&mut self, now: Time, hop: HopIndex, token: &[u8]) -> Option<EntryId> {
         let id = decode_token(token).and_then(|token| self.find_awaiting_entry(hop, token));
         let first_waiter = id.and_then(|id| self.pit.get(id).first_waiter.as_ref());
-        self.record_reply(
-            now,
-            hop,
-            first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at),
-        );
+        let sent_at = first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at);
+        self.liveness
+            .record_reply(now, &mut self.fib, hop, sent_at, &mut self.reroutes);
         id
     }
 }

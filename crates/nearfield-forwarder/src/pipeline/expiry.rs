@@ -5,9 +5,9 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Sha256Digest, Time};
 
 use super::Forwarder;
-use super::shedding::get_overdue_time;
 use crate::Observer;
 use crate::replier::{Reply, Request};
+use crate::shedding::{check_overdue_entry, get_overdue_time};
 use crate::table::entry::WAITER_USAGE;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::Locality;
@@ -36,7 +36,7 @@ impl<O: Observer> Forwarder<O> {
             let Some(id) = self.pit.pop_expired(now) else {
                 break;
             };
-            self.check_overdue_entry(now, id);
+            check_overdue_entry(now, &mut self.fib, &mut self.pit, id);
             let entry = self.pit.get(id);
             if self.get_progress_deadline(id) <= now {
                 stalled_ids.push(id);

@@ -10,16 +10,12 @@ use crate::replier::Reply;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
 
-/// One turn of the event loop resends about this much input, so that timers and replies are not
-/// delayed by copying a whole backlog.
-const MAX_REROUTED_BYTES_PER_TURN: usize = 256 << 10;
-
 impl<O: Observer> Forwarder<O> {
     /// Moves the entries of a closed next hop. One without an alternative waits for a route until
     /// its progress timeout, which lets it outlast a restart.
     pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {
         self.fib.remove_hop(hop);
-        self.record_route_change(now);
+        self.route_changes.record_change(now);
         for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
             self.pit.set_hop(id, None);
             self.reroute_entry(now, id, Cause::NoNextHop, out);
@@ -30,7 +26,6 @@ impl<O: Observer> Forwarder<O> {
     /// withdrawn their route. Without an alternative they stay, so a false suspicion fails no
     /// request.
     pub(super) fn reroute_blocked_entries(&mut self, now: Time, out: &mut impl Outbox) {
-        self.awaits_alternative = false;
         for id in self.pit.list_entries(None).into_iter().rev() {
             self.reroute_entry(now, id, Cause::NoNextHop, out);
         }
@@ -66,14 +61,14 @@ impl<O: Observer> Forwarder<O> {
 
     fn reroute_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let input_bytes = self.pit.get(id).get_attachments().count_bytes();
-        if input_bytes > 0 && self.rerouted_bytes >= MAX_REROUTED_BYTES_PER_TURN {
-            self.next_reroute = now;
+        if input_bytes > 0 && self.reroutes.is_budget_exhausted() {
+            self.reroutes.request_reroute(now);
             return;
         }
         let forwarded_count = self.replier.statistics.forwarded;
         self.move_entry(now, id, cause, out);
         if self.replier.statistics.forwarded > forwarded_count {
-            self.rerouted_bytes += input_bytes;
+            self.reroutes.consume_budget(input_bytes);
         }
     }
 

@@ -39,7 +39,7 @@ impl<O: Observer> Forwarder<O> {
         {
             return;
         }
-        let expects_routes = self.expects_routes(now);
+        let expects_routes = self.route_changes.expects_routes(now);
         let entry = self.pit.get_mut(id);
         if expects_routes && entry.get_last_refusal().is_none() {
             entry.awaits_first_route = true;
@@ -143,7 +143,7 @@ impl<O: Observer> Forwarder<O> {
             lifetime_ms: Some(scheduling.get_lifetime_ms(now)),
         };
         out.send(hop.face, |buffer| interest.encode(buffer));
-        self.refresh_versions(now, out);
+        (self.direct_links).refresh_versions(now, &mut self.fib, &mut self.liveness, out);
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
     }
@@ -186,8 +186,10 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get_mut(id);
         let digest = &entry.compute_digest();
         let hop = select_next_hop(now, self.config.role, &self.fib, entry, digest, is_eligible);
-        self.awaits_alternative |= hop.is_none() && cause == Cause::Silence;
         let Some(hop) = hop else {
+            if cause == Cause::Silence {
+                self.reroutes.await_alternative();
+            }
             return cause == Cause::NoNextHop && self.resume_interest(now, id, |_| true);
         };
         if out.get_queued_bytes(self.fib.get_hop(hop).face) > MAX_LINK_QUEUE_BYTES {
@@ -232,12 +234,8 @@ impl<O: Observer> Forwarder<O> {
 
     #[inline]
     fn set_next_hop(&mut self, now: Time, id: EntryId, hop: HopIndex) {
-        let silence = &mut self.fib.get_hop_mut(hop).silence;
-        if !self.pit.has_entries(hop) {
-            silence.start_waiting(now);
-        }
-        self.next_liveness_check =
-            (self.next_liveness_check).min(silence.poll_timeout(true).max(now));
+        let has_entries = self.pit.has_entries(hop);
+        (self.liveness).expect_reply(now, self.fib.get_hop_mut(hop), has_entries);
         self.pit.set_hop(id, Some(hop));
         self.pit.get_mut(id).awaits_first_route = false;
     }

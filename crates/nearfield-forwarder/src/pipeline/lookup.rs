@@ -15,6 +15,7 @@ use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::blobs::Inputs;
 use crate::replier::{Reply, Request};
+use crate::shedding::{enter_window, record_admitted_offer};
 use crate::table::entry::{Entry, Scope, WAITER_USAGE, WindowState};
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
@@ -108,7 +109,15 @@ impl<O: Observer> Forwarder<O> {
                 .send_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
         let mut pending = pending.filter(|_| waiter.method == Method::Call);
-        if pending.is_none() && !self.admit_new_work(now, &waiter, request.target, attachments) {
+        if pending.is_none()
+            && !(self.shedder).admit_new_work(
+                now,
+                &mut self.fib,
+                &waiter,
+                request.target,
+                attachments,
+            )
+        {
             self.replier.statistics.shed += 1;
             // The uploads stay, because the request may join a job whose other sources leave.
             (scope, attachments) = (Scope::Shed, Attachments::default());
@@ -145,12 +154,12 @@ impl<O: Observer> Forwarder<O> {
             _ => Some(Inputs::new()),
         };
         let Some(inputs) = inputs else {
-            self.record_admitted_offer(now, &waiter, request.target);
+            record_admitted_offer(now, &mut self.fib, &waiter, request.target);
             return self.replier.request_offered_inputs(waiter, request, out);
         };
         if pending.is_none() && waiter.flags.contains(InterestFlags::SUSPECTED) {
             // Most requests bypass a zone router, so it may not have noticed silent nodes.
-            self.probe_idle_hops(now, out);
+            self.liveness.probe_idle_hops(now, &mut self.fib, out);
         }
 
         self.waiter_count += 1;
@@ -170,7 +179,7 @@ impl<O: Observer> Forwarder<O> {
             self.store_uploads(id, &owner, uploads);
         }
         if pending.is_none() && scope != Scope::Shed {
-            self.enter_window(id);
+            enter_window(&mut self.fib, self.pit.get_mut(id));
         }
         self.schedule_expiry(now, id);
         match pending {

@@ -1,40 +1,39 @@
 //! The forwarder and the dispatch of its events. Each submodule is one stage of the pipeline.
+//!
+//! The stages create, move and end PIT entries. Other state belongs to the parts that they call.
 
 mod admission;
 mod authorization;
 mod completion;
 mod confirmation;
-mod direct_links;
 mod expiry;
 mod failover;
 mod forwarding;
 mod invalidation;
-mod liveness;
-mod load;
+mod lifecycle;
 mod local_faces;
 mod lookup;
 mod refusal;
 mod result_fetch;
-mod routing;
 mod saved_outcomes;
-mod shedding;
 mod updates;
 mod version_selection;
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use foldhash::fast::FixedState;
-use nearfield_wire::link::{LinkMessage, TransferMessage, ZoneLoad};
+use nearfield_wire::link::{LinkMessage, TransferMessage};
 use nearfield_wire::transfer::{Fetcher, send_to};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
 
-use self::load::LoadSchedule;
-use self::routing::Announcer;
 use crate::blobs::BlobRelay;
 use crate::params::PreparedFrame;
 use crate::progress::ProgressRelay;
 use crate::replier::Replier;
+use crate::routing::{
+    Announcer, DirectLinks, LivenessMonitor, LoadReporter, RerouteSchedule, RouteChanges,
+};
+use crate::shedding::Shedder;
 use crate::table::content_store::ContentStore;
 use crate::table::entry_id::EntryId;
 use crate::table::face::{Face, FaceTable};
@@ -42,7 +41,7 @@ use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
 use crate::table::orphans::OrphanQueue;
 use crate::table::pit::Pit;
-use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD, MAX_PROMPT_READ_DELAY};
+use crate::timing::{LATE_TIMER_GRACE, LATE_TIMER_THRESHOLD};
 use crate::{ForwarderConfig, Observer, Statistics};
 
 /// The input bytes that a router may resend at once: the pending images of a busy edge router.
@@ -61,35 +60,18 @@ pub struct Forwarder<O = ()> {
     result_fetcher: Fetcher<FaceId, EntryId>,
     blob_relay: BlobRelay,
     retry_budget: RetryBudget,
-    load_schedule: LoadSchedule,
-    /// What a zone router last sent to the other zone routers, and to its edge routers.
-    zone_load_reports: [ZoneLoad; 2],
-    /// The address of each compute node that an edge router dials, by name.
-    direct_links: BTreeMap<String, String>,
+    route_changes: RouteChanges,
+    reroutes: RerouteSchedule,
+    liveness: LivenessMonitor,
+    direct_links: DirectLinks,
+    load: LoadReporter,
     announcer: Announcer,
-    /// A next hop has announced, closed, fallen silent or recovered in the current batch of events.
-    has_route_change: bool,
-    /// An entry of a silent next hop waits for another to answer a probe.
-    awaits_alternative: bool,
-    /// One may have done so in the current batch of events.
-    /// Since when a blocked entry may be able to move, or `Time::MAX`.
-    next_reroute: Time,
-    /// The input that entries have taken to another next hop in this turn of the event loop.
-    rerouted_bytes: usize,
-    /// When a next hop last announced or closed, or else when the first request arrived.
-    routes_changed_at: Option<Time>,
-    first_route_change_at: Option<Time>,
     progress: ProgressRelay,
     orphans: OrphanQueue,
+    shedder: Shedder,
     waiter_count: u64,
-    /// No next hop needs a probe or a suspicion before this time.
-    next_liveness_check: Time,
     /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
-    /// When a frame was last read without a wait in its socket.
-    prompt_read_at: Time,
-    next_version_refresh: Time,
-    drain_started_at: Option<Time>,
 }
 
 impl<O: Observer> Forwarder<O> {
@@ -99,10 +81,6 @@ impl<O: Observer> Forwarder<O> {
             "role {} is not a router",
             config.role
         );
-        let zone_load = ZoneLoad {
-            can_serve: config.zone_node_count == 0,
-            functions: Vec::new(),
-        };
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
@@ -117,24 +95,17 @@ impl<O: Observer> Forwarder<O> {
             .for_offers(),
             blob_relay: BlobRelay::new(&config),
             retry_budget: RetryBudget::new(RETRY_BURST_BYTES),
-            load_schedule: LoadSchedule::default(),
-            zone_load_reports: [zone_load.clone(), zone_load],
-            direct_links: BTreeMap::new(),
-            announcer: Announcer::default(),
-            has_route_change: false,
-            awaits_alternative: false,
-            next_reroute: Time::MAX,
-            rerouted_bytes: 0,
-            routes_changed_at: None,
-            first_route_change_at: None,
+            route_changes: RouteChanges::default(),
+            reroutes: RerouteSchedule::new(),
+            liveness: LivenessMonitor::new(config.role),
+            direct_links: DirectLinks::new(config.max_direct_links),
+            load: LoadReporter::new(&config),
+            announcer: Announcer::new(config.role),
             progress: ProgressRelay::default(),
             orphans: OrphanQueue::new(),
+            shedder: Shedder::default(),
             waiter_count: 0,
-            next_liveness_check: Time::MAX,
             grace_until: Time::ZERO,
-            prompt_read_at: Time::ZERO,
-            next_version_refresh: Time::ZERO,
-            drain_started_at: None,
             config,
         }
     }
@@ -195,9 +166,7 @@ impl<O: Observer> Forwarder<O> {
         let Some(face) = self.faces.get(id).map(Rc::clone) else {
             return;
         };
-        if out.get_read_delay() <= MAX_PROMPT_READ_DELAY {
-            self.prompt_read_at = now;
-        }
+        self.shedder.record_read(now, out.get_read_delay());
         // A busy reply would only lengthen the queue of a device that does not read.
         if face.is_device()
             && out.get_queued_bytes(id)
@@ -248,14 +217,25 @@ impl<O: Observer> Forwarder<O> {
         match (message, face.hop) {
             (LinkMessage::Probe(value), _) => self.answer_probe(now, face, value, out),
             (LinkMessage::ProbeReply(value), Some(hop)) => {
-                self.handle_probe_reply(now, hop, Time::from_nanos(value).min(now))
+                let sent_at = Time::from_nanos(value).min(now);
+                (self.liveness).handle_probe_reply(
+                    now,
+                    &mut self.fib,
+                    hop,
+                    sent_at,
+                    &mut self.reroutes,
+                )
             }
-            (LinkMessage::Load(report), Some(hop)) => self.handle_load_report(hop, report),
-            (LinkMessage::ZoneLoad(load), Some(hop)) => self.handle_zone_load(hop, load),
+            (LinkMessage::Load(report), Some(hop)) => {
+                (self.load).handle_load_report(self.fib.get_hop_mut(hop), report)
+            }
+            (LinkMessage::ZoneLoad(load), Some(hop)) => {
+                self.load.handle_zone_load(&mut self.fib, hop, load)
+            }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.apply_retention_changes(&announcement);
                 self.fib.set_announcement(hop, announcement);
-                self.record_route_change(now);
+                self.route_changes.record_change(now);
             }
             (LinkMessage::Progress(reports), Some(hop)) => self.handle_progress(now, hop, &reports),
             (LinkMessage::Transfer(message), _) => {
@@ -321,8 +301,8 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .get_locality(peer)
             .map(|locality| self.fib.add_hop(NextHop::new(id, peer, locality)));
         let face = self.faces.open(id, peer, hop);
-        self.send_zone_load(&face, out);
-        self.send_announcement(&face, out);
+        self.load.send_zone_load(&face, out);
+        self.announcer.send_announcement(&face, out);
     }
 
     fn handle_frame(&mut self, now: Time, id: FaceId, frame: &[u8], out: &mut impl Outbox) {
@@ -350,7 +330,8 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         }) {
             self.grace_until = now + LATE_TIMER_GRACE;
         }
-        self.check_liveness(now, out);
+        let (reroutes, statistics) = (&mut self.reroutes, &mut self.replier.statistics);
+        (self.liveness).handle_timeout(now, &mut self.fib, &self.pit, reroutes, statistics, out);
         self.expire_entries(now, out);
         self.check_orphaned_entries(now, out);
         self.result_fetcher.handle_timeout(now, &mut send_to(out));
@@ -363,19 +344,21 @@ impl<O: Observer> Endpoint for Forwarder<O> {
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.progress.send_batches(out);
         self.check_orphaned_entries(now, out);
-        let has_route_change = std::mem::take(&mut self.has_route_change);
+        let has_suspicion_change = self.liveness.take_suspicion_change();
+        let has_route_change = self.route_changes.take_change() || has_suspicion_change;
         if has_route_change {
-            self.refresh_shares();
+            self.load.refresh_shares(&mut self.fib);
         }
-        self.update_zone_load(now, out);
+        (self.load).update_zone_load(now, &mut self.fib, &self.faces, out);
         if has_route_change {
-            self.update_announcements(out);
-            self.update_direct_links(now, out);
+            (self.announcer).update_announcements(&self.fib, &self.faces, out);
+            self.direct_links.update_links(&self.fib, &self.faces, out);
+            (self.direct_links).refresh_versions(now, &mut self.fib, &mut self.liveness, out);
         }
-        if std::mem::replace(&mut self.next_reroute, Time::MAX) <= now || has_route_change {
+        if self.reroutes.start_reroute(now, has_route_change) {
             self.reroute_blocked_entries(now, out);
         }
-        self.rerouted_bytes = 0;
+        self.reroutes.reset_budget();
     }
 
     fn poll_timeout(&self) -> Option<Time> {
@@ -387,10 +370,10 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         let time = self
             .pit
             .get_next_timer()
-            .min(self.next_liveness_check)
-            .min(self.next_reroute)
+            .min(self.liveness.get_check_time())
+            .min(self.reroutes.get_reroute_time())
             .min(self.orphans.get_check_time())
-            .min(self.load_schedule.get_update_time())
+            .min(self.load.get_update_time())
             .min(self.replier.get_pacing_time());
         Some(transfer_times.into_iter().flatten().fold(time, Time::min))
             .filter(|&time| time != Time::MAX)

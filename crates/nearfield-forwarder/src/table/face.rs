@@ -9,7 +9,7 @@ use nearfield_wire::{FaceId, Peer, Role, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
 
 use super::entry_id::EntryId;
-use super::next_hop::HopIndex;
+use super::next_hop::{HopIndex, NextHop};
 use crate::LocalFace;
 
 /// A face whose request index has grown beyond this returns the memory when the index empties.
@@ -117,6 +117,11 @@ impl FaceTable {
     #[inline]
     pub fn get(&self, id: FaceId) -> Option<&Rc<Face>> {
         self.connections.get(id)
+    }
+
+    #[inline]
+    pub fn get_hop_face(&self, hop: &NextHop) -> &Rc<Face> {
+        self.get(hop.face).expect("the next hop's face is open")
     }
 
     pub fn get_local(&self, id: LocalFace) -> Option<&Rc<Face>> {
