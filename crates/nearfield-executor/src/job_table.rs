@@ -1,4 +1,4 @@
-//! The pending jobs, by storage key and by the PIT tokens of their waiters.
+//! The pending jobs, by storage key, by the PIT tokens of their waiters and by their executions.
 
 use std::hash::BuildHasher;
 
@@ -13,21 +13,37 @@ use crate::waiters::Waiter;
 pub(crate) struct JobTable {
     jobs: HashMap<Key, Job>,
     keys: HashMap<(FaceId, u64), Key>,
+    /// The job of each running execution.
+    executions: HashMap<u64, Key>,
     last_job_id: u64,
+    last_execution_id: u64,
+    max_job_count: usize,
 }
 
 impl JobTable {
     /// Job identifiers start at a value that differs between processes.
-    pub fn new(node_name: &str, seed: u64) -> Self {
+    pub fn new(node_name: &str, seed: u64, max_job_count: usize) -> Self {
         Self {
             jobs: HashMap::default(),
             keys: HashMap::default(),
+            executions: HashMap::default(),
             last_job_id: foldhash::quality::FixedState::with_seed(seed).hash_one(node_name),
+            last_execution_id: 0,
+            max_job_count,
         }
     }
 
     pub fn count_jobs(&self) -> usize {
         self.jobs.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.jobs.len() >= self.max_job_count
+    }
+
+    /// Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
+    pub fn is_full_for_queueing(&self) -> bool {
+        self.jobs.len() > self.max_job_count - self.max_job_count / 4
     }
 
     pub fn find_job(&self, key: Key) -> Option<&Job> {
@@ -123,5 +139,22 @@ impl JobTable {
         let key = self.find_key(face, update.token)?;
         (self.get_job_mut(key).waiters).apply_update(now, face, update);
         Some(key)
+    }
+
+    /// Returns the identifier of a new execution of the job `key`.
+    #[inline]
+    pub fn add_execution(&mut self, key: Key) -> u64 {
+        self.last_execution_id += 1;
+        self.executions.insert(self.last_execution_id, key);
+        self.last_execution_id
+    }
+
+    pub fn find_execution_key(&self, id: u64) -> Option<Key> {
+        self.executions.get(&id).copied()
+    }
+
+    #[inline]
+    pub fn remove_execution(&mut self, id: u64) -> Option<Key> {
+        self.executions.remove(&id)
     }
 }

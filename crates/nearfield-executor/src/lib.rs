@@ -20,6 +20,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod action;
+mod announcer;
 mod cancellations;
 mod catalog;
 mod executor;

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use nearfield_wire::Time;
+use nearfield_wire::link::{FunctionLoad, LinkMessage, LoadReport};
+use nearfield_wire::{FaceId, Outbox, Time};
+
+use crate::catalog::Catalog;
 
 /// The weight of one claim in the mean.
 const CLAIM_WEIGHT: f64 = 1.0 / 16.0;
@@ -28,6 +31,8 @@ pub(crate) struct LoadMonitor {
     sampled_at: Time,
     /// Each served function's index, and its delay in the last report.
     reported_delays: Vec<(usize, u32)>,
+    /// The zone routers that understand load reports.
+    subscribers: Vec<FaceId>,
     next_check: Time,
     pub reaches_replicas: bool,
 }
@@ -63,8 +68,13 @@ impl LoadMonitor {
         self.next_check = Time::ZERO;
     }
 
-    /// Returns whether `delays` differ enough from the last report, and if so records them.
-    pub fn update_report(&mut self, delays: &[(usize, u32)]) -> bool {
+    /// Sends `delays` to the subscribers, if they differ enough from the last report.
+    pub fn update_report(
+        &mut self,
+        delays: &[(usize, u32)],
+        catalog: &Catalog,
+        out: &mut impl Outbox,
+    ) {
         let is_similar = |((index, new), (reported_index, old)): (&(usize, u32), &(usize, u32))| {
             index == reported_index
                 && new.abs_diff(*old) <= MIN_REPORTED_CHANGE_MS.max(new.min(old) / 4)
@@ -73,11 +83,32 @@ impl LoadMonitor {
             || !delays.iter().zip(&self.reported_delays).all(is_similar);
         if has_changed {
             self.reported_delays = delays.to_vec();
+            self.send_report(&self.subscribers, catalog, out);
         }
-        has_changed
     }
 
-    pub fn get_reported_delays(&self) -> &[(usize, u32)] {
-        &self.reported_delays
+    pub fn add_subscriber(&mut self, face: FaceId, catalog: &Catalog, out: &mut impl Outbox) {
+        self.subscribers.push(face);
+        self.send_report(&[face], catalog, out);
+    }
+
+    pub fn remove_subscriber(&mut self, face: FaceId) {
+        self.subscribers.retain(|subscriber| *subscriber != face);
+    }
+
+    fn send_report(&self, faces: &[FaceId], catalog: &Catalog, out: &mut impl Outbox) {
+        let delays = self.reported_delays.iter();
+        let functions = delays.map(|&(index, delay_ms)| {
+            let config = catalog.get_installed(index);
+            FunctionLoad {
+                function: config.name.clone(),
+                version: config.version.clone(),
+                delay_ms,
+            }
+        });
+        let message = LinkMessage::Load(LoadReport {
+            functions: functions.collect(),
+        });
+        faces.iter().for_each(|face| message.send(*face, out));
     }
 }

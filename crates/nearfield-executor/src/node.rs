@@ -184,7 +184,7 @@ impl<S: Storage> ComputeNode<S> {
                 "the node is catching up on its shards",
             ),
             (
-                !executor.has_router(),
+                !executor.announcer.has_router(),
                 "the node has no connection to a zone router",
             ),
         ]

@@ -109,7 +109,7 @@ impl<S: Storage> Executor<S> {
                 }
                 return;
             }
-            None if self.jobs.count_jobs() >= self.max_job_count => Refusal::TooManyJobs.into(),
+            None if self.jobs.is_full() => Refusal::TooManyJobs.into(),
             // Only a replica's own disk shows that no outcome is saved. Other nodes look it up.
             None if waiter.is_shed()
                 && self.engine.is_replica(key)
@@ -229,8 +229,7 @@ impl<S: Storage> Executor<S> {
         };
         let admission =
             (self.scheduler).decide_admission(now, index, config, &options, remote_count);
-        // Jobs that wait for a slot leave a quarter of the table to lookups of saved outcomes.
-        let is_table_full = self.jobs.count_jobs() > self.max_job_count - self.max_job_count / 4;
+        let is_table_full = self.jobs.is_full_for_queueing();
         let lacks_submission_memory = !was_admitted
             && preparation != Preparation::Uploaded
             && self
@@ -303,7 +302,7 @@ impl<S: Storage> Executor<S> {
 
     /// Returns why this node makes no claim at present, whatever its load.
     pub(super) fn find_refusal(&self, now: Time) -> Option<Refusal> {
-        if self.announcement.draining {
+        if self.announcer.is_draining() {
             Some(Refusal::Draining)
         } else if now >= self.claim_deadline {
             Some(Refusal::LeaseLow)

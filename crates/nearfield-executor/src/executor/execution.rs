@@ -25,7 +25,7 @@ const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl<S: Storage> Executor<S> {
     /// The function of execution `id` has advanced.
     pub fn handle_execution_progress(&mut self, now: Time, id: u64, fraction: Option<f32>) {
-        if let Some(&key) = self.executions.get(&id) {
+        if let Some(key) = self.jobs.find_execution_key(id) {
             self.jobs.get_job_mut(key).record_advance(now, fraction);
             self.engine.report_progress(key, fraction);
         }
@@ -39,7 +39,7 @@ impl<S: Storage> Executor<S> {
         result: ExecutionResult,
         out: &mut impl Outbox,
     ) {
-        let Some(key) = self.executions.remove(&id) else {
+        let Some(key) = self.jobs.remove_execution(id) else {
             return;
         };
         let duration = now - self.jobs.get_job(key).phase_started_at;
@@ -211,9 +211,7 @@ impl<S: Storage> Executor<S> {
             unreachable!("the scheduler starts only granted jobs");
         };
         self.engine.leave_upload_election(key, true);
-        self.last_execution_id += 1;
-        let id = self.last_execution_id;
-        self.executions.insert(id, key);
+        let id = self.jobs.add_execution(key);
 
         let job = self.jobs.get_job_mut(key);
         (job.source, job.fraction) = (Source::Run, None);

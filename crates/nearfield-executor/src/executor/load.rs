@@ -1,8 +1,8 @@
 //! Tells routers how long a new request would wait on this node.
 
 use nearfield_replication::Storage;
-use nearfield_wire::link::{CANNOT_SERVE, FunctionLoad, LinkMessage, LoadReport};
-use nearfield_wire::{FaceId, Outbox, Time};
+use nearfield_wire::link::CANNOT_SERVE;
+use nearfield_wire::{Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -29,24 +29,6 @@ impl<S: Storage> Executor<S> {
         let indexes = self.catalog.iter_served();
         let delays = indexes.map(|index| (index, self.compute_delay_ms(now, index)));
         let delays = SmallVec::<[_; 8]>::from_iter(delays);
-        if self.load.update_report(&delays) {
-            self.send_load_report(&self.load_subscribers, out);
-        }
-    }
-
-    pub(super) fn send_load_report(&self, faces: &[FaceId], out: &mut impl Outbox) {
-        let delays = self.load.get_reported_delays().iter();
-        let functions = delays.map(|&(index, delay_ms)| {
-            let config = self.catalog.get_installed(index);
-            FunctionLoad {
-                function: config.name.clone(),
-                version: config.version.clone(),
-                delay_ms,
-            }
-        });
-        let message = LinkMessage::Load(LoadReport {
-            functions: functions.collect(),
-        });
-        faces.iter().for_each(|face| message.send(*face, out));
+        self.load.update_report(&delays, &self.catalog, out);
     }
 }

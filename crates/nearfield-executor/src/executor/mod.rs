@@ -29,10 +29,10 @@ use std::collections::{BTreeSet, VecDeque};
 use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
 use nearfield_replication::{Engine, Storage, SyncId};
-use nearfield_wire::link::Announcement;
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{Key, Outbox, Time};
 
+use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
 use crate::inputs::{InputStore, SharedReads};
@@ -46,7 +46,7 @@ use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
 use crate::submissions::SubmissionTable;
 use crate::work_stealer::WorkStealer;
-use crate::{Action, ComputeConfig, HashMap, RunningExecution, Statistics};
+use crate::{Action, ComputeConfig, RunningExecution, Statistics};
 
 /// Answers routers' Interests, and runs the functions whose claims it wins.
 pub struct Executor<S> {
@@ -73,19 +73,10 @@ pub struct Executor<S> {
     copy_handover_deadline: Time,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
-    /// The job of each running execution.
-    executions: HashMap<u64, Key>,
-    last_execution_id: u64,
-    max_job_count: usize,
     claim_deadline: Time,
     last_batch_at: Time,
     next_sweep: Option<Time>,
-    /// When a job may move, or an offer or a notification is due.
-    next_balancing: Time,
-    routers: Vec<FaceId>,
-    /// The zone routers that understand load reports.
-    load_subscribers: Vec<FaceId>,
-    announcement: Announcement,
+    pub(crate) announcer: Announcer,
 }
 
 impl<S: Storage> Executor<S> {
@@ -103,7 +94,11 @@ impl<S: Storage> Executor<S> {
             steps: Vec::new(),
             catalog,
             scheduler,
-            jobs: JobTable::new(&descriptor.name, config.seed),
+            jobs: JobTable::new(
+                &descriptor.name,
+                config.seed,
+                settings.max_pending_identities,
+            ),
             inputs: InputStore::new(settings, config.work_spawner.clone()),
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
@@ -120,21 +115,10 @@ impl<S: Storage> Executor<S> {
             copy_handover_deadline: Time::ZERO,
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
-            executions: HashMap::default(),
-            last_execution_id: 0,
-            max_job_count: settings.max_pending_identities,
             claim_deadline: Time::ZERO,
             last_batch_at: Time::ZERO,
             next_sweep: None,
-            next_balancing: Time::MAX,
-            routers: Vec::new(),
-            load_subscribers: Vec::new(),
-            announcement: Announcement {
-                short_slots: settings.slots,
-                long_slots: settings.long_slots,
-                address: descriptor.address.clone(),
-                ..Announcement::default()
-            },
+            announcer: Announcer::new(config),
         }
     }
 
@@ -222,7 +206,7 @@ impl<S: Storage> Executor<S> {
         [
             self.next_sweep,
             self.scheduler.poll_timeout(self.last_batch_at),
-            Some(self.next_balancing),
+            Some(self.work_stealer.get_balancing_time()),
             self.queries.poll_timeout(),
             self.rerun_gate.poll_timeout(),
             self.inputs.fetcher.poll_timeout(),

@@ -1,4 +1,4 @@
-//! The faces to routers, and what this node announces on them.
+//! Handles faces and routers' packets, and tells routers of changes of the map and the lease.
 
 use std::sync::Arc;
 
@@ -16,14 +16,13 @@ use crate::job::Phase;
 
 impl<S: Storage> Executor<S> {
     pub fn get_routes(&self) -> &[FunctionRoute] {
-        &self.announcement.functions
+        self.announcer.get_routes()
     }
 
     /// Returns the version of `function` that this node announces.
     pub fn get_active_version(&self, function: &FunctionName) -> Option<&str> {
         let route = self
-            .announcement
-            .functions
+            .get_routes()
             .iter()
             .find(|route| route.function == *function)?;
         Some(&route.version)
@@ -41,18 +40,8 @@ impl<S: Storage> Executor<S> {
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
         }
-        let copysets = map
-            .get_copysets()
-            .iter()
-            .filter(|copyset| copyset.has_member(incarnation));
-        let shards: Vec<_> = copysets
-            .flat_map(|copyset| copyset.shards.clone())
-            .collect();
         self.catalog.set_map(map);
-        if self.update_routes(map.get_version()) || shards != self.announcement.shards {
-            self.announcement.shards = shards;
-            self.send_announcement(&self.routers, out);
-        }
+        (self.announcer).announce_map(&self.catalog, map, incarnation, out);
     }
 
     /// Reads again the results that bypass the claims engine's check for deletions.
@@ -75,21 +64,7 @@ impl<S: Storage> Executor<S> {
     ) {
         self.catalog.set_offered(function_index, is_offered);
         self.load.request_check();
-        if self.update_routes(map_version) {
-            self.send_announcement(&self.routers, out);
-        }
-    }
-
-    /// Returns whether the routes have changed. Only then does their epoch change, so that other
-    /// changes of the map never reach the edges.
-    fn update_routes(&mut self, map_version: u64) -> bool {
-        let routes = &mut self.announcement.functions;
-        let epoch = routes.first().map_or(0, |route| route.epoch);
-        let have_changed = self.catalog.list_routes(epoch) != *routes;
-        if have_changed {
-            *routes = self.catalog.list_routes(map_version);
-        }
-        have_changed
+        (self.announcer).announce_routes(&self.catalog, map_version, out);
     }
 
     /// Allows new claims before `claim_deadline` only, and none once the node is draining.
@@ -104,14 +79,11 @@ impl<S: Storage> Executor<S> {
         if previous_deadline <= now && claim_deadline > now {
             self.load.request_check();
         }
-        if previous_deadline == Time::ZERO && claim_deadline > Time::ZERO {
-            self.send_announcement(&self.routers, out);
-        }
+        self.announcer.set_lease(claim_deadline > Time::ZERO, out);
         self.engine.set_claim_deadline(claim_deadline);
-        if is_draining && !self.announcement.draining {
-            self.announcement.draining = true;
+        if is_draining && !self.announcer.is_draining() {
             self.copy_handover_deadline = now + COPY_HANDOVER_TIMEOUT;
-            self.send_announcement(&self.routers, out);
+            self.announcer.start_drain(out);
             self.review_waiting_jobs(now, out);
         }
     }
@@ -125,13 +97,11 @@ impl<S: Storage> Executor<S> {
     ) {
         match peer.role {
             Role::ZoneRouter | Role::Edge => {
-                self.routers.push(face);
-                self.send_announcement(&[face], out);
+                self.announcer.add_router(face, out);
                 if peer.role == Role::ZoneRouter
                     && peer.capabilities.contains(Capabilities::LOAD_REPORTS)
                 {
-                    self.load_subscribers.push(face);
-                    self.send_load_report(&[face], out);
+                    self.load.add_subscriber(face, &self.catalog, out);
                 }
             }
             Role::Compute => self.work_stealer.add_peer(face, peer),
@@ -143,8 +113,8 @@ impl<S: Storage> Executor<S> {
 
     /// The work of a closed face continues: its Interests arrive again through another router.
     pub(crate) fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
-        self.routers.retain(|router| *router != face);
-        self.load_subscribers.retain(|router| *router != face);
+        self.announcer.remove_router(face);
+        self.load.remove_subscriber(face);
         self.jobs.remove_face(face);
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
@@ -193,18 +163,5 @@ impl<S: Storage> Executor<S> {
             },
             _ => {}
         }
-    }
-
-    pub(crate) fn has_router(&self) -> bool {
-        !self.routers.is_empty()
-    }
-
-    fn send_announcement(&self, faces: &[FaceId], out: &mut impl Outbox) {
-        // Before its first lease the node would refuse every new request.
-        if self.claim_deadline == Time::ZERO && !self.announcement.draining {
-            return;
-        }
-        let message = LinkMessage::Announcement(self.announcement.clone());
-        faces.iter().for_each(|face| message.send(*face, out));
     }
 }

@@ -76,7 +76,8 @@ impl<S: Storage> Executor<S> {
                 }
                 let byte_count = (announcement.description.as_ref())
                     .map_or(0, |description| description.byte_count);
-                let accepts_copies = !self.announcement.draining && self.has_disk_space(byte_count);
+                let accepts_copies =
+                    !self.announcer.is_draining() && self.has_disk_space(byte_count);
                 (self.submissions).handle_announcement(
                     now,
                     (face, id),
@@ -239,7 +240,7 @@ impl<S: Storage> Executor<S> {
                 .for_each(|face| message.send(face, out));
         }
         let work = self.restore_work(key);
-        if is_runnable && work.is_none() || self.jobs.count_jobs() >= self.max_job_count {
+        if is_runnable && work.is_none() || self.jobs.is_full() {
             return;
         }
         self.jobs.insert_job(now, key, description.identity.clone());

@@ -10,12 +10,25 @@ mod receiver;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_wire::{FaceId, Key, Peer, Time, compute_sha256};
+use nearfield_wire::{FaceId, Key, Outbox, Peer, Time, compute_sha256};
 
 use self::donor::Donor;
 pub(crate) use self::donor::Offer;
 use self::receiver::Receiver;
 use crate::HashMap;
+use crate::catalog::Catalog;
+use crate::job_table::JobTable;
+use crate::load::LoadMonitor;
+use crate::peer_message::{PeerMessage, VersionName};
+use crate::scheduler::Scheduler;
+
+/// A job moves only if it would wait for this many round trips. A hand-off takes several, and its
+/// messages would slow a congested cluster further. See `journal/zone-loss.md`.
+const MIN_MOVED_WAIT_ROUND_TRIPS: u32 = 6;
+
+/// A job that was handed to this node moves again only after this long, when the run that it was
+/// meant to follow has overrun.
+const MIN_QUEUE_TIME: Duration = Duration::from_millis(15);
 
 #[derive(Debug)]
 pub(crate) struct WorkStealer {
@@ -29,6 +42,8 @@ pub(crate) struct WorkStealer {
     /// The job and the function of each Interest that this node has sent to another.
     handoffs: HashMap<u64, (Key, usize)>,
     last_token: u64,
+    /// When a job may move, or an offer or a notification is due.
+    next_balancing: Time,
 }
 
 impl WorkStealer {
@@ -41,6 +56,7 @@ impl WorkStealer {
             receivers: BTreeMap::new(),
             handoffs: HashMap::default(),
             last_token: 0,
+            next_balancing: Time::MAX,
         }
     }
 
@@ -69,10 +85,72 @@ impl WorkStealer {
         self.receivers.entry(index).or_default()
     }
 
-    /// Lists the functions for which this node owes an offer.
-    pub fn iter_pending_receivers(&mut self) -> impl Iterator<Item = (usize, &mut Receiver)> {
-        let receivers = self.receivers.iter_mut();
-        receivers.filter_map(|(index, state)| state.has_donors().then_some((*index, state)))
+    pub fn get_balancing_time(&self) -> Time {
+        self.next_balancing
+    }
+
+    pub fn clear_balancing_time(&mut self) {
+        self.next_balancing = Time::MAX;
+    }
+
+    pub fn schedule_balancing(&mut self, time: Time) {
+        self.next_balancing = self.next_balancing.min(time);
+    }
+
+    /// Offers spare capacity to the donors that wait for it.
+    pub fn send_offers(
+        &mut self,
+        now: Time,
+        catalog: &Catalog,
+        scheduler: &Scheduler,
+        load: &LoadMonitor,
+        out: &mut impl Outbox,
+    ) {
+        for (&index, receiver) in &mut self.receivers {
+            if !receiver.has_donors() || !catalog.is_runnable(index) {
+                continue;
+            }
+            let name = VersionName::new(catalog.get_installed(index));
+            let send_offer = |face, job_count| {
+                let job_count = job_count as u32;
+                let overhead = load.get_overhead(now);
+                PeerMessage::Offer { name, job_count }.send_with_overhead(face, overhead, out);
+            };
+            let round_trip = scheduler.estimate_round_trip();
+            let spare_count = scheduler.count_spare_capacity(now, index);
+            let expiry = receiver.make_offers(now, round_trip, spare_count, send_offer);
+            self.next_balancing = expiry.into_iter().fold(self.next_balancing, Time::min);
+        }
+    }
+
+    /// Returns the function's next job to move, and the wait that the move would save.
+    pub fn select_excess_job(
+        &mut self,
+        now: Time,
+        index: usize,
+        jobs: &JobTable,
+        scheduler: &Scheduler,
+    ) -> Option<(Key, Duration)> {
+        let mut keys = scheduler.iter_queue(index);
+        let movable_key = keys.find(|key| {
+            let received_at = jobs.get_job(*key).waiters.get_handoff_time();
+            let movable_at = received_at.map_or(now, |time| time + MIN_QUEUE_TIME);
+            if movable_at > now {
+                self.schedule_balancing(movable_at);
+            }
+            movable_at <= now
+        });
+        if let Some(key) = self.get_donor(index).overflow.front() {
+            return Some((movable_key.unwrap_or(*key), Duration::MAX));
+        }
+        let key = movable_key?;
+        let queued_at = jobs.get_job(key).phase_started_at;
+        let wait = (now - queued_at) + scheduler.predict_backlog_wait(now, index);
+        let min_wait = MIN_MOVED_WAIT_ROUND_TRIPS * scheduler.estimate_round_trip();
+        if wait < min_wait {
+            self.schedule_balancing(queued_at + min_wait);
+        }
+        (wait >= min_wait).then_some((key, wait))
     }
 
     /// Lists each function that has jobs in overflow, with the oldest of them.
@@ -81,16 +159,18 @@ impl WorkStealer {
         donors.filter_map(|(index, donor)| Some((*index, *donor.overflow.front()?)))
     }
 
-    /// Calls [`Donor::notify_peers`] with this node's peers.
+    /// Calls [`Donor::notify_peers`] with this node's peers, and schedules its next round.
     pub fn notify_peers(
         &mut self,
         now: Time,
         index: usize,
         round_trip: Duration,
         notify: impl FnMut(FaceId),
-    ) -> Time {
+    ) {
         let peers = self.peers.iter().map(|(_, face)| *face);
-        (self.donors.entry(index).or_default()).notify_peers(now, round_trip, peers, notify)
+        let donor = self.donors.entry(index).or_default();
+        let next_round = donor.notify_peers(now, round_trip, peers, notify);
+        self.schedule_balancing(next_round);
     }
 
     /// Returns the PIT token of the Interest that hands off the job `key`.

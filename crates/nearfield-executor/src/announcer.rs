@@ -1,0 +1,111 @@
+//! The faces to routers, and what this node announces on them.
+
+use nearfield_membership::{ClusterMap, Incarnation};
+use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage};
+use nearfield_wire::{FaceId, Outbox};
+
+use crate::ComputeConfig;
+use crate::catalog::Catalog;
+
+pub(crate) struct Announcer {
+    routers: Vec<FaceId>,
+    announcement: Announcement,
+    has_lease: bool,
+}
+
+impl Announcer {
+    pub fn new(config: &ComputeConfig) -> Self {
+        Self {
+            routers: Vec::new(),
+            announcement: Announcement {
+                short_slots: config.settings.slots,
+                long_slots: config.settings.long_slots,
+                address: config.descriptor.address.clone(),
+                ..Announcement::default()
+            },
+            has_lease: false,
+        }
+    }
+
+    pub fn get_routes(&self) -> &[FunctionRoute] {
+        &self.announcement.functions
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.announcement.draining
+    }
+
+    pub fn has_router(&self) -> bool {
+        !self.routers.is_empty()
+    }
+
+    pub fn add_router(&mut self, face: FaceId, out: &mut impl Outbox) {
+        self.routers.push(face);
+        self.send_announcement(&[face], out);
+    }
+
+    pub fn remove_router(&mut self, face: FaceId) {
+        self.routers.retain(|router| *router != face);
+    }
+
+    pub fn set_lease(&mut self, has_lease: bool, out: &mut impl Outbox) {
+        let had_lease = std::mem::replace(&mut self.has_lease, has_lease);
+        if has_lease && !had_lease {
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    pub fn start_drain(&mut self, out: &mut impl Outbox) {
+        self.announcement.draining = true;
+        self.send_announcement(&self.routers, out);
+    }
+
+    /// Announces the routes of `catalog` and the shards of `incarnation`, if either has changed.
+    pub fn announce_map(
+        &mut self,
+        catalog: &Catalog,
+        map: &ClusterMap,
+        incarnation: Incarnation,
+        out: &mut impl Outbox,
+    ) {
+        let copysets = map
+            .get_copysets()
+            .iter()
+            .filter(|copyset| copyset.has_member(incarnation));
+        let shards: Vec<_> = copysets
+            .flat_map(|copyset| copyset.shards.clone())
+            .collect();
+        if self.update_routes(catalog, map.get_version()) || shards != self.announcement.shards {
+            self.announcement.shards = shards;
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// Announces the routes of `catalog`, if they have changed.
+    pub fn announce_routes(&mut self, catalog: &Catalog, map_version: u64, out: &mut impl Outbox) {
+        if self.update_routes(catalog, map_version) {
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// Returns whether the routes have changed. Only then does their epoch change, so that other
+    /// changes of the map never reach the edges.
+    fn update_routes(&mut self, catalog: &Catalog, map_version: u64) -> bool {
+        let routes = &mut self.announcement.functions;
+        let epoch = routes.first().map_or(0, |route| route.epoch);
+        let have_changed = catalog.list_routes(epoch) != *routes;
+        if have_changed {
+            *routes = catalog.list_routes(map_version);
+        }
+        have_changed
+    }
+
+    fn send_announcement(&self, faces: &[FaceId], out: &mut impl Outbox) {
+        // Before its first lease the node would refuse every new request.
+        if !self.has_lease && !self.announcement.draining {
+            return;
+        }
+        let message = LinkMessage::Announcement(self.announcement.clone());
+        faces.iter().for_each(|face| message.send(*face, out));
+    }
+}
