@@ -2,15 +2,15 @@
 //!
 //! A refusal precedes every effect. Once there may be one, the reply is `cancelled` or `unavailable`.
 
-use nearfield_membership::QUORUM;
 use nearfield_replication::{Event, FailureReason, Storage};
 use nearfield_wire::link::{LinkMessage, RequestState};
 use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
-use crate::cancellations::Cancellation;
 use crate::job::Phase;
-use crate::queries::{Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round};
+use crate::queries::{
+    Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, is_legacy_face,
+};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
 
@@ -24,20 +24,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let id = self.jobs.allocate_id();
-        let cancellation = match &waiter {
-            Some(waiter) => Cancellation::new(id, waiter.caller, waiter.may_cancel_running()),
-            None => Cancellation {
-                id,
-                is_for_orphan: true,
-                ..Cancellation::default()
-            },
-        };
-        let request = CancellationRequest {
-            identity,
-            waiter,
-            cancellation,
-            remaining_rounds: vec![Round::Prepare],
-        };
+        let request = CancellationRequest::new(id, identity, waiter);
         self.start_next_round(now, Box::new(request), out);
     }
 
@@ -47,7 +34,7 @@ impl<S: Storage> Executor<S> {
         mut request: Box<CancellationRequest>,
         out: &mut impl Outbox,
     ) {
-        let round = (request.remaining_rounds.pop()).expect("the commit ends a cancellation");
+        let round = request.take_next_round();
         let kind = match round {
             Round::Prepare => QueryKind::Prepare,
             Round::Confirmation => return self.request_confirmation(now, request, out),
@@ -80,10 +67,12 @@ impl<S: Storage> Executor<S> {
                     .for_each(|waiter| waiter.flags.remove(InterestFlags::ANY_VERSION));
                 return self.start_cancellation(now, identity, request.waiter, out);
             }
-            (Round::Prepare, _) => self.plan_rounds(&mut request, &result).err(),
+            (Round::Prepare, _) => request
+                .plan_rounds(&self.engine, &result, || self.has_legacy_peer())
+                .err(),
             (Round::Commit, answer) => {
                 let has_escaped = answer >= Answer::Started || result.has_outcome;
-                let reply = match self.is_conclusive(&request, &result) && !has_escaped {
+                let reply = match request.is_conclusive(&self.engine, &result) && !has_escaped {
                     true => Reply::Status(RequestState::Cancelled, None),
                     false => describe_refusal(Answer::Silent, false),
                 };
@@ -101,65 +90,6 @@ impl<S: Storage> Executor<S> {
         self.answer_canceller(now, *request, &reply, out);
     }
 
-    /// Selects the rounds that follow the first, or returns the reason for a refusal.
-    fn plan_rounds(
-        &self,
-        request: &mut CancellationRequest,
-        result: &QueryResult,
-    ) -> Result<(), Answer> {
-        let cancellation = &request.cancellation;
-        let needs_stop = match result.answer {
-            _ if result.has_caller => return Err(Answer::Shared),
-            // A silent node may have a caller.
-            _ if cancellation.is_for_orphan && result.has_silent_node => {
-                return Err(Answer::Silent);
-            }
-            Answer::Started | Answer::Shared if cancellation.is_privileged() => true,
-            answer if result.has_outcome && answer != Answer::Started => {
-                return Err(Answer::Finished);
-            }
-            // A node of release 0.4.0 ends its queued job in that round too.
-            Answer::Queued => self.has_legacy_peer(),
-            // The orphan's call may still be on its way.
-            Answer::Absent if cancellation.is_for_orphan => false,
-            // Replicas that are down may have a submission on their disks.
-            Answer::Absent if !self.is_conclusive(request, result) => return Err(Answer::Silent),
-            answer => return Err(answer),
-        };
-        if !self.is_conclusive(request, result) {
-            return Err(Answer::Silent);
-        }
-        let mut holders = result.claim_holders.iter();
-        let rounds = [
-            (Round::Commit, true),
-            (
-                Round::Settlement,
-                holders.any(|holder| self.engine.is_dead(*holder)),
-            ),
-            (Round::Stop, needs_stop),
-            (Round::Confirmation, request.waiter.is_some()),
-        ];
-        let rounds = rounds.into_iter().filter(|(_, is_needed)| *is_needed);
-        request.remaining_rounds = rounds.map(|(round, _)| round).collect();
-        result.complete_cancellation(&mut request.cancellation);
-        Ok(())
-    }
-
-    /// Returns whether no silent node can run the work without a further vote of a node that has
-    /// answered. A silent holder of a submission would also copy it to replicas that restart.
-    fn is_conclusive(&self, request: &CancellationRequest, result: &QueryResult) -> bool {
-        let (key, answered_nodes) = (request.identity.compute_key(), &result.answered_nodes);
-        let replica_count = (self.engine.iter_other_replicas(key))
-            .filter(|node| answered_nodes.iter().any(|other| other.node == *node))
-            .count();
-        let has_submission =
-            !result.submission_ids.is_empty() || !request.cancellation.submission_ids.is_empty();
-        replica_count + usize::from(self.engine.is_replica(key)) >= QUORUM
-            && (result.claim_holders.iter())
-                .all(|holder| answered_nodes.contains(holder) || self.engine.is_dead(*holder))
-            && !(has_submission && result.has_silent_node)
-    }
-
     /// A copy of a cancellation that arrives after its reply would end the work of a later call. So
     /// the device must still be waiting once the jobs are known. Routers confirm only one copy.
     fn request_confirmation(
@@ -172,7 +102,7 @@ impl<S: Storage> Executor<S> {
         let (face, token) = (waiter.face, waiter.token);
         let purpose = Purpose::Cancellation(request, Round::Confirmation);
         self.queries.start_single_query(now, purpose, Some(face));
-        match self.is_legacy_face(face) {
+        match is_legacy_face(&self.engine, face) {
             true => self.queries.record_confirmation(face, token),
             false => LinkMessage::CheckWaiter(token).send(face, out),
         }

@@ -15,6 +15,7 @@ use super::admission::Preparation;
 use crate::cancellations::Fence;
 use crate::job::{Phase, Work};
 use crate::peer_message::PeerMessage;
+use crate::queries::is_legacy_face;
 use crate::reply::Reply;
 
 /// A call of cancelled work fails if its device has not confirmed it within this time.
@@ -23,7 +24,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 impl<S: Storage> Executor<S> {
     pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
         if let Some(fence) = self.cancellations.find_fence(key)
-            && !self.is_legacy_face(face)
+            && !is_legacy_face(&self.engine, face)
         {
             PeerMessage::Fence(key, fence).send(face, out);
         }
@@ -84,7 +85,7 @@ impl<S: Storage> Executor<S> {
         if self.jobs.find_job(key).is_some() && self.needs_confirmation(key) {
             let mut is_confirmed = false;
             for waiter in self.jobs.get_job(key).waiters.iter_calls() {
-                if self.is_legacy_face(waiter.face) {
+                if is_legacy_face(&self.engine, waiter.face) {
                     is_confirmed = true;
                     continue;
                 } else if waiter.is_handoff {

@@ -134,7 +134,7 @@ impl<S: Storage> Executor<S> {
             }
             PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {
-                    self.directory.register_job(now, directory_key, node);
+                    (self.queries.directory).register_job(now, directory_key, node);
                 }
                 self.send_fence(key, face, out);
             }

@@ -37,10 +37,9 @@ use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
 use crate::inputs::{InputStore, SharedReads};
 use crate::job::Phase;
-use crate::job_directory::JobDirectory;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
-use crate::queries::{Queries, QueryResult, Requester};
+use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
@@ -62,9 +61,6 @@ pub struct Executor<S> {
     replier: Replier,
     work_stealer: WorkStealer,
     queries: Queries,
-    /// Answers to commits that have ended submissions.
-    unsynced_answers: Vec<(SyncId, Requester, QueryResult)>,
-    directory: JobDirectory,
     cancellations: CancellationTable,
     submissions: SubmissionTable,
     /// The jobs that may have a waiter with `Method::Submit`.
@@ -104,8 +100,6 @@ impl<S: Storage> Executor<S> {
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             reads: SharedReads::default(),
             queries: Queries::default(),
-            unsynced_answers: Vec::new(),
-            directory: JobDirectory::default(),
             cancellations: CancellationTable::default(),
             submissions: SubmissionTable::new(
                 settings.submission_memory_bytes,
@@ -257,7 +251,7 @@ impl<S: Storage> Executor<S> {
         self.balance_load(now, out);
         self.submissions.write_copies(now, &mut self.engine, out);
         self.answer_submitters(now, out);
-        self.send_synced_answers(out);
+        self.queries.send_synced_answers(&self.engine, out);
         self.process_events(now, out);
         self.submissions.write_copies(now, &mut self.engine, out);
         self.report_load(now, out);

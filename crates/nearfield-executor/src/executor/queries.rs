@@ -84,7 +84,9 @@ impl<S: Storage> Executor<S> {
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let result = query.query_result;
         match query.purpose {
-            Purpose::Relay(requester) => self.send_answer(requester, result, out),
+            Purpose::Relay(requester) => {
+                (self.queries).send_answer(&self.engine, requester, result, out)
+            }
             Purpose::Notification => {}
             Purpose::Lookup(identity, waiter) => {
                 self.finish_lookup(now, identity, waiter, result, out)

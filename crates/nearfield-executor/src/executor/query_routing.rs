@@ -1,14 +1,16 @@
 //! Takes a query to the nodes that may have a job of an identity, and answers for this node's.
 
 use nearfield_replication::Storage;
-use nearfield_wire::{Capabilities, Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
+use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
 
 use super::Executor;
 use crate::cancellations::Cancellation;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester};
+use crate::queries::{
+    Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester, is_legacy_face,
+};
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message
@@ -23,7 +25,7 @@ impl<S: Storage> Executor<S> {
         let message = PeerMessage::Registration { key, directory_key };
         let replicas = self.engine.iter_other_replicas(key);
         for face in replicas.filter_map(|node| self.engine.find_face(node)) {
-            if !self.is_legacy_face(face) {
+            if !is_legacy_face(&self.engine, face) {
                 out.send_lazy(face, |buffer| {
                     encode_message(buffer, Channel::Executor, &message)
                 });
@@ -33,11 +35,7 @@ impl<S: Storage> Executor<S> {
 
     /// Returns whether a compute node of release 0.4.0 is connected.
     pub(super) fn has_legacy_peer(&self) -> bool {
-        (self.work_stealer.iter_peers()).any(|face| self.is_legacy_face(face))
-    }
-
-    pub(super) fn is_legacy_face(&self, face: FaceId) -> bool {
-        (self.engine).lacks_capability(face, Capabilities::REPLICA_QUERIES)
+        (self.work_stealer.iter_peers()).any(|face| is_legacy_face(&self.engine, face))
     }
 
     pub(super) fn create_query(
@@ -69,7 +67,7 @@ impl<S: Storage> Executor<S> {
         if !query.includes_directory {
             faces.extend(self.work_stealer.iter_peers().map(Some));
         }
-        self.spread_query(now, purpose, query, faces, out);
+        self.spread_query(now, purpose, query, &faces, out);
     }
 
     /// Answers the query `query_id` of the node behind `face`.
@@ -85,7 +83,7 @@ impl<S: Storage> Executor<S> {
             face: Some(face),
             query_id,
         };
-        self.spread_query(now, Purpose::Relay(requester), query, Vec::new(), out);
+        self.spread_query(now, Purpose::Relay(requester), query, &[], out);
     }
 
     /// Puts `query` to this node, to `replica_faces`, and to the other nodes that this one knows to
@@ -95,54 +93,16 @@ impl<S: Storage> Executor<S> {
         now: Time,
         purpose: Purpose,
         query: JobQuery,
-        replica_faces: Vec<Option<FaceId>>,
+        replica_faces: &[Option<FaceId>],
         out: &mut impl Outbox,
     ) {
-        let (key, local) = (query.key, self.engine.get_incarnation());
-        let holders =
-            (self.engine.iter_claim_holders(key)).filter(|holder| !self.engine.is_dead(*holder));
-        let registered = (self.directory.iter_nodes(now, query.directory_key))
-            .chain(holders.map(|holder| holder.node))
-            .filter(|node| query.includes_directory && *node != local.node);
-        let mut faces = Vec::from_iter(registered.map(|node| self.engine.find_face(node)));
         // The receiver of a hand-off may not have registered yet.
-        if let Some(Phase::HandedOff { face, .. }) = self.jobs.find_job(key).map(|job| &job.phase) {
-            faces.push(Some(*face));
-        }
-        faces.extend(&replica_faces);
-        faces.sort_unstable();
-        faces.dedup();
-        let legacy_kind = query.to_legacy_kind();
-        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) = (faces.iter().flatten())
-            .partition(|face| legacy_kind.is_none() && self.is_legacy_face(**face));
-        let id = (self.queries).start_query(now, purpose, &query, queried_faces.iter().copied());
-        for face in queried_faces {
-            let includes_directory =
-                query.includes_directory && replica_faces.contains(&Some(face));
-            let message = match legacy_kind.filter(|_| self.is_legacy_face(face)) {
-                Some(kind) => PeerMessage::Query { id, key, kind },
-                None => PeerMessage::JobQuery {
-                    id,
-                    query: JobQuery {
-                        includes_directory,
-                        ..query.clone()
-                    },
-                },
-            };
-            message.send(face, out);
-        }
-        let mut implied_result = match faces.contains(&None) {
-            true => QueryResult::from(Answer::Silent),
-            false => QueryResult::default(),
+        let handoff_face = match self.jobs.find_job(query.key).map(|job| &job.phase) {
+            Some(Phase::HandedOff { face, .. }) => Some(*face),
+            _ => None,
         };
-        let omitted_nodes =
-            (omitted_faces.iter()).filter_map(|face| self.engine.find_incarnation(*face));
-        implied_result.answered_nodes = omitted_nodes.chain([local]).collect();
-        self.queries.record_implied_answer(id, implied_result);
-        let requester = Requester {
-            face: None,
-            query_id: id,
-        };
+        let faces = (replica_faces, handoff_face);
+        let requester = (self.queries).send_query(now, &self.engine, purpose, &query, faces, out);
         self.answer_query(now, &query, requester, out);
     }
 
@@ -171,7 +131,7 @@ impl<S: Storage> Executor<S> {
                 let result = self.commit_cancellation(now, key, cancellation, out);
                 if !cancellation.submission_ids.is_empty() {
                     let sync = self.engine.schedule_sync();
-                    return self.unsynced_answers.push((sync, requester, result));
+                    return self.queries.defer_answer(sync, requester, result);
                 }
                 Some(result)
             }
@@ -184,7 +144,7 @@ impl<S: Storage> Executor<S> {
             if query.includes_other_versions {
                 self.search_other_versions(query, &mut query_result);
             }
-            self.send_answer(requester, query_result, out);
+            (self.queries).send_answer(&self.engine, requester, query_result, out);
         }
     }
 
@@ -218,30 +178,6 @@ impl<S: Storage> Executor<S> {
                     ..QueryResult::default()
                 });
             }
-        }
-    }
-
-    pub(super) fn send_synced_answers(&mut self, out: &mut impl Outbox) {
-        let synced =
-            (self.unsynced_answers).extract_if(.., |(sync, ..)| self.engine.is_synced(*sync));
-        for (_, requester, query_result) in Vec::from_iter(synced) {
-            self.send_answer(requester, query_result, out);
-        }
-    }
-
-    pub(super) fn send_answer(
-        &mut self,
-        requester: Requester,
-        query_result: QueryResult,
-        out: &mut impl Outbox,
-    ) {
-        let (id, answer) = (requester.query_id, query_result.answer);
-        match requester.face {
-            Some(face) if self.is_legacy_face(face) => {
-                PeerMessage::Answer { id, answer }.send(face, out)
-            }
-            Some(face) => PeerMessage::JobAnswer { id, query_result }.send(face, out),
-            None => self.queries.record_answer(id, None, query_result),
         }
     }
 }

@@ -3,15 +3,19 @@
 //! A query goes to the identity's replicas. Each answers for its own job, and relays the query
 //! to the nodes that have registered one. See `journal/lookup-and-cancel.md`.
 
+mod message;
+mod rounds;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_membership::Incarnation;
-use nearfield_wire::link::RequestState;
-use nearfield_wire::{FaceId, Identity, Key, Time};
-use serde::{Deserialize, Serialize};
+use nearfield_replication::{Engine, Storage, SyncId};
+use nearfield_wire::{Capabilities, FaceId, Identity, Outbox, Time};
 
-use crate::cancellations::{Cancellation, LockedJob};
+pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
+pub(crate) use self::rounds::{CancellationRequest, Round};
+use crate::job_directory::JobDirectory;
+use crate::peer_message::PeerMessage;
 use crate::waiters::Waiter;
 
 /// A node that has not answered by then counts as silent.
@@ -25,143 +29,6 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum QueryKind {
-    Lookup,
-    /// This and the next are the two rounds of a cancellation in release 0.4.0. The others require
-    /// `REPLICA_QUERIES`.
-    MayCancel {
-        caller: u64,
-    },
-    Cancel {
-        caller: u64,
-        is_privileged: bool,
-    },
-    Prepare,
-    Stop,
-    Commit,
-    /// Releases the locks of a cancellation that does not commit.
-    Abort,
-}
-
-/// One node's answer. The greatest of all nodes' answers is the reply.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
-pub(crate) enum Answer {
-    #[default]
-    Absent,
-    /// Stands for the nodes that are unreachable, or have not answered in time.
-    Silent,
-    Queued,
-    Running {
-        fraction: Option<f32>,
-    },
-    /// Other devices have requested the queued work too.
-    Shared,
-    Cancelled,
-    /// The work runs. As the answer to `Stop`: the caller lacks the right, or it has batch mates.
-    Started,
-    /// The outcome is being saved.
-    Finished,
-}
-
-impl Answer {
-    pub fn from_state(state: Option<RequestState>, fraction: Option<f32>) -> Self {
-        match state {
-            None => Self::Absent,
-            Some(RequestState::Queued) => Self::Queued,
-            Some(RequestState::Running) => Self::Running { fraction },
-            Some(RequestState::Cancelled) => Self::Cancelled,
-        }
-    }
-}
-
-/// The answers of one or more nodes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct QueryResult {
-    pub answer: Answer,
-    pub jobs: Vec<LockedJob>,
-    pub submission_ids: Vec<u64>,
-    /// That of the latest cancellation.
-    pub epoch: u64,
-    pub answered_nodes: Vec<Incarnation>,
-    /// The live and dead nodes that have a grant from one of `answered_nodes`.
-    pub claim_holders: Vec<Incarnation>,
-    /// Some answer was [`Answer::Silent`].
-    pub has_silent_node: bool,
-    /// Some node has a caller of an orphan.
-    pub has_caller: bool,
-    /// Some disk has an outcome.
-    pub has_outcome: bool,
-    /// The state and the version of pending work that differs only in its version.
-    pub other_version: Option<(Answer, Vec<u8>)>,
-}
-
-impl QueryResult {
-    /// Makes `cancellation` end the work that the answers have named.
-    pub fn complete_cancellation(&self, cancellation: &mut Cancellation) {
-        cancellation.fence.epoch = self.epoch + 1;
-        cancellation.jobs.clone_from(&self.jobs);
-        cancellation.submission_ids.clone_from(&self.submission_ids);
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        self.jobs.extend(other.jobs);
-        self.submission_ids.extend(other.submission_ids);
-        self.epoch = self.epoch.max(other.epoch);
-        self.answered_nodes.extend(other.answered_nodes);
-        self.claim_holders.extend(other.claim_holders);
-        self.has_silent_node |= other.has_silent_node;
-        self.has_caller |= other.has_caller;
-        self.has_outcome |= other.has_outcome;
-        if other.answer > self.answer {
-            self.answer = other.answer;
-        }
-        if other.other_version > self.other_version {
-            self.other_version = other.other_version;
-        }
-    }
-}
-
-impl From<Answer> for QueryResult {
-    fn from(answer: Answer) -> Self {
-        Self {
-            answer,
-            has_silent_node: answer == Answer::Silent,
-            ..Self::default()
-        }
-    }
-}
-
-/// A query about one identity.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct JobQuery {
-    pub key: Key,
-    pub directory_key: Key,
-    pub kind: QueryKind,
-    pub includes_other_versions: bool,
-    /// Unused in a lookup.
-    pub cancellation: Cancellation,
-    /// The receiver also asks the nodes that have registered a job with it.
-    pub includes_directory: bool,
-}
-
-impl JobQuery {
-    /// Returns what a node of release 0.4.0 is asked instead, if anything.
-    pub fn to_legacy_kind(&self) -> Option<QueryKind> {
-        let caller = self.cancellation.fence.caller.unwrap_or_default();
-        let is_privileged = self.cancellation.is_privileged();
-        match self.kind {
-            QueryKind::Prepare => Some(QueryKind::MayCancel { caller }),
-            QueryKind::Stop => Some(QueryKind::Cancel {
-                caller,
-                is_privileged,
-            }),
-            QueryKind::Commit | QueryKind::Abort => None,
-            kind => Some(kind),
-        }
-    }
-}
 
 /// A query, and the face of the node that has asked it, or `None` for this node.
 #[derive(Clone, Copy, Debug)]
@@ -181,28 +48,6 @@ pub(crate) enum Purpose {
     Cancellation(Box<CancellationRequest>, Round),
 }
 
-/// A cancellation that this node coordinates.
-#[derive(Debug)]
-pub(crate) struct CancellationRequest {
-    pub identity: Identity,
-    /// `None` for an orphan.
-    pub waiter: Option<Waiter>,
-    pub cancellation: Cancellation,
-    /// The rounds that are still to come, last first.
-    pub remaining_rounds: Vec<Round>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Round {
-    Prepare,
-    /// Asks the waiter's router whether a device still waits for the cancellation.
-    Confirmation,
-    Stop,
-    /// Settles the grants of dead holders, whose disks may return with an outcome.
-    Settlement,
-    Commit,
-}
-
 #[derive(Debug)]
 pub(crate) struct Query {
     pub purpose: Purpose,
@@ -216,9 +61,12 @@ pub(crate) struct Query {
 
 #[derive(Debug, Default)]
 pub(crate) struct Queries {
+    pub directory: JobDirectory,
     pending: BTreeMap<u64, Query>,
     finished: Vec<Query>,
     last_id: u64,
+    /// Answers to commits that have ended submissions.
+    unsynced_answers: Vec<(SyncId, Requester, QueryResult)>,
 }
 
 impl Queries {
@@ -226,8 +74,91 @@ impl Queries {
         self.pending.len() >= MAX_QUERY_COUNT
     }
 
+    /// Sends `query` to `replica_faces`, to `handoff_face` and to the nodes that have registered or
+    /// claimed its identity. This node owes its own answer to the returned requester.
+    pub fn send_query(
+        &mut self,
+        now: Time,
+        engine: &Engine<impl Storage>,
+        purpose: Purpose,
+        query: &JobQuery,
+        (replica_faces, handoff_face): (&[Option<FaceId>], Option<FaceId>),
+        out: &mut impl Outbox,
+    ) -> Requester {
+        let (key, local) = (query.key, engine.get_incarnation());
+        let holders = (engine.iter_claim_holders(key)).filter(|holder| !engine.is_dead(*holder));
+        let registered = (self.directory.iter_nodes(now, query.directory_key))
+            .chain(holders.map(|holder| holder.node))
+            .filter(|node| query.includes_directory && *node != local.node);
+        let mut faces = Vec::from_iter(registered.map(|node| engine.find_face(node)));
+        faces.extend(handoff_face.map(Some));
+        faces.extend(replica_faces);
+        faces.sort_unstable();
+        faces.dedup();
+        let legacy_kind = query.to_legacy_kind();
+        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) = (faces.iter().flatten())
+            .partition(|face| legacy_kind.is_none() && is_legacy_face(engine, **face));
+        let id = self.start_query(now, purpose, query, queried_faces.iter().copied());
+        for face in queried_faces {
+            let includes_directory =
+                query.includes_directory && replica_faces.contains(&Some(face));
+            let message = match legacy_kind.filter(|_| is_legacy_face(engine, face)) {
+                Some(kind) => PeerMessage::Query { id, key, kind },
+                None => PeerMessage::JobQuery {
+                    id,
+                    query: JobQuery {
+                        includes_directory,
+                        ..query.clone()
+                    },
+                },
+            };
+            message.send(face, out);
+        }
+        let mut implied_result = match faces.contains(&None) {
+            true => QueryResult::from(Answer::Silent),
+            false => QueryResult::default(),
+        };
+        let omitted_nodes =
+            (omitted_faces.iter()).filter_map(|face| engine.find_incarnation(*face));
+        implied_result.answered_nodes = omitted_nodes.chain([local]).collect();
+        self.record_implied_answer(id, implied_result);
+        Requester {
+            face: None,
+            query_id: id,
+        }
+    }
+
+    /// Makes [`Self::send_synced_answers`] answer `requester` once `sync` has completed.
+    pub fn defer_answer(&mut self, sync: SyncId, requester: Requester, result: QueryResult) {
+        self.unsynced_answers.push((sync, requester, result));
+    }
+
+    pub fn send_synced_answers(&mut self, engine: &Engine<impl Storage>, out: &mut impl Outbox) {
+        let synced = (self.unsynced_answers).extract_if(.., |(sync, ..)| engine.is_synced(*sync));
+        for (_, requester, query_result) in Vec::from_iter(synced) {
+            self.send_answer(engine, requester, query_result, out);
+        }
+    }
+
+    pub fn send_answer(
+        &mut self,
+        engine: &Engine<impl Storage>,
+        requester: Requester,
+        query_result: QueryResult,
+        out: &mut impl Outbox,
+    ) {
+        let (id, answer) = (requester.query_id, query_result.answer);
+        match requester.face {
+            Some(face) if is_legacy_face(engine, face) => {
+                PeerMessage::Answer { id, answer }.send(face, out)
+            }
+            Some(face) => PeerMessage::JobAnswer { id, query_result }.send(face, out),
+            None => self.record_answer(id, None, query_result),
+        }
+    }
+
     /// Returns the identifier of a query that waits for this node and for those behind `faces`.
-    pub fn start_query(
+    fn start_query(
         &mut self,
         now: Time,
         purpose: Purpose,
@@ -322,4 +253,9 @@ impl Queries {
     pub fn poll_finished_query(&mut self) -> Option<Query> {
         self.finished.pop()
     }
+}
+
+/// Returns whether the node behind `face` is of release 0.4.0.
+pub(crate) fn is_legacy_face(engine: &Engine<impl Storage>, face: FaceId) -> bool {
+    engine.lacks_capability(face, Capabilities::REPLICA_QUERIES)
 }

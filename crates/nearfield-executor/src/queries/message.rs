@@ -1,0 +1,145 @@
+//! The queries and answers that compute nodes exchange.
+
+use nearfield_membership::Incarnation;
+use nearfield_wire::Key;
+use nearfield_wire::link::RequestState;
+use serde::{Deserialize, Serialize};
+
+use crate::cancellations::{Cancellation, LockedJob};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum QueryKind {
+    Lookup,
+    /// This and the next are the two rounds of a cancellation in release 0.4.0. The others require
+    /// `REPLICA_QUERIES`.
+    MayCancel {
+        caller: u64,
+    },
+    Cancel {
+        caller: u64,
+        is_privileged: bool,
+    },
+    Prepare,
+    Stop,
+    Commit,
+    /// Releases the locks of a cancellation that does not commit.
+    Abort,
+}
+
+/// One node's answer. The greatest of all nodes' answers is the reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    #[default]
+    Absent,
+    /// Stands for the nodes that are unreachable, or have not answered in time.
+    Silent,
+    Queued,
+    Running {
+        fraction: Option<f32>,
+    },
+    /// Other devices have requested the queued work too.
+    Shared,
+    Cancelled,
+    /// The work runs. As the answer to `Stop`: the caller lacks the right, or it has batch mates.
+    Started,
+    /// The outcome is being saved.
+    Finished,
+}
+
+impl Answer {
+    pub fn from_state(state: Option<RequestState>, fraction: Option<f32>) -> Self {
+        match state {
+            None => Self::Absent,
+            Some(RequestState::Queued) => Self::Queued,
+            Some(RequestState::Running) => Self::Running { fraction },
+            Some(RequestState::Cancelled) => Self::Cancelled,
+        }
+    }
+}
+
+/// The answers of one or more nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct QueryResult {
+    pub answer: Answer,
+    pub jobs: Vec<LockedJob>,
+    pub submission_ids: Vec<u64>,
+    /// That of the latest cancellation.
+    pub epoch: u64,
+    pub answered_nodes: Vec<Incarnation>,
+    /// The live and dead nodes that have a grant from one of `answered_nodes`.
+    pub claim_holders: Vec<Incarnation>,
+    /// Some answer was [`Answer::Silent`].
+    pub has_silent_node: bool,
+    /// Some node has a caller of an orphan.
+    pub has_caller: bool,
+    /// Some disk has an outcome.
+    pub has_outcome: bool,
+    /// The state and the version of pending work that differs only in its version.
+    pub other_version: Option<(Answer, Vec<u8>)>,
+}
+
+impl QueryResult {
+    /// Makes `cancellation` end the work that the answers have named.
+    pub fn complete_cancellation(&self, cancellation: &mut Cancellation) {
+        cancellation.fence.epoch = self.epoch + 1;
+        cancellation.jobs.clone_from(&self.jobs);
+        cancellation.submission_ids.clone_from(&self.submission_ids);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.jobs.extend(other.jobs);
+        self.submission_ids.extend(other.submission_ids);
+        self.epoch = self.epoch.max(other.epoch);
+        self.answered_nodes.extend(other.answered_nodes);
+        self.claim_holders.extend(other.claim_holders);
+        self.has_silent_node |= other.has_silent_node;
+        self.has_caller |= other.has_caller;
+        self.has_outcome |= other.has_outcome;
+        if other.answer > self.answer {
+            self.answer = other.answer;
+        }
+        if other.other_version > self.other_version {
+            self.other_version = other.other_version;
+        }
+    }
+}
+
+impl From<Answer> for QueryResult {
+    fn from(answer: Answer) -> Self {
+        Self {
+            answer,
+            has_silent_node: answer == Answer::Silent,
+            ..Self::default()
+        }
+    }
+}
+
+/// A query about one identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JobQuery {
+    pub key: Key,
+    pub directory_key: Key,
+    pub kind: QueryKind,
+    pub includes_other_versions: bool,
+    /// Unused in a lookup.
+    pub cancellation: Cancellation,
+    /// The receiver also asks the nodes that have registered a job with it.
+    pub includes_directory: bool,
+}
+
+impl JobQuery {
+    /// Returns what a node of release 0.4.0 is asked instead, if anything.
+    pub fn to_legacy_kind(&self) -> Option<QueryKind> {
+        let caller = self.cancellation.fence.caller.unwrap_or_default();
+        let is_privileged = self.cancellation.is_privileged();
+        match self.kind {
+            QueryKind::Prepare => Some(QueryKind::MayCancel { caller }),
+            QueryKind::Stop => Some(QueryKind::Cancel {
+                caller,
+                is_privileged,
+            }),
+            QueryKind::Commit | QueryKind::Abort => None,
+            kind => Some(kind),
+        }
+    }
+}

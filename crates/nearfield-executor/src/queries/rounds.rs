@@ -1,0 +1,114 @@
+//! Decides which rounds a cancellation needs, and whether their answers are conclusive.
+
+use nearfield_membership::QUORUM;
+use nearfield_replication::{Engine, Storage};
+use nearfield_wire::Identity;
+
+use super::{Answer, QueryResult};
+use crate::cancellations::Cancellation;
+use crate::waiters::Waiter;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Round {
+    Prepare,
+    /// Asks the waiter's router whether a device still waits for the cancellation.
+    Confirmation,
+    Stop,
+    /// Settles the grants of dead holders, whose disks may return with an outcome.
+    Settlement,
+    Commit,
+}
+
+/// A cancellation that this node coordinates.
+#[derive(Debug)]
+pub(crate) struct CancellationRequest {
+    pub identity: Identity,
+    /// `None` for an orphan.
+    pub waiter: Option<Waiter>,
+    pub cancellation: Cancellation,
+    /// The rounds that are still to come, last first.
+    remaining_rounds: Vec<Round>,
+}
+
+impl CancellationRequest {
+    pub fn new(id: u64, identity: Identity, waiter: Option<Waiter>) -> Self {
+        let cancellation = match &waiter {
+            Some(waiter) => Cancellation::new(id, waiter.caller, waiter.may_cancel_running()),
+            None => Cancellation {
+                id,
+                is_for_orphan: true,
+                ..Cancellation::default()
+            },
+        };
+        Self {
+            identity,
+            waiter,
+            cancellation,
+            remaining_rounds: vec![Round::Prepare],
+        }
+    }
+
+    pub fn take_next_round(&mut self) -> Round {
+        (self.remaining_rounds.pop()).expect("the commit ends a cancellation")
+    }
+
+    /// Selects the rounds that follow the first, or returns the reason for a refusal.
+    pub fn plan_rounds(
+        &mut self,
+        engine: &Engine<impl Storage>,
+        result: &QueryResult,
+        has_legacy_peer: impl FnOnce() -> bool,
+    ) -> Result<(), Answer> {
+        let cancellation = &self.cancellation;
+        let needs_stop = match result.answer {
+            _ if result.has_caller => return Err(Answer::Shared),
+            // A silent node may have a caller.
+            _ if cancellation.is_for_orphan && result.has_silent_node => {
+                return Err(Answer::Silent);
+            }
+            Answer::Started | Answer::Shared if cancellation.is_privileged() => true,
+            answer if result.has_outcome && answer != Answer::Started => {
+                return Err(Answer::Finished);
+            }
+            // A node of release 0.4.0 ends its queued job in that round too.
+            Answer::Queued => has_legacy_peer(),
+            // The orphan's call may still be on its way.
+            Answer::Absent if cancellation.is_for_orphan => false,
+            // Replicas that are down may have a submission on their disks.
+            Answer::Absent if !self.is_conclusive(engine, result) => return Err(Answer::Silent),
+            answer => return Err(answer),
+        };
+        if !self.is_conclusive(engine, result) {
+            return Err(Answer::Silent);
+        }
+        let mut holders = result.claim_holders.iter();
+        let rounds = [
+            (Round::Commit, true),
+            (
+                Round::Settlement,
+                holders.any(|holder| engine.is_dead(*holder)),
+            ),
+            (Round::Stop, needs_stop),
+            (Round::Confirmation, self.waiter.is_some()),
+        ];
+        let rounds = rounds.into_iter().filter(|(_, is_needed)| *is_needed);
+        self.remaining_rounds = rounds.map(|(round, _)| round).collect();
+        result.complete_cancellation(&mut self.cancellation);
+        Ok(())
+    }
+
+    /// Returns whether no silent node can run the work without a further vote of a node that has
+    /// answered. A silent holder of a submission would also copy it to replicas that restart.
+    pub fn is_conclusive(&self, engine: &Engine<impl Storage>, result: &QueryResult) -> bool {
+        let (key, answered_nodes) = (self.identity.compute_key(), &result.answered_nodes);
+        let replica_count = (engine.iter_other_replicas(key))
+            .filter(|node| answered_nodes.iter().any(|other| other.node == *node))
+            .count();
+        let has_submission =
+            !result.submission_ids.is_empty() || !self.cancellation.submission_ids.is_empty();
+        replica_count + usize::from(engine.is_replica(key)) >= QUORUM
+            && (result.claim_holders.iter())
+                .all(|holder| answered_nodes.contains(holder) || engine.is_dead(*holder))
+            && !(has_submission && result.has_silent_node)
+    }
+}
