@@ -9,8 +9,8 @@ use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
 use crate::reply::{Refusal, Reply};
-use crate::submission_message::{CopyState, Description};
-use crate::submissions::ACKNOWLEDGEMENT_TIMEOUT;
+use crate::submission_message::Description;
+use crate::submissions::list_replica_faces;
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
@@ -48,7 +48,10 @@ impl<S: Storage> Executor<S> {
             (None, Some(_)) => self.create_submission(now, key)?,
             (None, None) => return self.upload_for_submitter(now, key, out),
         };
-        let (job, faces) = (self.jobs.get_job(key), self.list_replica_faces(key));
+        let (job, faces) = (
+            self.jobs.get_job(key),
+            list_replica_faces(&self.engine, key),
+        );
         let epoch = self.cancellations.get_epoch(key);
         let submission = self
             .submissions
@@ -72,29 +75,9 @@ impl<S: Storage> Executor<S> {
             submission.send_announcements(now, &faces, (true, epoch), out);
         }
         let required_count = QUORUM - usize::from(self.engine.is_replica(key));
-        let replicas = submission
-            .holders
-            .iter()
-            .filter(|holder| faces.contains(&holder.face));
-        let mut confirmations = Vec::from_iter(
-            replicas
-                .clone()
-                .filter_map(|holder| holder.is_stored.then_some(holder.confirmed_at)),
-        );
-        confirmations.sort_unstable();
-        let refusal_count = (replicas.clone())
-            .filter(|holder| holder.state == CopyState::Refused)
-            .count();
-        let candidate_count = replicas
-            .filter(|holder| holder.state != CopyState::Refused)
-            .filter(|holder| {
-                now - holder.confirmed_at.max(latest_arrival) < ACKNOWLEDGEMENT_TIMEOUT
-            })
-            .count();
+        let availability = submission.check_replicas(now, &faces, required_count, latest_arrival);
 
-        if submission.is_stored
-            && let Some(&confirmed_at) = confirmations.iter().nth_back(required_count - 1)
-        {
+        if let Some(confirmed_at) = submission.find_quorum_time(&faces, required_count) {
             let reply = match job.phase {
                 Phase::Running(_) | Phase::Attached(_) => {
                     Reply::Status(RequestState::Running, job.fraction)
@@ -106,14 +89,7 @@ impl<S: Storage> Executor<S> {
             submission.is_unaccepted = false;
             self.answer_waiters(now, key, is_accepted, &reply, out);
         }
-        match (candidate_count >= required_count, refusal_count) {
-            (true, _) => Ok(()),
-            (false, 1..) => Err(Refusal::NoSubmissionMemory.into()),
-            (false, 0) => Err(Reply::new_failure(
-                ErrorCode::Unavailable,
-                "fewer than two replicas of the request are reachable and newer than release 0.4.0",
-            )),
-        }
+        availability
     }
 
     fn create_submission(&mut self, now: Time, key: Key) -> Result<u64, Reply> {
@@ -141,7 +117,7 @@ impl<S: Storage> Executor<S> {
             epoch: self.cancellations.get_epoch(key),
             has_private_inputs: lineage.has_private_inputs,
         };
-        if !self.has_disk_space(description.byte_count) {
+        if !(self.submissions).has_disk_space(self.engine.get_storage(), description.byte_count) {
             return Err(Refusal::NoSubmissionMemory.into());
         }
         let submission = self.submissions.try_insert(now, id, description, contents);

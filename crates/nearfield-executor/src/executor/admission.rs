@@ -281,8 +281,7 @@ impl<S: Storage> Executor<S> {
         if !needs_lookup {
             self.finish_job(now, key, reply, out);
         } else {
-            self.set_phase(key, Phase::LookingUp(work));
-            self.start_lookup(now, key);
+            self.enter_lookup_phase(now, key, work);
         }
     }
 

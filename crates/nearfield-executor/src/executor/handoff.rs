@@ -97,7 +97,8 @@ impl<S: Storage> Executor<S> {
                 }
             }
             PeerMessage::Offer { name, job_count } => {
-                self.add_offering_holder(now, face, name, out);
+                let (engine, cancellations) = (&self.engine, &self.cancellations);
+                (self.submissions).add_offering_holder(now, face, name, engine, cancellations, out);
                 if let Some(index) = self.register_version(name) {
                     self.work_stealer.get_donor(index).record_offer(Offer {
                         face,
@@ -286,7 +287,6 @@ impl<S: Storage> Executor<S> {
     /// Stops waiting for the other node's reply, and follows the job through its replicas.
     pub(super) fn look_up_handoff(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let work = self.take_work(now, key, out);
-        self.set_phase(key, Phase::LookingUp(Some(work)));
-        self.start_lookup(now, key);
+        self.enter_lookup_phase(now, key, Some(work));
     }
 }

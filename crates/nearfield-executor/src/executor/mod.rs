@@ -1,7 +1,7 @@
 //! The part of a compute node that serves requests. It exists once the node has an incarnation.
 //!
-//! Its parts own their state and know nothing of each other. The methods here move each job from
-//! one [`Phase`] to the next, and are the only code that connects the parts.
+//! Its parts own their state, and borrow others only as parameters. The methods here move each job
+//! from one [`Phase`] to the next, and are the only code that connects the parts.
 
 mod acceptance;
 mod admission;
@@ -43,7 +43,7 @@ use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
-use crate::submissions::SubmissionTable;
+use crate::submissions::{CopyHandover, SubmissionTable};
 use crate::work_stealer::WorkStealer;
 use crate::{Action, ComputeConfig, RunningExecution, Statistics};
 
@@ -65,8 +65,7 @@ pub struct Executor<S> {
     submissions: SubmissionTable,
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
-    /// `Time::ZERO` until the node drains.
-    copy_handover_deadline: Time,
+    copy_handover: CopyHandover,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     claim_deadline: Time,
@@ -106,7 +105,7 @@ impl<S: Storage> Executor<S> {
                 config.work_spawner.clone(),
             ),
             unanswered_submit_keys: BTreeSet::new(),
-            copy_handover_deadline: Time::ZERO,
+            copy_handover: CopyHandover::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             claim_deadline: Time::ZERO,
@@ -182,7 +181,7 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn may_exit(&self) -> bool {
         !self.engine.holds_claims()
             && self.replier.get_held_bytes() == 0
-            && !self.is_handing_over_copies()
+            && !(self.copy_handover).is_pending(self.last_batch_at, &self.submissions, &self.engine)
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {

@@ -61,6 +61,11 @@ impl<S: Storage> Executor<S> {
         self.set_phase(key, Phase::Queued(work));
     }
 
+    pub(super) fn enter_lookup_phase(&mut self, now: Time, key: Key, work: Option<Box<Work>>) {
+        self.set_phase(key, Phase::LookingUp(work));
+        self.start_lookup(now, key);
+    }
+
     /// Does nothing if the job has an operation in the claims engine.
     pub(super) fn start_lookup(&mut self, now: Time, key: Key) {
         let job = self.jobs.get_job_mut(key);
@@ -105,7 +110,7 @@ impl<S: Storage> Executor<S> {
         self.engine.leave_upload_election(key, false);
         self.rerun_gate.handle_job_finished(key);
         if self.jobs.get_job(key).waiters.has_call() {
-            self.settle_submissions(now, key, &reply, out);
+            self.submissions.settle_submissions(now, key, &reply, out);
         }
         let (job, waiters) = self.jobs.remove_job(key);
         let identity = job.identity.as_ref();

@@ -61,8 +61,7 @@ impl<S: Storage> Executor<S> {
             // A saved outcome needs no worker. Without one, the job is admitted or refused anew.
             let mut work = self.take_work(now, key, out);
             work.ticket = None;
-            self.set_phase(key, Phase::LookingUp(Some(work)));
-            self.start_lookup(now, key);
+            self.enter_lookup_phase(now, key, Some(work));
         } else if !job.waiters.is_abandoned(now) {
             let retry_after = self.scheduler.predict_retry_delay(now, index);
             self.abort_job(now, key, Refusal::TooLate { retry_after }.into(), out);

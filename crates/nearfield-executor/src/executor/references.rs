@@ -44,8 +44,7 @@ impl<S: Storage> Executor<S> {
             _ => return self.start_upload(now, key, function_index),
         }
         // A saved outcome or a running holder needs no inputs.
-        self.set_phase(key, Phase::LookingUp(None));
-        self.start_lookup(now, key);
+        self.enter_lookup_phase(now, key, None);
     }
 
     fn start_reads(&mut self, now: Time, key: Key) {

@@ -11,7 +11,6 @@ use nearfield_wire::{
 };
 
 use super::Executor;
-use super::submitted_jobs::COPY_HANDOVER_TIMEOUT;
 use crate::job::Phase;
 
 impl<S: Storage> Executor<S> {
@@ -82,7 +81,7 @@ impl<S: Storage> Executor<S> {
         self.announcer.set_lease(claim_deadline > Time::ZERO, out);
         self.engine.set_claim_deadline(claim_deadline);
         if is_draining && !self.announcer.is_draining() {
-            self.copy_handover_deadline = now + COPY_HANDOVER_TIMEOUT;
+            self.copy_handover.start_drain(now);
             self.announcer.start_drain(out);
             self.review_waiting_jobs(now, out);
         }

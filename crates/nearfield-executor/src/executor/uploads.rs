@@ -141,8 +141,7 @@ impl<S: Storage> Executor<S> {
             (UploadEvent::Claimed, UploadStep::FetchingParams | UploadStep::FetchingBlobs(_)) => {
                 self.leave_phase(now, key, out);
                 self.engine.leave_upload_election(key, false);
-                self.set_phase(key, Phase::LookingUp(None));
-                self.start_lookup(now, key);
+                self.enter_lookup_phase(now, key, None);
             }
             _ => {}
         }

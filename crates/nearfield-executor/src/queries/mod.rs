@@ -213,7 +213,7 @@ impl Queries {
     }
 
     /// Adds `query_result` without waiting for it. Must precede every answer to the query `id`.
-    pub fn record_implied_answer(&mut self, id: u64, query_result: QueryResult) {
+    fn record_implied_answer(&mut self, id: u64, query_result: QueryResult) {
         (self.pending.entry(id)).and_modify(|query| query.query_result.merge(query_result));
     }
 

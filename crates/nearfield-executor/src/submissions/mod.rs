@@ -5,18 +5,24 @@
 //! who runs. See `journal/submitted-jobs.md`.
 
 mod disk;
+mod replicas;
 mod submission;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use self::disk::PendingWrites;
-pub(crate) use self::submission::{ACKNOWLEDGEMENT_TIMEOUT, ANNOUNCEMENT_INTERVAL, Submission};
+pub(crate) use self::replicas::{CopyHandover, can_hold_copies, list_replica_faces};
+pub(crate) use self::submission::{ANNOUNCEMENT_INTERVAL, Submission};
+use crate::cancellations::CancellationTable;
+use crate::peer_message::VersionName;
 use crate::recent_map::RecentMap;
+use crate::reply::Reply;
 use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
 /// Transfers of copies have at least this identifier, and those of a job's inputs a lower one.
@@ -24,6 +30,9 @@ pub(crate) const FIRST_COPY_TRANSFER_ID: u64 = 1 << 56;
 
 /// What a copy is charged besides its inputs. It also bounds the rate of announcements.
 const OVERHEAD_BYTES: u64 = 64 << 10;
+
+/// The store's free space lags its writes by about a second, and ended copies return theirs later.
+const FREE_BYTES_PER_COPY_BYTE: u64 = 4;
 
 pub(crate) struct SubmissionTable {
     pub fetcher: Fetcher<FaceId, u64>,
@@ -93,6 +102,14 @@ impl SubmissionTable {
         OVERHEAD_BYTES + byte_count <= free_bytes && caller_bytes < free_bytes
     }
 
+    /// Returns whether the disk may take a copy of `byte_count`. A full disk grants no claim, so the
+    /// jobs whose copies had filled it could never end.
+    pub fn has_disk_space(&self, storage: &impl Storage, byte_count: u64) -> bool {
+        let copies = self.iter_submissions();
+        let held_bytes: u64 = copies.map(|copy| copy.description.byte_count).sum();
+        storage.get_free_bytes() / FREE_BYTES_PER_COPY_BYTE > held_bytes + byte_count
+    }
+
     /// Returns `None`, and does nothing, if the table has no capacity for the copy.
     pub fn try_insert(
         &mut self,
@@ -146,6 +163,74 @@ impl SubmissionTable {
             SubmissionMessage::End.send(id, holder.face, out);
         }
         Some(submission.key)
+    }
+
+    /// This node's job for a call of `key` has ended with `reply`.
+    pub fn settle_submissions(
+        &mut self,
+        now: Time,
+        key: Key,
+        reply: &Reply,
+        out: &mut impl Outbox,
+    ) {
+        for id in self.list_ids(key) {
+            if reply.is_permanent() {
+                self.end_submission(id, out);
+            } else if let Some(submission) = self.find_submission(id) {
+                submission.record_failure(now);
+            }
+        }
+    }
+
+    /// A copy from the disk is valid once every replica has answered without ending it. That two
+    /// lack it proves nothing, because one of them may have lost its disk.
+    pub fn review_loaded_copies(
+        &mut self,
+        engine: &Engine<impl Storage>,
+        cancellations: &CancellationTable,
+        out: &mut impl Outbox,
+    ) {
+        let loaded = (self.iter_submissions()).filter(|submission| submission.may_have_ended);
+        for (id, key) in Vec::from_iter(loaded.map(|submission| (submission.id, submission.key))) {
+            let replicas = engine.iter_other_replicas(key);
+            let face_count = replicas.filter_map(|node| engine.find_face(node)).count();
+            let faces = list_replica_faces(engine, key);
+            let submission = (self.find_submission(id)).expect("the copy exists");
+            let is_answered = face_count + usize::from(engine.is_replica(key))
+                == engine.count_replicas(key)
+                && faces.iter().all(|face| submission.has_answer_from(*face));
+            // A cancellation cannot name a submission whose only holder is down.
+            let is_fenced = submission.description.epoch < cancellations.get_epoch(key)
+                && !submission.holders.iter().any(|holder| holder.has_copy());
+            if is_answered && is_fenced {
+                self.remove_copy(id, out);
+            } else if is_answered {
+                submission.may_have_ended = false;
+            }
+        }
+    }
+
+    /// Makes the node behind `face`, which runs the version `name`, a holder of the submissions
+    /// that wait for such a node.
+    pub fn add_offering_holder(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        name: VersionName<'_>,
+        engine: &Engine<impl Storage>,
+        cancellations: &CancellationTable,
+        out: &mut impl Outbox,
+    ) {
+        let waiting = self.submissions.values_mut().filter(|submission| {
+            submission.awaits_offer
+                && VersionName::from_identity(submission.description.identity.as_ref()) == name
+                && can_hold_copies(engine, face)
+        });
+        for submission in waiting {
+            submission.awaits_offer = false;
+            let epoch = cancellations.get_epoch(submission.key);
+            submission.send_announcements(now, &[face], (false, epoch), out);
+        }
     }
 
     /// Acknowledges `announcement`, and with `accepts_copies` starts to fetch a missing copy.

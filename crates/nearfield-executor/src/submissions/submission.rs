@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
 use smallvec::SmallVec;
 
+use crate::reply::{Refusal, Reply};
 use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
 pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A holder that has acknowledged no announcement of this period counts as unreachable.
-pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A holder starts a job once no holder has had one for this long.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
@@ -129,6 +130,45 @@ impl Submission {
 
     pub fn has_answer_from(&self, face: FaceId) -> bool {
         (self.holders.iter()).any(|holder| holder.face == face && holder.confirmed_at > Time::ZERO)
+    }
+
+    fn iter_holders(&self, faces: &[FaceId]) -> impl Iterator<Item = &Holder> {
+        (self.holders.iter()).filter(|holder| faces.contains(&holder.face))
+    }
+
+    /// Returns the latest time for which `required_count` of `faces` have confirmed a synced copy, if
+    /// this node has synced its own.
+    pub fn find_quorum_time(&self, faces: &[FaceId], required_count: usize) -> Option<Time> {
+        let stored = self.iter_holders(faces).filter(|holder| holder.is_stored);
+        let mut confirmations = Vec::from_iter(stored.map(|holder| holder.confirmed_at));
+        confirmations.sort_unstable();
+        let confirmed_at = confirmations.into_iter().nth_back(required_count - 1);
+        confirmed_at.filter(|_| self.is_stored)
+    }
+
+    /// Fails unless `required_count` of `faces` may yet confirm a `submit` from `received_at`.
+    pub fn check_replicas(
+        &self,
+        now: Time,
+        faces: &[FaceId],
+        required_count: usize,
+        received_at: Time,
+    ) -> Result<(), Reply> {
+        let refusal_count = (self.iter_holders(faces))
+            .filter(|holder| holder.state == CopyState::Refused)
+            .count();
+        let candidate_count = (self.iter_holders(faces))
+            .filter(|holder| holder.state != CopyState::Refused)
+            .filter(|holder| now - holder.confirmed_at.max(received_at) < ACKNOWLEDGEMENT_TIMEOUT)
+            .count();
+        match (candidate_count >= required_count, refusal_count) {
+            (true, _) => Ok(()),
+            (false, 1..) => Err(Refusal::NoSubmissionMemory.into()),
+            (false, 0) => Err(Reply::new_failure(
+                ErrorCode::Unavailable,
+                "fewer than two replicas of the request are reachable and newer than release 0.4.0",
+            )),
+        }
     }
 
     pub fn ensure_holder(&mut self, face: FaceId) -> &mut Holder {
