@@ -48,3 +48,21 @@ restores full RELRO; `readelf` shows `BIND_NOW`, with both tables in the read-on
 | Direct calls | 1.60, 1.61 → 1.51, 1.53 | 0.71, 0.73 → 0.69, 0.71 | yes |
 | Then fat LTO | 1.75, 1.75, 1.61 → 1.76, 1.81, 1.63 | No gain | no |
 | Then huge pages for the heap | 1.75, 1.75, 1.61 → 1.73, 1.71, 1.60 | 0.80, 0.80, 0.78 → 0.77, 0.75, 0.75 | no: p99 rose by 4.1 and 2.4 ms in the two quiet rounds |
+
+## Source layout: `Forwarder` and `Executor`
+
+Each was one struct spread over many files, any of which could write any field. State that serves one job moved, with its
+logic, into [parts](../docs/internals/architecture.md#forwarder-and-executor).
+
+| | Fields | Files with an `impl` | Lines in its directory | Lines in the crate's `src` |
+|---|---|---|---|---|
+| `Forwarder` | 31 → 21 | 25 → 17 | 3,816 → 2,744 | 8,574 → 8,876 |
+| `Executor` | 29 → 21 | 21 → 21 | 4,235 → 3,840 | 10,524 → 10,764 |
+
+The PIT stages and the jobs' phase transitions stayed, because they call each other in cycles: ending an entry can admit
+its waiters again, and a cancellation suspends and readmits a job. A part for one of them would borrow nearly every field.
+
+The simulator's full traces had the same checksums before and after in 1,438 runs: 36 or 136 seeds of each suite, 24
+seeds of each load situation at three compute nodes, `path` and `balance`. One apparent difference was the thread
+identifier in a panic message: seed 12 of `overload` fails before and after, with a p99 of 25,083 µs against a limit of
+24,912. CPU time was not measured.
