@@ -42,8 +42,12 @@ impl Reply {
         }
     }
 
-    pub fn new_cancelled() -> Self {
-        Self::new_failure(ErrorCode::Cancelled, "the request was cancelled")
+    /// Without `cancelled_caller`, the cancellation applies to every caller.
+    pub fn new_cancelled(cancelled_caller: Option<u64>) -> Self {
+        Self::Failure(Failure {
+            cancelled_caller,
+            ..Failure::new(ErrorCode::Cancelled, "the request was cancelled")
+        })
     }
 }
 
@@ -58,7 +62,7 @@ impl From<Notice> for Reply {
                 retry_after_ms: Some(convert_to_millis(retry_after)),
                 ..Failure::new(ErrorCode::Unavailable, message)
             }),
-            Notice::Cancelled => Self::new_cancelled(),
+            Notice::Cancelled => Self::new_cancelled(None),
         }
     }
 }

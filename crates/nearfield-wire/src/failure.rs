@@ -104,6 +104,10 @@ pub struct Failure {
     /// The node that failed or refused, when it is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub node: Option<String>,
+    /// Limits a `cancelled` to this caller. A router forwards its other callers' requests again.
+    #[doc(hidden)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancelled_caller: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +123,7 @@ impl Failure {
             retryable: code.is_retryable(),
             retry_after_ms: None,
             node: None,
+            cancelled_caller: None,
         }
     }
 

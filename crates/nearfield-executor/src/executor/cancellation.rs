@@ -131,7 +131,13 @@ impl<S: Storage> Executor<S> {
                     && waiter.received_at <= lock_time
                     && fence.caller.is_none_or(|caller| waiter.is_only_for(caller))
             };
-            self.answer_waiters(now, key, is_cancelled, &Reply::new_cancelled(), out);
+            self.answer_waiters(
+                now,
+                key,
+                is_cancelled,
+                &Reply::new_cancelled(fence.caller),
+                out,
+            );
         }
         for id in &cancellation.submission_ids {
             self.end_submission(now, *id, out);

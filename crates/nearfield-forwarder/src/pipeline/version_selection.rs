@@ -12,7 +12,7 @@ use crate::table::target::Target;
 use crate::table::waiter::{Requester, Waiter};
 
 impl<O: Observer> Forwarder<O> {
-    /// Returns the version under which a request that named none continues, in spite of `reply`.
+    /// Returns the version under which `waiter` continues, in spite of `reply`.
     #[inline]
     pub(super) fn find_successor_target(
         &mut self,
@@ -21,6 +21,13 @@ impl<O: Observer> Forwarder<O> {
         reply: Reply<'_>,
     ) -> Option<Rc<Target>> {
         let arrived_at = match reply {
+            // The executor had not yet heard of this waiter when another caller cancelled.
+            Reply::Failure(failure)
+                if (failure.cancelled_caller)
+                    .is_some_and(|caller| caller != waiter.get_scheduling_options().caller) =>
+            {
+                return Some(request.target.clone());
+            }
             _ if waiter.requester != Requester::Device => return None,
             // A status names its version, and its cancellation or submission has taken effect.
             Reply::Status(_) => return None,

@@ -300,3 +300,30 @@ fn trace_tells_each_waiter_how_it_got_the_result() {
         [vec![Source::Run, Source::Cached], vec![Source::Merged]]
     );
 }
+
+#[test]
+fn cancellation_by_one_caller_spares_callers_that_the_executor_did_not_know() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    let neighbour = network.add_peer(
+        nearfield_wire::Peer::new_device("neighbour"),
+        &zone.edges[..1],
+    );
+    // One merges at the edge router, and one at the zone router.
+    let others = [neighbour, zone.devices[1]];
+    for device in others {
+        network.send_call(device, &Call::new(1));
+    }
+    let failure = nearfield_wire::Failure {
+        cancelled_caller: Some(job.caller),
+        ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+    };
+    network.send_nack(&job, &failure, None);
+    network.assert_failure(zone.devices[0], ErrorCode::Cancelled);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    network.send_result(&job);
+    for device in others {
+        assert_eq!(network.take_replies(device), [Ok(encode_params(1))]);
+    }
+    network.assert_tables_empty();
+}

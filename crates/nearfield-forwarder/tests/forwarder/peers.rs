@@ -330,7 +330,11 @@ impl Network {
     }
 
     pub fn send_refusal(&mut self, job: &Job, code: ErrorCode, load: Option<u32>) {
-        let body = Failure::new(code, "scripted").to_json();
+        self.send_nack(job, &Failure::new(code, "scripted"), load);
+    }
+
+    pub fn send_nack(&mut self, job: &Job, failure: &Failure, load: Option<u32>) {
+        let body = failure.to_json();
         let nack = Nack {
             token: &job.token.to_be_bytes(),
             load,
