@@ -71,3 +71,22 @@ priority. Half of its profile was page faults, which are slow in a virtual machi
 So on that busy host the run queue decided, and these runs show no gain. In four alternating runs at a load average of about 30, the earlier code had 0, 1, 2 and 1 late replies, after 28 to 36 ms of
 CPU time. The new code had 3, 0, 0 and 0, and the one of them that I read followed 32 ms in the run queue and 3 ms of CPU time. Eight runs of the final code at a load average of 40 had none in six, and
 four in two. An idle host was not available.
+
+## Wall-clock steps
+
+A receive timestamp is on the wall clock. I had assumed that using only its age was safe, but a step between the arrival and the read
+counted as age: with 25 forward steps a second, the audit saw 29 calls fail without a fault, some 1 ms into a deadline of 10 s.
+
+| Option | Outcome |
+|---|---|
+| Convert the timestamp with both clocks' offset now and at the socket's previous read, and take the later time | Chosen. It needs no threshold, and costs one read's age after a step. One failure remained, on a connection that had not been accepted yet. |
+| A new connection starts from the listener's last empty backlog | Added. No failure in 3,379 calls. |
+| `TCP_INFO`'s time since the last data | Not built. It is monotonic, but near zero on a socket with a backlog that still receives. |
+
+A step back and another forward, both between two reads of one socket and around an arrival, still fail that request.
+
+## The backlog after an outage
+
+The audit's [profile](independent-check.md) of late replies after a power loss showed page faults in two places. All requests that had waited for a route were
+copied into one growing buffer in one turn, and each `delete` allocated a new content store. Entries now move with 256 KiB per turn, a link's
+backlog is a list of reusable buffers, and the content store clears only its index. They were not measured apart.

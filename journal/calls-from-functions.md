@@ -95,3 +95,14 @@ with short deadlines would never get a result.
 
 The binding alone gives the first row. The second needs both the inherited priority and ranking by priority before
 "is a child"; they were not measured apart.
+
+## A draining edge router
+
+A function has one HTTP address, and its gateway moved on only if a connection was refused. So from 5 s into an edge router's drain, the
+nested calls of every node that preferred it failed.
+
+| Option | Outcome |
+|---|---|
+| Poll `/readyz`, as a load balancer does | Not built. It adds a round trip, and misses a router that exits between the poll and the call. |
+| Keep the body until the reply, and send it again | Its reservation would last as long as the child, whose own calls may need it. |
+| Keep it for 0.5 s | Chosen, since a refusal comes at once. A body of unknown length now returns the unused part of its reservation. |

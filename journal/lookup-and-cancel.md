@@ -73,3 +73,9 @@ counted. It now asks on every reconnection.
 Dead holders' grants carry no time or identity, so no deletion could match them. The node that finds an identity exhausted now stores a tombstone over them, by the
 same prepare and store as a reset. My first version recognized the end of that operation by its goal, which a conclusion resets, and so a non-replica looped. The
 simulator covers this goal; the model check does not.
+
+## A cancel that overtakes a merge
+
+A router tells the executor of a second caller lazily, since most jobs end first. For up to 100 ms the first caller could therefore cancel both
+through another edge router. An urgent update would cost a message for each burst, and still leave one network delay. Instead the failure names
+the canceller, and each router forwards its other callers' requests again.

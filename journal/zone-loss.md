@@ -209,3 +209,34 @@ already uses 1.4 of its 2 cores, of which the node has 0.45, and another 0.2 is 
 A longer default queue would hold it, but doubling it also doubles every latency under a lasting overload, so it stays.
 
 The emulator's case with a limit on packets still fails: 0%, 12% and 18% had no result after the heal, on a busy host.
+
+### The full port with four cores per compute machine
+
+If the tunnels' CPU time caused the remaining failures, more cores should end them with no change to the product. One run of fd6d3e0, with LTO,
+had three cuts of 18 s. In the 9 s after the returns, 224, 0 and 0 of about 523,000 requests failed, and all 224 came from one load machine.
+These are other machines than above, so it is evidence and no controlled comparison.
+
+The hosts were crowded: about 90 cores were stolen from the servers. Two load machines lost up to 5 of their 8 cores for seconds at a time, and retransmitted
+ten times as much as the rest. They had 10,499 of the 11,034 failed images and all 1,243 late replies, with and without a fault. I first read their failures
+as an effect of the leader's pause, which they overlapped. One more machine's records were lost, because I fetched before its last plan had ended.
+
+| Seconds | Situation | All 35 machines: p99; floor; failed | Without those two |
+|---|---|---|---|
+| 10 to 22 | Steady | 123; 112; 0 | 115; 104; 0 |
+| 51 to 63 | Steady | 78; 80; 0 | 76; 74; 0 |
+| 91 to 102 | Steady | 201; 121; 187 | 105; 110; 0 |
+| 130 to 142 | Steady | 77; 58; 0 | 77; 59; 0 |
+| 25 to 41 | First cut, from 2 s | 137; 91; 0 | 136; 73; 0 |
+| 65 to 81 | Second cut, from 1 s | 129; 75; 1 | 128; 72; 1 |
+| 104 to 122 | Third cut, from 1 s | 166; 88; 2 | 134; 72; 0 |
+| 41 to 50 | First return | 360; 114; 224 | 145; 86; 0 |
+| 81 to 90 | Second return | 179; 143; 0 | 177; 117; 0 |
+| 122 to 131 | Third return | 156; 80; 0 | 129; 71; 0 |
+| 144 to 157 | After a compute machine fell silent | 105; 92; 0 | 106; 95; 0 |
+| 158 to 169 | After a router machine did | 123; 117; 0 | 111; 110; 0 |
+| 170 to 177 | The leader is paused | Over 1% failed; 94; 3,385 | 93; 85; 0 |
+| 199 to 211 | A compute machine sends 20 ms late | 270; 126; 25 | 102; 102; 0 |
+| 219 to 232 | A disk has 200 operations/s | 445; 117; 109 | 102; 98; 0 |
+
+The second cut took about 0.3 s to reach all machines, and 534 requests of that interval timed out, on every load machine. They had probably been claimed
+in the lost zone, and so waited for its leases. The other two cuts lost 4 and 12 in their first second.
