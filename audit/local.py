@@ -4,12 +4,13 @@ import asyncio
 import time
 from collections.abc import Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from operator import itemgetter
 from pathlib import Path
 from random import Random
 
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
+from audit.client import Client
 from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
 from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent
 from audit.load import LoadOptions, send_crash_requests
@@ -97,6 +98,17 @@ class LocalAudit:
         cluster.mark_phase("planned restart", healthy=True)
         with self._run_scenarios(4, "deletion", "submission"):
             cluster.restart_gracefully("compute-3")
+        cluster.mark_phase("edge router drain", healthy=True, stopped_edges=self._target.edges[:1])
+        with self._run_scenarios(8, "pipeline"):
+            asyncio.run(self._drain_edge_router())
+
+    async def _drain_edge_router(self) -> None:
+        """A plan prolongs the drain beyond the 5 s in which the router still accepts calls."""
+        target = replace(self._target, edges=self._target.edges[:1])
+        client = Client(target, self.cluster.history_directory)
+        plan = asyncio.create_task(client.call_with_retries("plan/drain/8000", 20))
+        await asyncio.sleep(0.2)
+        await asyncio.gather(plan, asyncio.to_thread(self.cluster.restart_gracefully, "edge-0"))
 
     def _run_fault_phases(self) -> None:
         cluster = self.cluster
