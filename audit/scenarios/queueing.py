@@ -2,8 +2,10 @@
 
 import asyncio
 import secrets
+from dataclasses import replace
 
-from audit.scenarios.scenario import Scenario
+from audit.client import Client
+from audit.scenarios.scenario import Scenario, ScenarioOptions
 
 # Longer than the time that any full queue of these requests takes, in seconds.
 LONG_DEADLINE = 20
@@ -14,7 +16,14 @@ def create_key(run_ms: int) -> str:
 
 
 class OverloadScenario(Scenario):
-    """Offers 20 s of work per second, and bursts of images that exceed the workers."""
+    """Offers over 20 s of work per second, and bursts of images that exceed the workers."""
+
+    def __init__(self, options: ScenarioOptions) -> None:
+        super().__init__(options)
+        owner, directory = self.create_device_target(), options.history_directory
+        self._first_caller = Client(replace(owner, edges=owner.edges[:1]), directory)
+        self._second_caller = Client(replace(options.target, edges=owner.edges[:1]), directory)
+        self._canceller = Client(replace(owner, edges=owner.edges[-1:]), directory)
 
     async def run_steps(self) -> None:
         await asyncio.gather(
@@ -22,6 +31,7 @@ class OverloadScenario(Scenario):
             self.repeat_step(0.1, self._merge_deadlines),
             self.repeat_step(0.2, self._abandon_request),
             self.repeat_step(0.2, self._detach_request),
+            self.repeat_step(0.2, self._cancel_merged_request),
             self.repeat_step(1, self._send_image_burst),
         )
 
@@ -45,6 +55,16 @@ class OverloadScenario(Scenario):
 
     async def _detach_request(self, _: int) -> None:
         await self.client.call_with_retries(create_key(400), 0.39, detached=True)
+
+    async def _cancel_merged_request(self, _: int) -> None:
+        """The first caller cancels through an edge router that has not seen the second."""
+        key = create_key(400)
+        first = asyncio.create_task(self._first_caller.call_with_retries(key, LONG_DEADLINE))
+        await asyncio.sleep(0.02)
+        second = asyncio.create_task(self._second_caller.call_with_retries(key, LONG_DEADLINE))
+        await asyncio.sleep(self.random.uniform(0.005, 0.06))
+        await self._canceller.call_with_retries(key, 5, method="cancel")
+        await asyncio.gather(first, second)
 
     async def _send_image_burst(self, index: int) -> None:
         name = f"{['image', 'batch'][index % 2]}/{secrets.token_hex(6)}"

@@ -35,9 +35,12 @@ class Scenario:
         raise NotImplementedError
 
     def create_device(self, *rights: str) -> Client:
+        return Client(self.create_device_target(*rights), self.options.history_directory)
+
+    def create_device_target(self, *rights: str) -> Target:
         name = f"audit-{secrets.token_hex(4)}"
         tokens = self.options.administrator.issue_tokens(name, "--prefix", "/audit", *rights)
-        return Client(replace(self.options.target, tokens=tokens), self.options.history_directory)
+        return replace(self.options.target, tokens=tokens)
 
     def is_running(self) -> bool:
         return self.client.clock.get_time() < self._end_time
