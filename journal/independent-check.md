@@ -443,3 +443,28 @@ content store, which each `delete` replaces with 8 MiB of zeros.
 
 Check 2c was wrong for three parents whose child was exhausted: their error is documented as unsaved, so they have no final reply. It now accepts that only if the parent's
 own run recorded the child's reply, and the replay confirms it.
+
+### The full schedule on fd6d3e0
+
+All 13 scenarios ran on those machines for 810 s, at about 1,400 requests/s. The faults were four pauses, four one-way partitions and one of both ways, power loss on one, two
+and three machines and three times on all nine, killed and stopped workers, killed nodes of each role, a stale and an empty disk, clock steps, one and six full disks, and drains
+of each role. Of 1,922,463 replies none was a wrong result, and the replay returned all 458,700 outcomes. No request ran more often than allowed.
+
+| Check | Violations | Cause |
+|---|---|---|
+| 2a | 34 late, by up to 180 ms | 29 at the servers' return, as above. The others were 20 to 29 ms late, after 11 to 18 ms in the run queue. |
+| 5b | 22 | The same return |
+| 2a | 2 early | Real clock steps, as above |
+| 2b | 56 | The draining edge router, as above |
+| 2b | 1 | An edge router that has just started fails a call that names a version, instead of waiting for routes. |
+| 3d | 147 | Under an edge router's limit, a replica answered `busy` for a saved result that it lacked: after a power loss on two machines, and with full disks. |
+| 4j | 3, of one request | A cancellation reached the caller on one edge router, but not those on another. Their Interest may have been between nodes; that is unproven. |
+| 3f | 2, of one request | The audit's: a probe does not allow for `attempts-exhausted`, and a power loss hit its second attempt. |
+| 2b | 8 | My schedule: two requests that crash their node had an attempt left for the replay. |
+| 8b, 8c | 2 and 11,937 | My schedule: it marked six kills, 5 s apart, as single faults, but a drain was still moving shards. From the third kill, shards lacked two replicas. |
+
+`rollback` ended early. After the full disks, the edge routers limited its function for over 90 s, in which one request got no result.
+
+With the first fixes (a4d3ec4), the five power losses gave 87 late replies of 255,114, by up to 148 ms, and 13 violations of 5b. Those machines had older processors. Page faults fell to 21% of the
+samples, and `memset` vanished from them. The loop ran for 44% of the time between timer and reply. In these three runs the clients' niceness had no effect on the routers, because each
+was in an autogroup of its own.
