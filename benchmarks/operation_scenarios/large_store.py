@@ -20,7 +20,11 @@ from cluster import Cluster
 FUNCTION = "/port/ocr-container-id"
 NODE = "compute-0"
 WINDOW_S = 5
+STEADY_WINDOW_COUNT = 6
 EVICTION_INTERVAL_S = 0.25
+RESULT_BYTES = 430
+# A deleted tenth frees about 9% of a store, because the change log keeps its entries.
+RECLAIMED_SHARE = 0.075
 
 Report = dict[str, Any]
 
@@ -82,11 +86,12 @@ def repair_node(cluster: FilledCluster) -> None:
 
 
 def delete_oldest_results(cluster: FilledCluster) -> None:
-    """Deletes the results older than the file `first-tenth`, and waits for 5% of the space."""
-    target_bytes = 0.95 * cluster.measure_store_bytes()
+    """Deletes the results older than the file `first-tenth`, and waits for `RECLAIMED_SHARE`."""
+    start, growth_rate = time.monotonic(), RESULT_BYTES * float(cluster.rate)
+    target_bytes = (1 - RECLAIMED_SHARE) * cluster.measure_store_bytes()
     age_s = int(time.time() - (cluster.data_directory / "first-tenth").stat().st_mtime)
     cluster.run_command("delete", FUNCTION, "--older-than", f"{age_s}s", "--yes")
-    while cluster.measure_store_bytes() > target_bytes:
+    while cluster.measure_store_bytes() - growth_rate * (time.monotonic() - start) > target_bytes:
         time.sleep(1)
 
 
@@ -110,7 +115,8 @@ def measure_under_load(cluster: FilledCluster, operation: Callable[[FilledCluste
         operation(cluster)
         return time.monotonic() - start
 
-    print("  before:", summarize_reports([cluster.run_load() for _ in range(2)]), flush=True)
+    reports = [cluster.run_load() for _ in range(STEADY_WINDOW_COUNT)]
+    print("  before:", summarize_reports(reports), flush=True)
     with ThreadPoolExecutor() as pool:
         duration = pool.submit(time_operation)
         reports = [cluster.run_load() for _ in iter(duration.done, True)]
