@@ -61,6 +61,8 @@ pub const STALE_RECORD_INTERVALS: u8 = 3;
 pub const DELETE_BATCH_SIZE: usize = 128;
 /// The number of outcomes that a sweep or a search reads before it yields the event loop.
 pub const SCAN_BATCH_SIZE: usize = 512;
+/// The number of outcomes that a sweep prefetches after each batch, so that reads overlap its pauses.
+pub const SWEEP_READ_AHEAD_COUNT: usize = 2 * SCAN_BATCH_SIZE;
 /// A result that expires this soon is read from a quorum. It bounds the tolerated clock offset.
 pub const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
 /// The pause between two batches of background deletes or copied segments.

@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::format::open_or_create_files;
 use crate::key::{encode_key, encode_range};
 use crate::log::{LogWriter, Syncer, recover_log};
-use crate::maintenance::Maintenance;
+use crate::maintenance::{Maintenance, SweepPhase};
 use crate::prefetch::Prefetcher;
 use crate::record::Record;
 use crate::threads::Threads;
@@ -37,6 +37,8 @@ pub struct DiskStorage {
     metadata: BTreeMap<Vec<u8>, Bytes>,
     /// The time of the current segment's first deletion that may release disk space.
     first_deletion_time: Option<Instant>,
+    /// It is `Ended` until the sweep's last deletion is in a sealed segment.
+    sweep_phase: SweepPhase,
     segment_bytes: u64,
     syncer: Arc<Syncer>,
     maintenance: Arc<Maintenance>,
@@ -73,6 +75,7 @@ impl DiskStorage {
             log,
             metadata: BTreeMap::new(),
             first_deletion_time: has_deletions.then(Instant::now),
+            sweep_phase: SweepPhase::Idle,
             segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
@@ -241,11 +244,17 @@ impl Storage for DiskStorage {
     }
 
     fn write_log(&mut self) -> Result<()> {
+        let has_sweep_ended = self.sweep_phase == SweepPhase::Ended;
         // A full store takes no new work, so it cannot wait for space.
-        let must_reclaim = (self.first_deletion_time)
-            .is_some_and(|time| self.get_free_bytes() == 0 || time.elapsed() >= MAX_DELETION_DELAY);
+        let must_reclaim = (self.first_deletion_time).is_some_and(|time| {
+            has_sweep_ended || self.get_free_bytes() == 0 || time.elapsed() >= MAX_DELETION_DELAY
+        });
         if self.log.is_segment_full() || must_reclaim {
             self.finish_segment_unless_flushing();
+        }
+        if has_sweep_ended && self.first_deletion_time.is_none() {
+            self.sweep_phase = SweepPhase::Idle;
+            self.maintenance.set_sweep_phase(SweepPhase::Ended);
         }
         if self.log.get_segment_length() >= MAX_SEGMENT_GROWTH * self.segment_bytes {
             self.maintenance.pause_syncs_until_flushed();
@@ -262,6 +271,17 @@ impl Storage for DiskStorage {
 
     fn is_write_backlogged(&self) -> bool {
         self.log.is_segment_full() && self.maintenance.is_flushing()
+    }
+
+    fn set_sweeping(&mut self, is_sweeping: bool) {
+        match (self.sweep_phase == SweepPhase::Running, is_sweeping) {
+            (false, true) => {
+                self.sweep_phase = SweepPhase::Running;
+                self.maintenance.set_sweep_phase(SweepPhase::Running);
+            }
+            (true, false) => self.sweep_phase = SweepPhase::Ended,
+            _ => {}
+        }
     }
 
     fn get_free_bytes(&self) -> u64 {

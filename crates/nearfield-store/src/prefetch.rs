@@ -27,11 +27,7 @@ const MAX_BATCH_SIZE: usize = 1024;
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Request {
     Value(Vec<u8>),
-    Range {
-        start: Vec<u8>,
-        end: Vec<u8>,
-        limit: usize,
-    },
+    Range { start: Vec<u8>, end: Vec<u8> },
 }
 
 enum Response {
@@ -55,8 +51,9 @@ pub(crate) struct Prefetcher {
     tree: Arc<Tree>,
     /// Counts the calls of `clear_cache`. A response to an earlier epoch is dropped.
     epoch: u64,
-    /// Its length is bounded by the number of operations that the caller has waiting.
-    requests: WorkQueue<(u64, Request)>,
+    /// Each request with its epoch and its entry limit. The queue's length is bounded by the number
+    /// of operations that the caller has waiting.
+    requests: WorkQueue<(u64, Request, usize)>,
     responses: Receiver<(u64, Request, Response)>,
     pending_requests: HashSet<Request>,
     /// The newer generation comes first.
@@ -74,18 +71,18 @@ impl Prefetcher {
     pub fn new(tree: Arc<Tree>, on_prefetched: impl Fn() + Send + Sync + 'static) -> Result<Self> {
         // Declared before the channels, so that an early return closes them before it joins.
         let mut threads = Threads::default();
-        let requests = WorkQueue::<(u64, Request)>::new();
+        let requests = WorkQueue::<(u64, Request, usize)>::new();
         let (response_sender, responses) = mpsc::channel();
         let on_prefetched = Arc::new(on_prefetched);
         for _ in 0..READER_COUNT {
             let (tree, on_prefetched) = (tree.clone(), on_prefetched.clone());
             let (requests, responses) = (requests.create_consumer(), response_sender.clone());
             threads.spawn("store-read", move || {
-                for (epoch, request) in requests {
+                for (epoch, request, limit) in requests {
                     let response = match &request {
                         Request::Value(key) => Response::Value(tree.read_value(key)),
-                        Request::Range { start, end, limit } => {
-                            Response::Range(tree.read_range(start, end, *limit))
+                        Request::Range { start, end } => {
+                            Response::Range(tree.read_range(start, end, limit))
                         }
                     };
                     if responses.send((epoch, request, response)).is_err() {
@@ -160,7 +157,7 @@ impl Prefetcher {
         self.collect_reads();
         let is_cached = self.values.iter().any(|values| values.contains_key(key));
         if !is_cached {
-            self.send_request(Request::Value(key.to_vec()));
+            self.send_request(Request::Value(key.to_vec()), 1);
         }
         is_cached
     }
@@ -177,13 +174,12 @@ impl Prefetcher {
             range.batch.discard_entries_before(start);
             range.start = start.to_vec();
         }
-        self.send_request(Request::Range {
+        let request = Request::Range {
             start: self.find_cached_range(start, end).1.to_vec(),
             end: end.to_vec(),
-            limit: limit
-                .saturating_add(1)
-                .clamp(MIN_BATCH_SIZE, 2 * MAX_BATCH_SIZE),
-        });
+        };
+        let limit = (limit.saturating_add(1)).clamp(MIN_BATCH_SIZE, 2 * MAX_BATCH_SIZE);
+        self.send_request(request, limit);
         std::mem::take(&mut self.has_failed_range)
     }
 
@@ -230,9 +226,10 @@ impl Prefetcher {
             .find_map(|values| values.get(key).cloned())
     }
 
-    fn send_request(&mut self, request: Request) {
+    /// Does nothing if `request` is pending, even with another `limit`.
+    fn send_request(&mut self, request: Request, limit: usize) {
         if self.pending_requests.insert(request.clone()) {
-            self.requests.push((self.epoch, request));
+            self.requests.push((self.epoch, request, limit));
         }
     }
 
@@ -262,5 +259,21 @@ impl Prefetcher {
             byte_count -= oldest.batch.byte_count;
         }
         self.ranges.push_back(range);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreSettings;
+
+    #[test]
+    fn a_pending_range_is_not_requested_again_with_another_limit() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let tree = Tree::open(directory.path(), &StoreSettings::default()).unwrap();
+        let mut prefetcher = Prefetcher::new(Arc::new(tree), || {}).unwrap();
+        prefetcher.extend_range(&[0], &[1], 1024);
+        prefetcher.extend_range(&[0], &[1], 512);
+        assert_eq!(prefetcher.pending_requests.len(), 1);
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::database::{MetadataTag, StorageResult, get_first_key, get_next_key};
 use crate::lifetimes::Retentions;
-use crate::limits::SCAN_BATCH_SIZE;
+use crate::limits::{SCAN_BATCH_SIZE, SWEEP_READ_AHEAD_COUNT};
 use crate::{Storage, Table};
 
 const RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 0];
@@ -108,6 +108,17 @@ impl<S: Storage> Replica<S> {
             )?,
             None => self.database.delete(Table::Metadata, &PROGRESS_KEY)?,
         }
+        if let Some(start) = next_key {
+            (self.database).prefetch_outcome_range(
+                start,
+                progress.end_shard,
+                SWEEP_READ_AHEAD_COUNT,
+            );
+        }
+        // The deletion of one identity sweeps one shard, and must not cost a major compaction.
+        if next_key.is_none() || progress.end_shard > progress.next_key.get_shard() + 1 {
+            self.database.storage.set_sweeping(next_key.is_some());
+        }
         Ok(next_key.is_some())
     }
 
@@ -130,4 +141,115 @@ fn has_changed(previous: &Retentions, current: &Retentions) -> bool {
             .iter()
             .any(|(version, retention)| get_current(version) != Some(retention))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use nearfield_membership::{Incarnation, NodeId};
+    use nearfield_wire::IdentityRef;
+
+    use super::*;
+    use crate::database::Database;
+    use crate::model::create_initial_map;
+    use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+    use crate::{Ballot, MemoryStorage, OutcomeKind, ScanVisitor, SyncId};
+
+    const BATCH_COUNT: usize = 4;
+
+    /// A storage that has loaded a range by the second time that it is prefetched.
+    #[derive(Default)]
+    struct PrefetchingStorage {
+        memory: MemoryStorage,
+        prefetched_start: Vec<u8>,
+        is_sweeping: bool,
+    }
+
+    impl Storage for PrefetchingStorage {
+        fn get(&self, table: Table, key: &[u8]) -> StorageResult<Option<Bytes>> {
+            self.memory.get(table, key)
+        }
+
+        fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> StorageResult {
+            self.memory.put(table, key, value)
+        }
+
+        fn delete(&mut self, table: Table, key: &[u8]) -> StorageResult {
+            self.memory.delete(table, key)
+        }
+
+        fn scan(
+            &self,
+            table: Table,
+            start: &[u8],
+            end: &[u8],
+            visit: &mut ScanVisitor<'_>,
+        ) -> StorageResult {
+            self.memory.scan(table, start, end, visit)
+        }
+
+        fn prefetch_range(&mut self, _: Table, start: &[u8], _: &[u8], _: usize) -> bool {
+            std::mem::replace(&mut self.prefetched_start, start.to_vec()) == start
+        }
+
+        fn write_log(&mut self) -> StorageResult {
+            Ok(())
+        }
+
+        fn request_sync(&mut self, _: SyncId) {}
+
+        fn get_free_bytes(&self) -> u64 {
+            u64::MAX
+        }
+
+        fn set_sweeping(&mut self, is_sweeping: bool) {
+            self.is_sweeping = is_sweeping;
+        }
+    }
+
+    /// Sweeps `0..end_shard` of a replica with `BATCH_COUNT` batches in shard 0. Returns the
+    /// storage's `is_sweeping` after each call of `sweep_outcomes`.
+    fn run_sweep(end_shard: Shard) -> Vec<bool> {
+        let (storage, incarnation) = (
+            PrefetchingStorage::default(),
+            Incarnation::new(NodeId(0), 1),
+        );
+        let mut database = Database::open(storage, &create_initial_map(), incarnation).unwrap();
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default());
+        let identity = IdentityRef {
+            function: b"\x08\x01f",
+            version: b"1",
+            params: b"",
+        };
+        let record = OutcomeRecord::new(header, identity.to_identity(), &Bytes::new());
+        let mut key = get_first_key(0);
+        let progress = Progress {
+            next_key: key,
+            end_shard,
+            is_first: false,
+        };
+        for _ in 1..BATCH_COUNT * SCAN_BATCH_SIZE {
+            database.write(Table::Outcomes, &key.0, &record).unwrap();
+            key = get_next_key(key);
+        }
+        (database.write(Table::Metadata, &PROGRESS_KEY, &progress)).unwrap();
+        let mut replica = Replica::load(database).unwrap();
+        let (mut states, mut has_more) = (Vec::new(), true);
+        while has_more {
+            has_more = replica.sweep_outcomes().unwrap();
+            states.push(replica.database.storage.is_sweeping);
+        }
+        states
+    }
+
+    #[test]
+    fn only_the_first_batch_waits_for_its_prefetch() {
+        assert_eq!(run_sweep(ALL_SHARDS.end).len(), 1 + BATCH_COUNT);
+    }
+
+    #[test]
+    fn a_sweep_is_reported_to_the_storage_unless_it_has_one_shard() {
+        assert!(run_sweep(ALL_SHARDS.end).ends_with(&[true, false]));
+        assert!(!run_sweep(1).contains(&true));
+    }
 }

@@ -113,4 +113,8 @@ pub trait Storage {
     fn is_write_backlogged(&self) -> bool {
         false
     }
+
+    /// Reports whether a sweep of all outcomes is in progress. The store may defer reclaiming space
+    /// until it ends, and should then start at once.
+    fn set_sweeping(&mut self, _is_sweeping: bool) {}
 }

@@ -26,8 +26,18 @@ const RETRY_DELAY_FACTOR: u32 = 20;
 /// Added to each thread's nice value, so that it does not take a core from a request.
 const NICE_INCREMENT: i32 = 10;
 
+/// See [`Storage::set_sweeping`](nearfield_replication::Storage::set_sweeping).
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum SweepPhase {
+    #[default]
+    Idle,
+    Running,
+    Ended,
+}
+
 #[derive(Default)]
 struct State {
+    sweep_phase: SweepPhase,
     sealed_segment: Option<SealedSegment>,
     /// Counts the changes that may give a waiting thread work.
     change_count: u64,
@@ -98,9 +108,23 @@ impl Maintenance {
         }
     }
 
+    pub fn set_sweep_phase(&self, phase: SweepPhase) {
+        self.update_state(|state| state.sweep_phase = phase);
+    }
+
     pub fn stop(&self) {
         self.tree.control.interrupt();
         self.update_state(|state| state.is_stopped = true);
+    }
+
+    /// Returns `Ended` once for each sweep, and only after its deletions have been flushed.
+    fn take_sweep_phase(&self) -> SweepPhase {
+        let mut state = self.lock_state();
+        match state.sweep_phase {
+            SweepPhase::Ended if state.sealed_segment.is_some() => SweepPhase::Running,
+            SweepPhase::Ended => std::mem::take(&mut state.sweep_phase),
+            phase => phase,
+        }
     }
 
     fn finish_flush(&self) {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
 
 use nearfield_replication::{Storage, StorageError, Table};
 use nearfield_store::StoreSettings;
@@ -197,6 +198,44 @@ fn an_idle_store_that_is_not_full_returns_the_space_of_deleted_values() {
     });
     let entries = read_table(&store.storage, Table::Segments).unwrap();
     assert_eq!(entries.len() as u64, VALUE_COUNT / 4);
+}
+
+#[test]
+fn the_end_of_a_sweep_flushes_its_deletions_and_returns_their_space() {
+    const VALUE_COUNT: u64 = 80;
+    const VALUE_BYTES: u64 = 60_000;
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let settings = StoreSettings {
+        log_segment_bytes: 4 << 20,
+        ..build_settings()
+    };
+    let mut store = TestStore::open_with_settings(directory.path(), settings).unwrap();
+    let measure_value_bytes = || -> u64 {
+        let files = fs::read_dir(directory.path().join("tree/blobs")).unwrap();
+        let metadata = files.flatten().flat_map(|file| file.metadata());
+        metadata.map(|file| file.len()).sum()
+    };
+    let keys = (0..VALUE_COUNT).map(u64::to_be_bytes);
+    for key in keys.clone() {
+        let value = [7; VALUE_BYTES as usize];
+        store.storage.put(Table::Segments, &key, &value).unwrap();
+        store.sync_writes();
+    }
+    wait_until("a segment is flushed", || measure_value_bytes() > 0);
+
+    let start_time = Instant::now();
+    store.storage.set_sweeping(true);
+    for key in keys {
+        store.storage.delete(Table::Segments, &key).unwrap();
+    }
+    store.storage.set_sweeping(false);
+    wait_until("space returns", || {
+        // From 30 s on, `write_log` would flush the deletions without a sweep too.
+        if start_time.elapsed() < Duration::from_secs(25) {
+            store.storage.write_log().unwrap();
+        }
+        measure_value_bytes() == 0
+    });
 }
 
 #[test]
