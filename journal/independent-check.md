@@ -468,3 +468,8 @@ of each role. Of 1,922,463 replies none was a wrong result, and the replay retur
 With the first fixes (a4d3ec4), the five power losses gave 87 late replies of 255,114, by up to 148 ms, and 13 violations of 5b. Those machines had older processors. Page faults fell to 21% of the
 samples, and `memset` vanished from them. The loop ran for 44% of the time between timer and reply. In these three runs the clients' niceness had no effect on the routers, because each
 was in an autogroup of its own.
+
+### After the fixes
+
+On one machine, a build of f41fbc0 without link-time optimization has no violation in `local` (21,403 replies, with the new drain and merged cancellation), in `upgrade` (15,522), in `rolling-upgrade`
+(22,629), or with simulated clock steps, forward (3,234) or alternating (3,347).
