@@ -47,3 +47,9 @@ tombstone, which a commit syncs, and a copy from the disk counts once every repl
 With site power losses in `jobs`, 114 of 4,000 seeds failed: one running replica answered `not-found` for a job on the other two's disks. That reply now needs a quorum too.
 
 Copies could also fill a small store, which then granted no claim to the jobs that would have freed it. A node now refuses a copy unless four times the size of all its copies is free.
+
+## A copy that no replica knew
+
+One of 100,000 `jobs` seeds started a cancelled job. After a power loss, the only copy was on a node that is no replica. The replicas had answered it,
+and the cancellation came in the second before it spread, so nothing named it. My first guess, an answer during the cancellation's lock, was wrong.
+A fence now removes a copy from the disk until another node has one.

@@ -90,6 +90,11 @@ fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
 }
 
 #[test]
+fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
+    assert_eq!(run_suite_seed(Suite::Jobs, 84_975, false).failure, None);
+}
+
+#[test]
 fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
     assert_eq!(
         run_suite_seed(Suite::Interleavings, 2249, false).failure,

@@ -5,6 +5,8 @@ use crate::{FaceId, Outbox, tlv};
 /// The actions of an endpoint, in order.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryOutbox {
+    /// What [`Outbox::get_read_delay`] returns.
+    pub read_delay: std::time::Duration,
     /// One element per frame.
     pub frames: Vec<(FaceId, Vec<u8>)>,
     pub closed: Vec<FaceId>,
@@ -23,6 +25,10 @@ impl MemoryOutbox {
 }
 
 impl Outbox for MemoryOutbox {
+    fn get_read_delay(&self) -> std::time::Duration {
+        self.read_delay
+    }
+
     fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
         let mut buffer = Vec::new();
         write(&mut buffer);

@@ -1,5 +1,7 @@
 //! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
+use std::time::Duration;
+
 use nearfield_replication::Storage;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
@@ -42,6 +44,10 @@ pub(super) enum AdmissionError {
     StartError { function_index: usize },
     Refusal(Refusal),
 }
+
+/// Interests wait this long in the sockets of a node that is short of CPU time.
+const SATURATED_READ_DELAY: Duration = Duration::from_millis(5);
+const SATURATION_DURATION: Duration = Duration::from_millis(250);
 
 impl<S: Storage> Executor<S> {
     pub(super) fn handle_interest(
@@ -88,6 +94,9 @@ impl<S: Storage> Executor<S> {
         attachments: Attachments<'_>,
         out: &mut impl Outbox,
     ) {
+        if out.get_read_delay() > SATURATED_READ_DELAY {
+            self.saturated_until = now + SATURATION_DURATION;
+        }
         let reply = match self.jobs.find_job(key) {
             Some(job) if job.identity.as_ref() != identity => {
                 self.replier.counters.identity_mismatches += 1;
@@ -110,8 +119,9 @@ impl<S: Storage> Executor<S> {
                 return;
             }
             None if self.jobs.is_full() => Refusal::TooManyJobs.into(),
-            // Only a replica's own disk shows that no outcome is saved. Other nodes look it up.
+            // Any replica may lag, so only one that has no CPU time for a lookup trusts its own disk.
             None if waiter.is_shed()
+                && now < self.saturated_until
                 && self.engine.is_replica(key)
                 && !self.engine.has_local_outcome(key) =>
             {

@@ -70,6 +70,8 @@ pub struct Executor<S> {
     rerun_gate: RerunGate,
     claim_deadline: Time,
     last_batch_at: Time,
+    /// Until then, this node counts as short of CPU time.
+    saturated_until: Time,
     next_sweep: Option<Time>,
     pub(crate) announcer: Announcer,
 }
@@ -109,6 +111,7 @@ impl<S: Storage> Executor<S> {
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             claim_deadline: Time::ZERO,
+            saturated_until: Time::ZERO,
             last_batch_at: Time::ZERO,
             next_sweep: None,
             announcer: Announcer::new(config),

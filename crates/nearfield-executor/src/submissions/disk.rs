@@ -173,5 +173,6 @@ fn decode_copy(now: Time, chunks: &[((u64, u32), Bytes)]) -> Option<Submission> 
     let mut submission = Submission::new(now, *id, header.description, contents.collect());
     submission.is_shared = header.is_shared;
     (submission.is_stored, submission.may_have_ended) = (true, true);
+    submission.is_unknown_to_peers = true;
     Some(submission)
 }

@@ -190,18 +190,21 @@ impl SubmissionTable {
         cancellations: &CancellationTable,
         out: &mut impl Outbox,
     ) {
-        let loaded = (self.iter_submissions()).filter(|submission| submission.may_have_ended);
+        let loaded = (self.iter_submissions())
+            .filter(|submission| submission.may_have_ended || submission.is_unknown_to_peers);
         for (id, key) in Vec::from_iter(loaded.map(|submission| (submission.id, submission.key))) {
             let replicas = engine.iter_other_replicas(key);
             let face_count = replicas.filter_map(|node| engine.find_face(node)).count();
             let faces = list_replica_faces(engine, key);
             let submission = (self.find_submission(id)).expect("the copy exists");
-            let is_answered = face_count + usize::from(engine.is_replica(key))
-                == engine.count_replicas(key)
-                && faces.iter().all(|face| submission.has_answer_from(*face));
+            let is_answered = !submission.may_have_ended
+                || face_count + usize::from(engine.is_replica(key)) == engine.count_replicas(key)
+                    && faces.iter().all(|face| submission.has_answer_from(*face));
             // A cancellation cannot name a submission whose only holder is down.
+            submission.is_unknown_to_peers =
+                !submission.holders.iter().any(|holder| holder.has_copy());
             let is_fenced = submission.description.epoch < cancellations.get_epoch(key)
-                && !submission.holders.iter().any(|holder| holder.has_copy());
+                && submission.is_unknown_to_peers;
             if is_answered && is_fenced {
                 self.remove_copy(id, out);
             } else if is_answered {

@@ -62,6 +62,8 @@ pub(crate) struct Submission {
     /// The copy is from the disk, and the submission may have ended while this node was down. It
     /// neither spreads nor starts a job until every replica has answered.
     pub may_have_ended: bool,
+    /// The copy is from the disk, and no other node has confirmed one. A cancellation may not find it.
+    pub is_unknown_to_peers: bool,
     /// This node cannot run the function, and has asked the others for an offer.
     pub awaits_offer: bool,
     pub holders: SmallVec<[Holder; 3]>,
@@ -84,6 +86,7 @@ impl Submission {
             is_unaccepted: false,
             is_stored: false,
             may_have_ended: false,
+            is_unknown_to_peers: false,
             awaits_offer: false,
             holders: SmallVec::new(),
             created_at: now,

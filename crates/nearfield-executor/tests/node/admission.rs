@@ -118,6 +118,7 @@ fn call_that_an_edge_router_sheds_gets_saved_or_running_work_and_starts_none() {
     cluster.finish_execution(0, Ok(b"saved"));
     cluster.send_interest(0, &create_plain_identity(2));
     cluster.claim_message_count = 0;
+    cluster.hosts[0].out.read_delay = std::time::Duration::from_millis(50);
     let call = Call::new().with_flags(InterestFlags::NO_NEW_WORK);
     let tokens = [1, 2, 3].map(|number| cluster.send_call(0, &create_plain_identity(number), call));
     assert_eq!(cluster.claim_message_count, 0);
@@ -126,6 +127,25 @@ fn call_that_an_edge_router_sheds_gets_saved_or_running_work_and_starts_none() {
     assert_eq!(
         tokens.map(|token| cluster.get_reply(token)),
         [saved, merged, BUSY]
+    );
+}
+
+#[test]
+fn shed_call_gets_a_saved_result_that_its_replica_lacks() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    cluster.hosts[0].is_paused = true;
+    // The replica reads this before the messages that bring the result.
+    let token = cluster.send_flagged_interest(0, &identity, InterestFlags::NO_NEW_WORK);
+    cluster.send_interest(1, &identity);
+    cluster.advance_time(500);
+    cluster.finish_execution(1, Ok(b"saved"));
+    cluster.advance_time(500);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(100);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"saved".into()))
     );
 }
 

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use nearfield_wire::limits::MAX_VERSION_BYTES;
+use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES};
 use nearfield_wire::{
     ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Reference, Time, format_name,
 };
@@ -52,9 +52,9 @@ impl<O: Observer> Forwarder<O> {
                     );
                     (ErrorCode::UnknownFunction, message)
                 }),
-            // An entry without a version would continue under the active one.
-            (None, Some(_)) if !self.fib.has_functions() => Err(refuse_without_routes()),
-            (None, _) => self.admit_unlisted_function(now, function),
+            (None, version) => {
+                self.admit_unlisted_function(now, function, version.unwrap_or_default())
+            }
         }
     }
 
@@ -64,13 +64,19 @@ impl<O: Observer> Forwarder<O> {
         &mut self,
         now: Time,
         function: &[u8],
+        named_version: &str,
     ) -> Result<Rc<Target>, Refusal> {
         match format_name(function).parse::<FunctionName>() {
-            Ok(name) if name.as_bytes() == function && !self.fib.has_functions() => self
-                .route_changes
-                .expects_routes(now)
-                .then(|| Target::without_version(name))
-                .ok_or_else(refuse_without_routes),
+            Ok(name)
+                if name.as_bytes() == function
+                    && named_version.len() <= MAX_BOUND_VERSION_BYTES
+                    && !self.fib.has_functions() =>
+            {
+                self.route_changes
+                    .expects_routes(now)
+                    .then(|| Target::without_route(name, named_version))
+                    .ok_or_else(refuse_without_routes)
+            }
             _ => Err(refuse_unknown_function(function)),
         }
     }

@@ -74,7 +74,7 @@ impl<O: Observer> Forwarder<O> {
 
     fn move_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let entry = self.pit.get(id);
-        if !entry.target.has_version() {
+        if !entry.target.has_route() {
             if self.fib.has_functions() {
                 // If the function exists, `finish_entry` admits the waiters under its version.
                 let (code, message) = refuse_unknown_function(entry.target.function.as_bytes());

@@ -28,6 +28,19 @@ impl<O: Observer> Forwarder<O> {
             {
                 return Some(request.target.clone());
             }
+            Reply::Failure(failure)
+                if failure.code == ErrorCode::UnknownFunction
+                    && waiter.requester == Requester::DeviceWithVersion
+                    && !request.target.has_route() =>
+            {
+                let Target {
+                    function, version, ..
+                } = &**request.target;
+                let target = self
+                    .fib
+                    .find_deployed_target(function.as_bytes(), version)?;
+                return self.fib.select_target(&target, request.params, true).ok();
+            }
             _ if waiter.requester != Requester::Device => return None,
             // A status names its version, and its cancellation or submission has taken effect.
             Reply::Status(_) => return None,

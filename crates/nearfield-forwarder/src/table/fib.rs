@@ -146,11 +146,12 @@ impl Fib {
         params: &[u8],
         arrived_at: Time,
     ) -> Option<Rc<Target>> {
-        if target.has_version() && arrived_at <= target.superseded_at.get() {
+        if target.has_route() && arrived_at <= target.superseded_at.get() {
             return None;
         }
         let successor = self.select_target(target, params, false).ok()?;
-        (successor.version != target.version).then_some(successor)
+        (successor.version != target.version || successor.has_route() != target.has_route())
+            .then_some(successor)
     }
 
     /// Whether some version is not reachable through `hop`.

@@ -74,7 +74,7 @@ impl FunctionEntry {
     pub(super) fn new(description: &FunctionRoute, routes: &mut Vec<Route>) -> Self {
         let mut entry = Self {
             description: description.clone(),
-            active: Target::without_version(description.function.clone()),
+            active: Target::without_route(description.function.clone(), ""),
             canary: None,
             route_indexes: Vec::new(),
             is_listed: false,

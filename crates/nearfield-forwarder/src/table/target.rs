@@ -16,7 +16,7 @@ pub struct Target {
     /// Once the requests are divided among the versions differently: the time after which that
     /// activation may have been reported as complete.
     pub superseded_at: Cell<Time>,
-    /// `None` for a target without a version.
+    /// `None` until the router knows the function.
     pub(super) route_index: Option<usize>,
 }
 
@@ -38,11 +38,12 @@ impl Target {
     }
 
     /// Creates the target of a request that waits until the router learns its functions.
-    pub fn without_version(function: FunctionName) -> Rc<Self> {
+    /// `named_version` is empty unless the device has named one.
+    pub fn without_route(function: FunctionName, named_version: &str) -> Rc<Self> {
         Rc::new(Self {
             function_text: function.to_string(),
             function,
-            version: "".into(),
+            version: named_version.into(),
             class: FunctionClass::default(),
             superseded_at: Cell::new(Time::MAX),
             route_index: None,
@@ -51,11 +52,11 @@ impl Target {
 
     /// Creates a target with the same route.
     pub(super) fn with_version(&self, version: &str) -> Rc<Self> {
-        let route_index = self.route_index.expect("the target has a version");
+        let route_index = self.route_index.expect("the target has a route");
         Self::new(route_index, &self.function, version, self.class)
     }
 
-    pub fn has_version(&self) -> bool {
+    pub fn has_route(&self) -> bool {
         self.route_index.is_some()
     }
 

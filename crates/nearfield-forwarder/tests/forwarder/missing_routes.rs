@@ -143,3 +143,24 @@ fn backlog_of_images_is_forwarded_over_several_turns_without_delay() {
     network.advance_ms(0);
     assert_eq!(first_count + network.take_jobs(&zone.computes).len(), 100);
 }
+
+#[test]
+fn starting_edge_keeps_the_version_that_a_waiting_request_names() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (edge, device) = start_edge(&mut network);
+    for (id, version) in [(1, b"1"), (2, b"2")] {
+        let mut call = Call::new(id);
+        call.options.version = version;
+        network.send_call(device, &call);
+    }
+    network.advance_ms(500);
+    assert_eq!(network.take_replies(device), []);
+
+    network.connect_nodes(edge, zone.routers[0]);
+    network.assert_failure(device, ErrorCode::UnknownFunction);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert_eq!(job.identity.as_ref().version, b"1");
+    network.send_result(&job);
+    network.assert_result(device, 1);
+    network.assert_tables_empty();
+}
