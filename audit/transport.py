@@ -54,6 +54,7 @@ class Connection:
     reader: TimedReader
     writer: asyncio.StreamWriter
     local_port: int
+    is_reusable: bool = True  # False after a response with `Connection: close`.
 
     def send_request(self, method: str, path: str, headers: dict[str, str], body: bytes) -> None:
         headers = {"Host": self.address, "Content-Length": str(len(body))} | headers
@@ -65,8 +66,10 @@ class Connection:
         status_line, *lines = head.decode().strip().split("\r\n")
         if not status_line.startswith("HTTP/1.1 "):
             raise ValueError(f"invalid status line {status_line!r}")
-        headers = (line.partition(":") for line in lines)
-        return int(status_line[9:12]), {name.lower(): value.strip() for name, _, value in headers}
+        fields = (line.partition(":") for line in lines)
+        headers = {name.lower(): value.strip() for name, _, value in fields}
+        self.is_reusable = headers.get("connection") != "close"
+        return int(status_line[9:12]), headers
 
     async def read_chunks(self, headers: dict[str, str]) -> AsyncIterator[bytes]:
         if headers.get("transfer-encoding") != "chunked":
@@ -87,7 +90,7 @@ class Connection:
         return time.monotonic() - self.reader.arrival_time
 
     def is_open(self) -> bool:
-        return not (self.reader.at_eof() or self.writer.is_closing())
+        return self.is_reusable and not (self.reader.at_eof() or self.writer.is_closing())
 
     def close(self) -> None:
         self.writer.transport.abort()

@@ -19,3 +19,15 @@ class ReadDelayTest(unittest.IsolatedAsyncioTestCase):
         connection.close()
         await asyncio.sleep(0)
         assert connection.get_read_delay() > 0.15
+
+
+class ConnectionReuseTest(unittest.IsolatedAsyncioTestCase):
+    async def test_announced_close_prevents_reuse_before_it_arrives(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            connection = await open_connection(f"127.0.0.1:{listener.getsockname()[1]}", None)
+            with listener.accept()[0] as server:
+                for header, is_open in ((b"", True), (b"Connection: close\r\n", False)):
+                    server.sendall(b"HTTP/1.1 200 OK\r\n" + header + b"\r\n")
+                    await connection.read_head()
+                    assert connection.is_open() == is_open
+        connection.close()
