@@ -473,3 +473,16 @@ was in an autogroup of its own.
 
 On one machine, a build of f41fbc0 without link-time optimization has no violation in `local` (21,403 replies, with the new drain and merged cancellation), in `upgrade` (15,522), in `rolling-upgrade`
 (22,629), or with simulated clock steps, forward (3,234) or alternating (3,347).
+
+The full schedule then ran on that build, on the older processors. The clients' niceness was effective, the crashing requests were exhausted before the replay, and the six kills lost their marks
+as single faults. Three marked kills of a fully replicated cluster were added. Of 1,964,722 replies none was a wrong result, the replay returned all 473,270 outcomes, and no request ran more often than allowed.
+
+| Check | Violations | Cause |
+|---|---|---|
+| 2a | 619 late on one machine, by up to 232 ms | Mostly its host. A real-time thread there stalled for a median of 25 ms between timer and reply, also without a fault. 24 stay late without those stalls and the run queue. |
+| 2a, 5b | 6 failed connections; one silence of 3.204 s | The same machine, whose clients were blocked for 2 to 5 s meanwhile. `reference-deletion` also timed out there, with three attempts logged in 90 s. |
+| 2a | 17 late of 874,994 on the other two, by up to 88 ms | **Open.** 14 had a deadline of 15 ms and came within 3 s, while their zone was cut off. The loop had run for 11 to 37 ms, and waited for 14 to 57. They were not profiled. |
+| 3d | 147 | As before; this build precedes the fix. |
+| 2b | 1 | **Open.** A cancel got `unavailable` after 0.6 s, "a node that may have the request has not answered", while a compute node drained. |
+| 2b | 12, of two requests | Very probably the audit's: its client reused a connection after the draining edge router's `Connection: close`. It no longer does. |
+| 1d | 3, of two requests | The audit's: as with 3f, the probe does not allow for `attempts-exhausted`. The logs show each second attempt starting on a node that was then killed. The probes are unchanged. |
