@@ -104,3 +104,11 @@ no replacement for `hex`. On ext4 without a journal, a fifth of the sync thread 
 
 Half of the peer's CPU is about the [roofline](../docs/performance.md#against-a-peer) with idle cores. What remains within reach is the
 syncs' hand-off, 10% to 13%, which needs an event loop that another thread can take over during a sync. That was not built.
+
+## The release
+
+[The manual](../docs/performance.md#against-a-peer) has three alternating runs of 833d649. Its server CPU is 2% to 3% above 0.4.0's in each, and its client's 15% to 18% below.
+The p99 and the highest rate differ more between runs than between those releases. On one host the whole port's p99 was 40 to 54 ms in each 10 s, with 30.4 of 32 cores busy.
+
+HTTPS added 115 to 222 ms at p99 in runs of 6 s, although its median is the native client's. The generator starts without connections, so I suspect their handshakes.
+On a heavily loaded host its p99 was 172 over 6 s and 59 over 40 s, against the native client's 43 and 48. That fits, but proves little.
