@@ -26,6 +26,7 @@ fn convert_failure(failure: Failure) -> PyErr {
         retryable,
         retry_after_ms,
         node,
+        ..
     } = failure;
     Python::attach(|python| {
         let arguments = (code.as_str(), message, retryable, retry_after_ms, node);
