@@ -486,3 +486,44 @@ as single faults. Three marked kills of a fully replicated cluster were added. O
 | 2b | 1 | **Open.** A cancel got `unavailable` after 0.6 s, "a node that may have the request has not answered", while a compute node drained. |
 | 2b | 12, of two requests | Very probably the audit's: its client reused a connection after the draining edge router's `Connection: close`. It no longer does. |
 | 1d | 3, of two requests | The audit's: as with 3f, the probe does not allow for `attempts-exhausted`. The logs show each second attempt starting on a node that was then killed. The probes are unchanged. |
+
+## The final commit of release 0.5.0
+
+Another model, which wrote none of the product, repeated the full schedule once on the release build of 833d649, with the same plan, load, checks and tolerances.
+
+**The machines were larger.** The earlier ones were below the [sizing rule](../docs/operations.md): servers had 2 vCPUs, and two edge routers shared 4 with the Python clients,
+which mixed CPU shortage into the timing results. Here the nine servers had 4 vCPUs. The three client machines had 8, of which the edge routers were pinned to two and the clients
+to the other six. So fewer timing violations than above cannot be credited to the fixes alone. The processors were AMD EPYC of family 26, and the network was tunneled.
+
+Of 1,941,354 replies none was a wrong result, the replay returned all 491,672 outcomes, and no request ran more often than allowed. All 35 checks were exercised. **The audit failed on 2a**, and on no other.
+
+| Check | Violations | Cause |
+|---|---|---|
+| 2a | 2 early: `deadline-exceeded` within 1 ms, for deadlines of 2 and 20 s | **The product's, and open.** The clock stepped by 30 s 80 times in 8 s. Each connection's previous request preceded a backward step, and the failed one was sent within 1 ms of the next forward step. That is the case that [the fix leaves](arrival-times.md#wall-clock-steps). Both failures were retryable. |
+| 2a | 19 late, by 21 to 47 ms, all with a deadline of 15 ms | Real, not the client's measurement: 18 were at least 20 ms late on the wire too. Probably the hypervisor, as below. |
+
+Between each late reply's timer and its last packet, the machine's eight vCPUs had 50 to 320 ms of steal time in all, and a real-time thread stalled on an edge router's vCPU. 18 of the 19
+were on one machine, which had 16% steal time and 26,843 such stalls; the other two had 7 to 8%, and under 3,000 each. For 14 the event loop was sampled: it ran for 5 to 18 ms and waited for 2 to 32.
+Nothing was profiled, so the product's share is not established.
+
+| Earlier finding | In this run |
+|---|---|
+| A clock step fails fresh requests | Recurred, as above, but only after two opposite steps |
+| Late replies and silences at the servers' return | None |
+| Late replies in a zone that is cut off | One of the 19, by 24 ms |
+| A draining edge router fails nested calls; a new one fails a named version | None |
+| A device cancels another's call | None in 48,734 checks |
+| `busy` for a saved result | None in 878,553 checks |
+| A function stays limited after full disks | No: the limit's refusals ended within 3 s of the disks' recovery, and `rollback` finished. Nothing was fixed, and the servers had more CPU time. |
+| A cancellation misses waiters; a cancel fails during a drain | None. Each had occurred once and has no established cause, so both stay open. |
+
+`reference-deletion` ended with an error at about its scheduled end, after 12 minutes: the cluster map had reached its [limit of 1,000 deletions](../docs/internals/membership.md#deleting-results), and refused
+another `delete --params`. The refusal is by design, and the scenario does not allow for it. The operations page of that commit does not mention the limit.
+
+| Audit, on one machine | Replies | Outcomes that the replay returned unchanged | Violations |
+|---|---|---|---|
+| `upgrade` from 0.3.0 | 15,708 | 5,284 | 0 |
+| `rolling-upgrade` from 0.4.0 | 21,615 | 5,089 | 0 |
+
+**Review of 5999ea8**, which makes the client honor `Connection: close`: it weakens no check. It only keeps a new call off a connection whose last response announced its close, as HTTP/1.1 requires.
+It adds no retry, and an unannounced close or a dropped call is recorded and judged as before. The 12 violations of 2b that it was meant to remove did not recur.
