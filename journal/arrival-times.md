@@ -83,7 +83,8 @@ counted as age: with 25 forward steps a second, the audit saw 29 calls fail with
 | A new connection starts from the listener's last empty backlog | Added. No failure in 3,379 calls. |
 | `TCP_INFO`'s time since the last data | Not built. It is monotonic, but near zero on a socket with a backlog that still receives. |
 
-A step back and another forward, both between two reads of one socket and around an arrival, still fail that request.
+I judged a step back and another forward between two reads too rare to handle, and the final audit hit it twice. A timestamp that precedes the
+socket's previous one now has no age. The gap remains if the socket was idle for longer than the step, and the second step falls between the arrival and its read.
 
 ## The backlog after an outage
 

@@ -11,7 +11,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use tokio::net::TcpListener;
 
 use super::connection_table::register_connection;
-use super::timestamp::ClockSample;
+use super::timestamp::{ClockSample, TimestampConverter};
 use super::{BoxedStream, Socket, TcpSettings, configure_stream, create_socket};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -63,7 +63,7 @@ impl Acceptor {
             match connection.await {
                 Ok((stream, address)) => {
                     if let Ok(mut socket) = configure_stream(stream, self.settings) {
-                        socket.last_read = self.last_empty_backlog.get();
+                        socket.timestamps = TimestampConverter::new(self.last_empty_backlog.get());
                         return (socket, address);
                     }
                 }

@@ -15,7 +15,7 @@ use tokio::net::{TcpStream, UnixStream};
 
 use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
-use super::timestamp::ClockSample;
+use super::timestamp::{ClockSample, TimestampConverter};
 
 /// Room for one `SCM_TIMESTAMPNS` message.
 const CONTROL_BUFFER_BYTES: usize = 64;
@@ -45,7 +45,7 @@ pub struct Socket {
     pub(crate) table_entry: Option<Entry>,
     pub(crate) stream: TcpStream,
     pub(crate) last_arrival: LastArrival,
-    pub(super) last_read: ClockSample,
+    pub(super) timestamps: TimestampConverter,
 }
 
 impl Socket {
@@ -56,7 +56,7 @@ impl Socket {
             table_entry: None,
             stream,
             last_arrival: LastArrival::new(now.time),
-            last_read: now,
+            timestamps: TimestampConverter::new(now),
         }
     }
 
@@ -75,9 +75,8 @@ impl Socket {
 
     fn record_arrival(&mut self, timestamp: Option<SystemTime>) {
         let now = ClockSample::read_clocks();
-        let previous = std::mem::replace(&mut self.last_read, now);
         let arrival = timestamp.map_or(now.time, |timestamp| {
-            now.compute_arrival(previous, timestamp)
+            self.timestamps.compute_arrival(now, timestamp)
         });
         self.last_arrival.set_time(arrival);
     }

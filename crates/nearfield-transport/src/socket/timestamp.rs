@@ -1,5 +1,6 @@
 //! Converts the kernel's receive timestamps, which are on the wall clock, to monotonic time.
 
+use std::mem::replace;
 use std::time::SystemTime;
 
 use nearfield_wire::Time;
@@ -21,20 +22,39 @@ impl ClockSample {
         Self { wall_time, time }
     }
 
-    /// Returns the arrival time of input that is read at `self`.
-    ///
-    /// If the wall clock has stepped since `previous`, `timestamp` may be from either side of the
-    /// step. The later interpretation is taken, so that no deadline ends early.
-    pub(super) fn compute_arrival(self, previous: Self, timestamp: SystemTime) -> Time {
-        let arrival = self.convert_timestamp(timestamp);
-        (arrival.max(previous.convert_timestamp(timestamp))).min(self.time)
-    }
-
     fn convert_timestamp(self, timestamp: SystemTime) -> Time {
         match timestamp.duration_since(self.wall_time) {
             Ok(elapsed) => self.time + elapsed,
             Err(error) => self.time - error.duration(),
         }
+    }
+}
+
+/// Converts one socket's timestamps. When in doubt it returns the later time, so no deadline ends early.
+pub(super) struct TimestampConverter {
+    last_read: ClockSample,
+    last_timestamp: SystemTime,
+}
+
+impl TimestampConverter {
+    /// `start` precedes the socket's input.
+    pub(super) fn new(start: ClockSample) -> Self {
+        Self {
+            last_read: start,
+            last_timestamp: start.wall_time,
+        }
+    }
+
+    /// Returns the arrival time of input that is read at `now`.
+    pub(super) fn compute_arrival(&mut self, now: ClockSample, timestamp: SystemTime) -> Time {
+        let last_read = replace(&mut self.last_read, now);
+        // The wall clock has stepped back, and may have stepped forward again since the arrival.
+        if timestamp < replace(&mut self.last_timestamp, timestamp) {
+            return now.time;
+        }
+        // After a step, `timestamp` may be from either side of it.
+        let arrival = now.convert_timestamp(timestamp);
+        (arrival.max(last_read.convert_timestamp(timestamp))).min(now.time)
     }
 }
 
@@ -56,11 +76,12 @@ mod tests {
             (1000, 1030, 105),
             (1030, 1030, 107),
             (1000, 970, 107),
-            (970, 970, 105),
+            (970, 970, 107),
+            (970, 1000, 107),
         ] {
             let timestamp = create_sample(105, arrival_offset_s).wall_time;
-            let arrival = create_sample(107, read_offset_s)
-                .compute_arrival(create_sample(100, 1000), timestamp);
+            let arrival = TimestampConverter::new(create_sample(100, 1000))
+                .compute_arrival(create_sample(107, read_offset_s), timestamp);
             assert_eq!(arrival, Time::ZERO + Duration::from_secs(expected_s));
         }
     }
