@@ -527,3 +527,27 @@ another `delete --params`. The refusal is by design, and the scenario does not a
 
 **Review of 5999ea8**, which makes the client honor `Connection: close`: it weakens no check. It only keeps a new call off a connection whose last response announced its close, as HTTP/1.1 requires.
 It adds no retry, and an unannounced close or a dropped call is recorded and judged as before. The 12 violations of 2b that it was meant to remove did not recur.
+
+### After the second clock fix
+
+Another model, which wrote none of the product, repeated that run once on the release build of 4f8ef26, with the same machine sizes, pinning, plan, load, checks and tolerances.
+Of 1,943,159 replies none was another request's result, the replay returned all 491,231 outcomes, and no request ran more often than allowed. The same 80 clock steps caused no early
+`deadline-exceeded`; two occurrences before make that weak evidence. `reference-deletion` again reached the limit of deletions. **The audit failed on four checks.**
+
+| Check | Violations | Cause |
+|---|---|---|
+| 3e | 44, of one saved error | **The product's, and open.** `reset --all` ran while all disks were full and exited with 0, but the error was served for 8.7 s more, until the next `delete`. See below. |
+| 3d | 1 | **The product's, and open.** 1.3 s after its start from a power loss, a node answered `busy` for a result that had been delivered 0.12 s before the call. By reading, a queued job is refused without a second lookup once `was_found_unsaved` is set; that this happened is unproven. |
+| 2a | 25 late, by 20 to 47 ms | 23 were at least 20 ms late on the wire too, and 24 had a deadline of 15 ms. 23 were on one machine, with 11% steal time against 3 and 8%. For 21 a real-time thread stalled on an edge router's vCPU. **Four had no such stall and are open:** the loop ran for 13 to 25 ms and waited for 5 to 29. Nothing was profiled. |
+| 1d | 5, of one request | The audit's, as before: the probe does not allow for `attempts-exhausted`. The second attempt's node restarted 0.6 s after that attempt began. |
+
+The logs show four identities whose reset got `unavailable`. Three were cleared once the disks had space. The fourth has no entry from the next node in order, on which calls for the surviving error were pending.
+By reading, a node answers "the request is running" if any job of the identity stays pending for 1 s, and `reset_failures` ignores that refusal without a warning. This was not reproduced.
+
+| Audit, on one machine | Replies | Outcomes that the replay returned unchanged | Violations |
+|---|---|---|---|
+| `upgrade` from 0.3.0 | 15,409 | 5,162 | 0 |
+| `rolling-upgrade` from 0.4.0 | 22,570 | 5,356 | 1, of 2d |
+
+**`rolling-upgrade` failed.** A device cancelled through another edge router 22 ms after a second caller had merged, and both got `cancelled`. That matches the [earlier finding](#other-findings).
+Its fix needs new routers, and all of them still ran 0.4.0.
