@@ -20,12 +20,7 @@ fn wait_for_result(project: &Project, name: &str, params: &str) -> Result<String
 fn running_and_queued_jobs_survive_the_crash_of_their_only_executor() -> Result<()> {
     let project = Project::start(&[])?;
     let script = "echo >> $SHARED/runs; wait_for_file released; printf %s ${#params}";
-    project.deploy_program(
-        "/job",
-        "1",
-        "nodes = ['compute-0']\nconcurrency = 1",
-        script,
-    )?;
+    project.deploy_serial_program("/job", script)?;
     let requests =
         [1, 10_000, 400_000].map(|length| format!(r#"{{"text":"{}"}}"#, "x".repeat(length)));
     for params in &requests {
@@ -130,12 +125,7 @@ fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Res
 fn jobs_survive_a_stop_of_the_whole_cluster_unless_cancelled() -> Result<()> {
     let mut project = Project::start(&[])?;
     let script = "echo >> $SHARED/runs; wait_for_file released; printf %s ${#params}";
-    project.deploy_program(
-        "/job",
-        "1",
-        "nodes = ['compute-0']\nconcurrency = 1",
-        script,
-    )?;
+    project.deploy_serial_program("/job", script)?;
     let requests = [1, 3_000_000].map(|length| format!(r#"{{"text":"{}"}}"#, "x".repeat(length)));
     for params in &requests {
         assert_eq!(project.send_request("submit/job", params)?.status, 202);

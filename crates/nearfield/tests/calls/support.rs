@@ -77,6 +77,11 @@ impl Project {
         self.deploy_script(name, version, &keys, &format!("read -r params\n{script}"))
     }
 
+    /// Deploys version 1 of a program that runs one request at a time, so that the others queue.
+    pub fn deploy_serial_program(&self, name: &str, script: &str) -> Result<()> {
+        self.deploy_program(name, "1", "nodes = ['compute-0']\nconcurrency = 1", script)
+    }
+
     pub fn deploy_script(&self, name: &str, version: &str, keys: &str, script: &str) -> Result<()> {
         let (directory, shared_path) = (self.directory.path(), self.get_shared_path(""));
         fs::write(directory.join("script.sh"), format!("{LIBRARY}\n{script}"))?;

@@ -63,12 +63,7 @@ fn a_trace_covers_nested_calls_and_refusals() -> Result<()> {
 fn a_trace_covers_a_submitted_job_that_queues_and_reruns() -> Result<()> {
     let project = Project::start(&[])?;
     let script = "echo ${TRACEPARENT:-none} >> $SHARED/traces; wait_for_file released; exit 75";
-    project.deploy_program(
-        "/job",
-        "1",
-        "nodes = ['compute-0']\nconcurrency = 1",
-        script,
-    )?;
+    project.deploy_serial_program("/job", script)?;
     let traceparent = build_traceparent(1);
     for number in 0..2 {
         project.run_command(&format!(
