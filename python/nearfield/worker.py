@@ -18,9 +18,12 @@ This module imports only the standard library, so a copy of it works without the
 
 from __future__ import annotations
 
+import array
 import errno
+import fcntl
 import inspect
 import json
+import mmap
 import os
 import re
 import select
@@ -30,7 +33,9 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
@@ -207,6 +212,27 @@ def _call_batch_handler(
     connection: _Connection, handler: _BatchHandler, batch: list[_RequestMessage]
 ) -> dict[int, bytes | Exception]:
     """Returns outcomes by request ID, without those that may be another request's."""
+    results, outcomes = _collect_batch_results(connection, handler, batch)
+    connection.release_requests()
+    shared_indices = _find_shared_results(results, outcomes) if len(batch) > 1 else set()
+    if shared_indices:
+        print(
+            f"running {len(shared_indices)} requests alone: their results may share mutable "
+            "memory; return new dicts, lists or NumPy arrays to keep the batch",
+            file=sys.stderr,
+        )
+    members = enumerate(zip(batch, outcomes, strict=True))
+    return {
+        message.request_id: outcome
+        for index, (message, outcome) in members
+        if index not in shared_indices
+    }
+
+
+def _collect_batch_results(
+    connection: _Connection, handler: _BatchHandler, batch: list[_RequestMessage]
+) -> tuple[list[object], list[bytes | Exception]]:
+    """Returns the handler's results, and the encoding of each."""
     requests = [connection.create_request(message) for message in batch]
     argument = list(requests)
     iterable = _check_iterable(handler(argument))
@@ -220,35 +246,31 @@ def _call_batch_handler(
     _check_result_count(len(outcomes), len(batch))
     if len(batch) > 1 and list(map(id, argument)) != list(map(id, requests)):
         raise ValueError("the handler changed its list, so the order of its results is ambiguous")
-    shared_indices = _find_shared_results(results) if len(batch) > 1 else set()
-    if shared_indices:
-        print(
-            f"running {len(shared_indices)} requests alone: their results share mutable memory; "
-            "give each result its own copy to keep the batch",
-            file=sys.stderr,
-        )
-    members = enumerate(zip(batch, outcomes, strict=True))
-    return {
-        message.request_id: outcome
-        for index, (message, outcome) in members
-        if index not in shared_indices
-    }
+    return results, outcomes
 
 
-def _find_shared_results(results: list[object]) -> set[int]:
-    """Returns the indices of the results whose mutable memory overlaps that of another.
+def _find_shared_results(results: list[object], outcomes: list[bytes | Exception]) -> set[int]:
+    """Returns the indices of the results that are not provably independent.
 
-    A reused buffer and a mutable constant look alike, and a generator may have computed several
-    results before it yields the first.
+    An independent result has only known types, and its mutable memory neither overlaps another
+    result's nor outlives the handler's call. A reused buffer and a mutable constant look alike, and
+    a generator may have computed several results before it yields the first.
     """
-    ranges = sorted(
-        (*address_range, index)
-        for index, result in enumerate(results)
-        for address_range in _list_mutable_ranges(result)
-    )
+    retained_ids = _find_retained_objects([results, outcomes])
     shared_indices: set[int] = set()
+    ranges: list[tuple[int, int, int]] = []
+    for index, result in enumerate(results):
+        if isinstance(result, Exception) and _is_transient(result):
+            continue
+        for value in _find_reachable_objects([result], _list_members).values():
+            if not _has_known_memory(value):
+                shared_indices.add(index)
+            elif address_range := _get_mutable_range(value):
+                ranges.append((*address_range, index))
+                if not retained_ids.isdisjoint(map(id, [value, *_list_bases(value)])):
+                    shared_indices.add(index)
     highest_end, highest_index = 0, 0
-    for start, end, index in ranges:
+    for start, end, index in sorted(ranges):
         if start < highest_end and index != highest_index:
             shared_indices |= {index, highest_index}
         if end > highest_end:
@@ -256,45 +278,103 @@ def _find_shared_results(results: list[object]) -> set[int]:
     return shared_indices
 
 
-def _list_mutable_ranges(result: object) -> list[tuple[int, int]]:
-    """Returns the start and end addresses of the mutable objects at every depth of `result`."""
-    if isinstance(result, Exception) and _is_transient(result):
-        return []
-    ranges: dict[int, tuple[int, int] | None] = {}
-    values = [result]
+def _find_retained_objects(owners: list[list[Any]]) -> set[int]:
+    """Returns the IDs of the objects in `owners`, at any depth, that other code can still reach.
+
+    The caller may refer to those objects only through `owners`.
+    """
+
+    def list_referents(value: object) -> list[object]:
+        return _list_members(value) or _list_bases(value)
+
+    objects = _find_reachable_objects(owners, list_referents)
+    internal_counts = Counter(
+        id(item) for value in objects.values() for item in list_referents(value)
+    )
+    # Nothing refers to this object, so its count is that of the measurement itself.
+    objects[0] = object()
+    counts = dict(zip(objects, map(sys.getrefcount, objects.values()), strict=True))
+    roots = [
+        objects[key]
+        for key in counts.keys() - map(id, owners)
+        if counts[key] - counts[0] > internal_counts[key]
+    ]
+    return set(_find_reachable_objects(roots, list_referents))
+
+
+def _find_reachable_objects(
+    roots: Iterable[object], list_children: Callable[[object], list[object]]
+) -> dict[int, object]:
+    """Returns `roots` and their descendants by ID."""
+    objects: dict[int, object] = {}
+    values = list(roots)
     for value in values:
-        if isinstance(value, _SCALAR_TYPES) or id(value) in ranges:
-            continue
-        ranges[id(value)] = _get_mutable_range(value)
-        if isinstance(value, Exception):
-            values += value.args
-        elif isinstance(value, (dict, list, tuple)):
-            items = value.values() if isinstance(value, dict) else value
-            # This keeps the numbers of a vector out of the interpreted loop.
-            if set(map(type, items)).difference(_SCALAR_TYPES):
-                values += items
-    return list(filter(None, ranges.values()))
+        if id(value) not in objects:
+            objects[id(value)] = value
+            values += list_children(value)
+    return objects
+
+
+def _list_members(value: Any) -> list[object]:
+    """Returns the objects that a container or an exception refers to, except for scalars."""
+    if isinstance(value, Exception):
+        return [value.args, vars(value)]
+    if not _is_plain_container(value):
+        return []
+    items = [*value, *value.values()] if isinstance(value, dict) else value
+    # This keeps the numbers of a vector out of the interpreted loop.
+    if set(map(type, items)).issubset(_SCALAR_TYPES):
+        return []
+    return [item for item in items if not isinstance(item, _SCALAR_TYPES)]
+
+
+def _list_bases(value: Any) -> list[Any]:
+    """Returns the owner of an array's memory, if that is another object."""
+    return [value.base] if _is_array(value) and value.base is not None else []
+
+
+def _is_plain_container(value: Any) -> bool:
+    """A subclass that overrides iteration may read its items from anywhere."""
+    if isinstance(value, dict):
+        return type(value).items in (dict.items, OrderedDict.items)
+    return getattr(type(value), "__iter__", None) in (list.__iter__, tuple.__iter__)
+
+
+def _is_array(value: object) -> bool:
+    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
+def _is_immutable_scalar(value: object) -> bool:
+    numpy = sys.modules.get("numpy")
+    return isinstance(value, _SCALAR_TYPES) or (
+        numpy is not None and isinstance(value, (numpy.number, numpy.bool_))
+    )
+
+
+def _has_known_memory(value: Any) -> bool:
+    """Whether the content of `value` is only its members and its `_get_mutable_range`."""
+    if _is_array(value):
+        owner = value if value.base is None else value.base
+        return _is_array(owner) and owner.flags.owndata and not value.dtype.hasobject
+    return (
+        _is_plain_container(value)
+        or _is_immutable_scalar(value)
+        or isinstance(value, Exception)
+        or type(value) in (bytearray, array.array)
+    )
 
 
 def _get_mutable_range(value: Any) -> tuple[int, int] | None:
-    """Returns the addresses that an array spans, or else the object's own."""
-    if isinstance(value, (dict, list)):
-        return id(value), id(value) + 1
-    if isinstance(value, memoryview):
-        return _get_mutable_range(value.obj)
-    if hasattr(value, "ctypes"):  # A NumPy array.
-        start, strides, item_size = value.ctypes.data, value.strides, value.itemsize
-    elif hasattr(value, "data_ptr"):  # A PyTorch tensor.
-        start, item_size = value.data_ptr(), value.element_size()
-        strides = [stride * item_size for stride in value.stride()]
-    else:
-        is_immutable = isinstance(value, (tuple, bytes)) or getattr(value, "ndim", None) == 0
+    """Returns the addresses that an array spans, or else a mutable object's own."""
+    if not _is_array(value):
+        is_immutable = isinstance(value, tuple) or _is_immutable_scalar(value)
         return None if is_immutable else (id(value), id(value) + 1)
-    if 0 in value.shape:
+    if value.size == 0:
         return None
-    spans = [(length - 1) * stride for length, stride in zip(value.shape, strides, strict=True)]
-    start += sum(span for span in spans if span < 0)
-    return start, start + sum(map(abs, spans)) + item_size
+    dimensions = zip(value.shape, value.strides, strict=True)
+    spans = [(length - 1) * stride for length, stride in dimensions]
+    start = value.ctypes.data + sum(span for span in spans if span < 0)
+    return start, start + sum(map(abs, spans)) + value.itemsize
 
 
 def _is_transient(error: BaseException) -> bool:
@@ -329,6 +409,9 @@ def _encode_outcome(outcome: object) -> bytes | Exception:
         except Exception as error:
             outcome = error
     traceback.print_exception(outcome)
+    # A traceback retains the handler's variables, which would count as buffers that it reuses.
+    for cause in _list_causes(outcome):
+        BaseException.with_traceback(cause, None)
     return outcome
 
 
@@ -434,6 +517,37 @@ class _RequestMessage:
     traceparent: str | None
 
 
+class _SendLock:
+    """Gives a socket to one thread of this process and of its forked descendants."""
+
+    def __init__(self, node_socket: socket.socket) -> None:
+        self._socket = node_socket
+        self._reset()
+        os.register_at_fork(after_in_child=self._reset)
+
+    def _reset(self) -> None:
+        self._thread_lock = threading.Lock()
+        self._thread_ids: set[int] = set()
+
+    def is_interrupted(self) -> bool:
+        """Whether the caller is a signal handler or a finalizer whose thread is sending."""
+        return threading.get_ident() in self._thread_ids
+
+    @contextmanager
+    def acquire(self) -> Iterator[None]:
+        try:
+            self._thread_ids.add(threading.get_ident())
+            with self._thread_lock:
+                try:
+                    # The kernel releases this lock if its process is killed.
+                    fcntl.lockf(self._socket, fcntl.LOCK_EX)
+                    yield
+                finally:
+                    fcntl.lockf(self._socket, fcntl.LOCK_UN)
+        finally:
+            self._thread_ids.discard(threading.get_ident())
+
+
 class _Connection:
     """The worker's side of the protocol."""
 
@@ -447,9 +561,13 @@ class _Connection:
         )
         self._poller = select.poll()
         self._poller.register(self._socket, select.POLLIN)
-        # Any thread may report progress, even after the handler has returned.
-        self._send_lock = threading.Lock()
+        # Any thread or forked child may report progress, even after the handler has returned.
+        self._send_lock = _SendLock(self._socket)
+        self._pid = os.getpid()
         self._requests: dict[int, Request] = {}
+        # A child's copy of `_requests` is current while its count equals the shared one.
+        self._reply_count = 0
+        self._shared_reply_count = memoryview(mmap.mmap(-1, 8)).cast("Q")
         self._next_step_report_time = 0.0
         # The log then has a handler's last lines even if it crashes.
         if reconfigure := getattr(sys.stdout, "reconfigure", None):
@@ -492,8 +610,15 @@ class _Connection:
         self._requests[message.request_id] = request
         return request
 
+    def release_requests(self) -> None:
+        """Drops the references to the parameters of a handler that has returned."""
+        self._requests = dict.fromkeys(self._requests, Request({}))
+
     def send_replies(self, outcomes: Mapping[int, bytes | Exception]) -> None:
         """Answers the requests with these IDs in one write."""
+        if os.getpid() != self._pid:
+            print("ending a forked child that has left the handler", file=sys.stderr, flush=True)
+            os._exit(1)
         parts: list[bytes] = []
         for request_id, outcome in outcomes.items():
             if isinstance(outcome, bytes):
@@ -502,7 +627,9 @@ class _Connection:
             else:
                 parts.append(_encode_error(request_id, outcome))
         sys.stdout.flush()
-        with self._send_lock:
+        with self._send_lock.acquire():
+            self._reply_count += 1
+            self._shared_reply_count[0] = self._reply_count
             for request_id in outcomes:
                 del self._requests[request_id]
             self._socket.sendall(b"".join(parts))
@@ -514,8 +641,11 @@ class _Connection:
             self.send_progress(next(iter(self._requests)))
 
     def send_progress(self, request_id: int, fraction: float | None = None) -> None:
-        with self._send_lock:
-            if (request := self._requests.get(request_id)) is not None:
+        if self._send_lock.is_interrupted():
+            return
+        with self._send_lock.acquire():
+            request = self._requests.get(request_id)
+            if request is not None and self._reply_count == self._shared_reply_count[0]:
                 message = {"type": "progress", "id": request_id, "fraction": fraction}
                 message["heartbeat_ms"] = round(request.heartbeat_timeout * 1000)
                 self._socket.sendall(_encode_line(message))

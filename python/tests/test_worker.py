@@ -97,12 +97,17 @@ class Node:
         self._connection.sendall(b"".join([header.encode(), b"\n", *blobs.values()]))
 
     def _read_reply(self, request_id: int) -> bytes | str:
+        reply_id, reply = self.read_next_reply()
+        assert reply_id == request_id
+        return reply
+
+    def read_next_reply(self) -> tuple[int, bytes | str]:
         while (message := json.loads(self._reader.readline()))["type"] == "progress":
             self.progress_messages.append(message)
-        assert message["id"] == request_id
         if message["type"] == "error":
-            return ("transient " if message.get("transient") else "") + str(message["message"])
-        return self._reader.read(message["length"])
+            prefix = "transient " if message.get("transient") else ""
+            return message["id"], prefix + str(message["message"])
+        return message["id"], self._reader.read(message["length"])
 
 
 @contextmanager
@@ -264,6 +269,11 @@ def test_a_batch_has_the_results_that_its_requests_have_alone(body: str) -> None
         ("numpy.zeros(4)", "buffer[request.params['value'] :: -1]"),
         ("array.array('i', [0])", "buffer"),
         ("bytearray(1)", "memoryview(buffer)"),
+        ("numpy.zeros(1, [('x', 'i8')])", "buffer[0]"),
+        ("numpy.array([0])", "type('Series', (), {'tolist': buffer.tolist})()"),
+        ("numpy.array([0])", "{type('Tensor', (), {'tolist': buffer.item})(): 1}"),
+        ("{0: 0}", "numpy.array([buffer])"),
+        ("{0: 0}", "type('Proxy', (dict,), {'items': buffer.items})(unused=1)"),
     ],
 )
 @pytest.mark.parametrize("shape", ["{'scores': %s}", "[{'boxes': [(1, %s)]}]"])
@@ -289,6 +299,102 @@ def test_results_that_share_only_immutable_values_keep_their_batch() -> None:
     expected = b'{"row":[3],"none":[],"constants":["a",1.5,null,true]}'
     with start_worker(script) as node:
         assert node.run_batch(1, 2, 3) == [expected] * 3
+
+
+@pytest.mark.parametrize(
+    ("buffer", "view"),
+    [("[0]", "buffer"), ("numpy.array([0])", "buffer[:1]"), ("[0]", "outputs")],
+)
+def test_a_reused_buffer_is_found_in_a_single_result(buffer: str, view: str) -> None:
+    script = (
+        f"import numpy\nfrom nearfield import worker\noutputs = ({buffer},)\n"
+        "def detect(request):\n    buffer = outputs[0]\n    buffer[0] = request.params['value']\n"
+        f"    return {view} if buffer[0] == 1 else None\n"
+        "worker.batch_function(lambda requests: [detect(r) for r in requests]).serve()"
+    )
+    with start_worker(script) as node:
+        for value in (1, 2):
+            node._send_request({}, params={"value": value}, batch_size=2)
+        replies = dict(node.read_next_reply() for _ in range(2))
+        assert replies == {value: node.run_batch(value)[0] for value in (1, 2)}
+
+
+def test_new_objects_parameters_and_caught_errors_keep_their_batch() -> None:
+    script = """
+import collections, numpy
+from nearfield import worker
+
+Box = collections.namedtuple("Box", "corners")
+
+def handle_batch(requests):
+    results = []
+    for request in requests:
+        try:
+            counts = collections.Counter(size=len(requests) // request.params["value"][0])
+            results.append([request.params, counts, Box(numpy.arange(1))])
+        except ZeroDivisionError as error:
+            error.args = (len(requests),)
+            results.append(error)
+    return results
+
+worker.batch_function(handle_batch).serve()
+"""
+    expected = b'[{"value":[1]},{"size":3},[[0]]]'
+    with start_worker(script) as node:
+        assert node.run_batch([1], [0], [1]) == [expected, "ZeroDivisionError: 3", expected]
+
+
+_FORK_SCRIPT = """
+import os, signal, time
+from nearfield import worker
+
+@worker.function
+def handle_request(request):
+    reader, writer = os.pipe()
+    parent_pid = os.getpid()
+    match request.params["action"]:
+        case "report_from_child":
+            if os.fork() == 0:
+                request.report_progress(0.5)
+                os.write(writer, b"x")
+                while os.getppid() == parent_pid:
+                    request.report_progress(0.5)
+                    time.sleep(0.0005)
+                os._exit(0)
+            os.read(reader, 1)
+        case "report_from_signal_handler":
+            signal.signal(signal.SIGALRM, lambda *_: request.report_progress(0.5))
+            signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+        case "stop_timer":
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        case "raise_in_child":
+            if os.fork() == 0:
+                raise ValueError("the child's error")
+            os.wait()
+    return bytes(request.params["length"])
+
+handle_request.serve()
+"""
+
+
+def test_a_forked_child_reports_progress_only_before_the_result() -> None:
+    with start_worker(_FORK_SCRIPT) as node:
+        assert set(node.run_request(action="report_from_child", length=32 << 20)) == {0}
+        assert {message["fraction"] for message in node.progress_messages} == {0.5}
+        node.progress_messages.clear()
+        assert set(node.run_request(action="return", length=32 << 20)) == {0}
+        assert node.progress_messages == []
+
+
+def test_a_forked_child_cannot_answer_the_request() -> None:
+    with start_worker(_FORK_SCRIPT) as node:
+        assert node.run_request(action="raise_in_child", length=1) == b"\0"
+
+
+def test_a_signal_handler_may_report_progress_while_the_result_is_sent() -> None:
+    with start_worker(_FORK_SCRIPT) as node:
+        assert set(node.run_request(action="report_from_signal_handler", length=32 << 20)) == {0}
+        node.run_request(action="stop_timer", length=0)
 
 
 def test_a_yielded_result_and_the_start_of_a_separate_call_are_progress() -> None:
