@@ -77,3 +77,34 @@ def test_numpy_values_are_their_python_equivalents() -> None:
     params = {"box": box, "score": numpy.float32(0.25), "id": box[0, 0], "ok": box.any()}
     expected = {"box": [[1, 2], [3, 4]], "score": 0.25, "id": 1, "ok": True}
     assert canonicalize(params) == canonicalize(expected)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "numpy.timedelta64(5, 'Y')",
+        "numpy.array([5], 'timedelta64[ns]')",
+        "numpy.datetime64(5, 'ns')",
+        "numpy.datetime64('NaT', 's')",
+        "numpy.zeros(1, [('width', 'i4'), ('height', 'i4')])",
+        "numpy.zeros(1, [('width', 'i4'), ('height', 'i4')])[0]",
+        "numpy.array([numpy.timedelta64(5, 'M'), None])",
+        "numpy.ones(1).view(type('Metres', (numpy.ndarray,), {'__module__': 'units'}))",
+        "type('Series', (), {'tolist': lambda _: [1], '__index__': lambda _: 1})()",
+    ],
+)
+def test_a_value_whose_list_omits_its_unit_or_labels_is_refused(code: str) -> None:
+    import numpy
+
+    value = eval(code, {"numpy": numpy, "__name__": __name__})
+    with pytest.raises(CallError, match=r"^invalid-params: params\['v'\].*not a parameter type"):
+        canonicalize({"v": value})
+
+
+@pytest.mark.parametrize("element", [0.5, 1.0, [], {}])
+def test_the_size_limit_applies_to_the_canonical_form(element: object) -> None:
+    params = {"padding": "x" * 2**20, "values": [element] * 1000}
+    params["padding"] = "x" * (17 * 2**20 - len(canonicalize(params)))
+    assert len(canonicalize(params)) == 16 * 2**20
+    with pytest.raises(CallError, match=r"^too-large"):
+        canonicalize(params | {"values": [element] * 1001})

@@ -1,10 +1,11 @@
 //! Converts Python values to plain CBOR, which `nearfield-wire` then canonicalizes.
 //!
 //! Going through `json.dumps` would lose `bytes` values, and would merge the keys `1` and `"1"`.
+//! Only the order of keys differs from the canonical form, so the size limit applies to both alike.
 
 use bytes::Bytes;
 use nearfield_client::{ErrorCode, Failure};
-use nearfield_wire::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES};
+use nearfield_wire::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES, write_canonical_float};
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::sync::PyOnceLock;
@@ -17,12 +18,13 @@ const UNSIGNED: u8 = 0x00;
 const NEGATIVE: u8 = 0x20;
 const BYTES: u8 = 0x40;
 const TEXT: u8 = 0x60;
-const ARRAY_START: u8 = 0x9f;
-const MAP_START: u8 = 0xbf;
+const ARRAY: u8 = 0x80;
+const MAP: u8 = 0xa0;
 const FALSE: u8 = 0xf4;
 const NULL: u8 = 0xf6;
-const FLOAT64: u8 = 0xfb;
-const BREAK: u8 = 0xff;
+
+/// The values of `dtype.kind` for booleans, integers, floats, text, bytes and Python objects.
+const LOSSLESS_DTYPE_KINDS: &str = "biufUTSVO";
 
 static DECIMAL_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 
@@ -170,28 +172,25 @@ impl Encoder {
         } else if value.is_none() {
             self.buffer.push(NULL);
         } else if let Ok(dictionary) = value.cast::<PyDict>() {
-            self.write_map(dictionary.iter(), depth)?;
+            self.write_map(dictionary.iter().collect(), depth)?;
         } else if value.is_instance_of::<PyList>() || value.is_instance_of::<PyTuple>() {
-            self.begin_container(ARRAY_START, depth)?;
-            for (index, element) in value.try_iter()?.enumerate() {
-                self.write_value(&element?, depth + 1)
+            let elements = value.try_iter()?.collect::<PyResult<Vec<_>>>()?;
+            self.begin_container(ARRAY, elements.len(), depth)?;
+            for (index, element) in elements.iter().enumerate() {
+                self.write_value(element, depth + 1)
                     .map_err(|error| error.prepend_subscript(index))?;
             }
-            self.buffer.push(BREAK);
         } else if let Some(input) = Input::from_object(value)? {
             self.write_string(TEXT, input.to_hex_digest().as_bytes())?;
             self.inputs.push(input);
         } else if let Ok(bytes) = value.extract::<PyBackedBytes>() {
             self.write_string(BYTES, &bytes)?;
         } else if let Ok(mapping) = value.cast::<PyMapping>() {
-            self.write_map(mapping.items()?.extract::<Vec<_>>()?.into_iter(), depth)?;
+            self.write_map(mapping.items()?.extract()?, depth)?;
         } else if value.is_instance(DECIMAL_TYPE.import(value.py(), "decimal", "Decimal")?)? {
             self.write_json_number(value.str()?.to_str()?)?;
-        } else if let Ok(converted) = value.call_method0("tolist")
-            && !converted.hasattr("tolist")?
-        {
-            // NumPy's arrays and scalars, as in a crop box from OpenCV.
-            self.write_value(&converted, depth)?;
+        } else if value.hasattr("tolist")? {
+            self.write_value(&convert_numpy_value(value)?, depth)?;
         } else if let Ok(integer) = value.call_method0("__index__") {
             self.write_integer(&integer)?;
         } else {
@@ -205,10 +204,10 @@ impl Encoder {
 
     fn write_map<'py>(
         &mut self,
-        entries: impl Iterator<Item = (Bound<'py, PyAny>, Bound<'py, PyAny>)>,
+        entries: Vec<(Bound<'py, PyAny>, Bound<'py, PyAny>)>,
         depth: usize,
     ) -> Result<(), EncodeError> {
-        self.begin_container(MAP_START, depth)?;
+        self.begin_container(MAP, entries.len(), depth)?;
         for (key, value) in entries {
             if !key.is_instance_of::<PyString>() {
                 return Err(EncodeError::new(format!("key {key:?} is not a str")));
@@ -217,16 +216,20 @@ impl Encoder {
             self.write_value(&value, depth + 1)
                 .map_err(|error| error.prepend_subscript(key))?;
         }
-        self.buffer.push(BREAK);
         Ok(())
     }
 
     /// The depth limit also ends the recursion into a container that holds itself.
-    fn begin_container(&mut self, start: u8, depth: usize) -> Result<(), EncodeError> {
+    fn begin_container(
+        &mut self,
+        major: u8,
+        length: usize,
+        depth: usize,
+    ) -> Result<(), EncodeError> {
         if depth > MAX_DEPTH {
             return Err(EncodeError::new(nearfield_wire::canonical::Reason::TooDeep));
         }
-        self.buffer.push(start);
+        self.write_head(major, length as u64);
         Ok(())
     }
 
@@ -250,9 +253,7 @@ impl Encoder {
         if value.is_finite() && value.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64 {
             return self.write_json_number(&format!("{value:e}"));
         }
-        self.buffer.push(FLOAT64);
-        self.buffer.extend(value.to_be_bytes());
-        Ok(())
+        write_canonical_float(value, &mut self.buffer).map_err(EncodeError::new)
     }
 
     fn write_json_number(&mut self, text: &str) -> Result<(), EncodeError> {
@@ -292,4 +293,29 @@ impl Encoder {
         }
         Ok(())
     }
+}
+
+/// Converts a NumPy array or scalar, such as a crop box from OpenCV, to Python values.
+///
+/// `tolist` drops time units, field names and whatever another library's type adds, such as an
+/// index. Unequal values would then have one identity, so only known types are converted.
+fn convert_numpy_value<'py>(value: &Bound<'py, PyAny>) -> Result<Bound<'py, PyAny>, EncodeError> {
+    let value_type = value.get_type();
+    let description = if value_type.module()?.to_str()?.split('.').next() == Some("numpy") {
+        let dtype = value.getattr("dtype")?;
+        if LOSSLESS_DTYPE_KINDS.contains(dtype.getattr("kind")?.extract::<char>()?)
+            && dtype.getattr("names")?.is_none()
+            && let converted = value.call_method0("tolist")?
+            && !converted.hasattr("tolist")?
+        {
+            return Ok(converted);
+        }
+        format!("dtype {dtype}")
+    } else {
+        value_type.to_string()
+    };
+    Err(EncodeError::new(format!(
+        "{description} is not a parameter type: convert it to text, numbers, lists or mappings \
+         that keep its units and labels"
+    )))
 }

@@ -33,6 +33,7 @@ pub use cbor::{canonicalize_cbor, validate_canonical};
 pub use check::is_canonical;
 pub use error::{Error, Reason};
 pub use json::{canonicalize_json, canonicalize_json_number};
+pub use number::write_canonical_float;
 pub use render::to_json;
 pub use value::Value;
 

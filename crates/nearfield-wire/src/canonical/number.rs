@@ -60,6 +60,11 @@ pub fn encode_float(value: f64) -> Result<Head, Reason> {
     Ok(Head { initial, argument })
 }
 
+/// Appends the canonical CBOR of `value` to `output`.
+pub fn write_canonical_float(value: f64, output: &mut Vec<u8>) -> Result<(), Reason> {
+    encode_float(value).map(|head| head.encode(output))
+}
+
 /// Returns `None` if `head` is not a float.
 pub fn decode_float(head: Head) -> Option<f64> {
     match head.initial {
