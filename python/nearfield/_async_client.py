@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Generator, Iterable
+from concurrent.futures import Future
+from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING, Literal, cast, overload
 from weakref import WeakKeyDictionary
 
@@ -41,6 +43,16 @@ class _Dispatcher:
 
 
 _DISPATCHERS: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
+
+
+class _Closure:
+    """Unlike a coroutine, this need not be awaited, and its creation needs no event loop."""
+
+    def __init__(self, future: Future[None]) -> None:
+        self._future = future
+
+    def __await__(self) -> Generator[object, None, None]:
+        return asyncio.wrap_future(self._future).__await__()
 
 
 class AsyncClient(BaseClient):
@@ -171,17 +183,22 @@ class AsyncClient(BaseClient):
             self._start_call("cancel", function, params, Options(deadline, version, traceparent))
         )
 
+    def close(self) -> Awaitable[None]:
+        """Refuse new calls at once. Await the return value to wait for the pending ones."""
+        return _Closure(self._refuse_new_calls().closure)
+
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        self.close()
+        await self.close()
 
 
 async def _wait_for_reply(
-    call: Call, on_progress: Callable[[Progress], object] | None = None
+    call_context: AbstractContextManager[Call],
+    on_progress: Callable[[Progress], object] | None = None,
 ) -> Result | Status:
-    try:
+    with call_context as call:
         loop = asyncio.get_running_loop()
         if (dispatcher := _DISPATCHERS.get(loop)) is None:
             dispatcher = _DISPATCHERS[loop] = _Dispatcher(loop)
@@ -189,5 +206,3 @@ async def _wait_for_reply(
             if on_progress is not None:
                 on_progress(update)
         return update
-    finally:
-        call.cancel()

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Callable, Iterable, Mapping
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, InvalidStateError
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast, overload
 
@@ -34,6 +37,41 @@ class Options(NamedTuple):
     upload_on_demand: bool = False
 
 
+class _ProcessClient:
+    """A client's connection and pending calls in one process."""
+
+    def __init__(self, native_client: NativeClient | None) -> None:
+        self._native_client = native_client
+        self._thread_ids: dict[object, int] = {}
+        # Completes once the client is closed and has no call. A running future cannot be cancelled.
+        self.closure: Future[None] = Future()
+        self.closure.set_running_or_notify_cancel()
+
+    @contextmanager
+    def register_call(self) -> Iterator[NativeClient]:
+        key = object()
+        try:
+            self._thread_ids[key] = threading.get_ident()
+            if (native_client := self._native_client) is None:
+                raise RuntimeError("the client is closed")
+            yield native_client
+        finally:
+            self._thread_ids.pop(key, None)
+            self._update_closure()
+
+    def has_call_in_current_thread(self) -> bool:
+        return threading.get_ident() in self._thread_ids.copy().values()
+
+    def close(self) -> None:
+        self._native_client = None
+        self._update_closure()
+
+    def _update_closure(self) -> None:
+        if self._native_client is None and not self._thread_ids:
+            with suppress(InvalidStateError):
+                self.closure.set_result(None)
+
+
 class BaseClient:
     """One device's connection to the network."""
 
@@ -60,7 +98,8 @@ class BaseClient:
         addresses = [edges] if isinstance(edges, str) else list(edges)
         self._arguments = (addresses, credentials, silence_timeout)
         # Keyed by process ID, because a forked child does not inherit the client's thread.
-        self._clients = {os.getpid(): NativeClient(*self._arguments)}
+        self._clients = {os.getpid(): _ProcessClient(NativeClient(*self._arguments))}
+        self._is_closed = False
 
     @classmethod
     def from_data_directory(cls, data_directory: str | os.PathLike[str] = "nearfield-data") -> Self:
@@ -90,10 +129,21 @@ class BaseClient:
             token=os.environ.get("NEARFIELD_TOKEN"),
         )
 
-    def close(self) -> None:
-        """Refuse new calls, and close the connection once the pending ones have ended."""
-        self._clients.clear()
+    def _refuse_new_calls(self) -> _ProcessClient:
+        self._is_closed = True
+        own_client = self._get_process_client()
+        for client in list(self._clients.values()):
+            client.close()
+        return own_client
 
+    def _get_process_client(self) -> _ProcessClient:
+        pid = os.getpid()
+        if pid not in self._clients:
+            native_client = None if self._is_closed else NativeClient(*self._arguments)
+            self._clients.setdefault(pid, _ProcessClient(native_client))
+        return self._clients[pid]
+
+    @contextmanager
     def _start_call(
         self,
         method: str,
@@ -101,13 +151,13 @@ class BaseClient:
         params: Params,
         options: Options,
         blobs: Iterable[Input] = (),
-    ) -> Call:
-        if not self._clients:
-            raise RuntimeError("the client is closed")
-        pid = os.getpid()
-        if (client := self._clients.get(pid)) is None:
-            client = self._clients[pid] = NativeClient(*self._arguments)
-        return client.start_call(method, function, params, list(blobs), options)
+    ) -> Iterator[Call]:
+        with self._get_process_client().register_call() as client:
+            call = client.start_call(method, function, params, list(blobs), options)
+            try:
+                yield call
+            finally:
+                call.cancel()
 
 
 class Client(BaseClient):
@@ -267,6 +317,15 @@ class Client(BaseClient):
             self._start_call("cancel", function, params, Options(deadline, version, traceparent))
         )
 
+    def close(self) -> None:
+        """Refuse new calls, wait for the pending ones, and close the connection.
+
+        Inside a call, as from ``on_progress`` or a signal handler, it does not wait.
+        """
+        client = self._refuse_new_calls()
+        if not client.has_call_in_current_thread():
+            client.closure.result()
+
     def __enter__(self) -> Self:
         return self
 
@@ -275,12 +334,11 @@ class Client(BaseClient):
 
 
 def _wait_for_reply(
-    call: Call, on_progress: Callable[[Progress], object] | None = None
+    call_context: AbstractContextManager[Call],
+    on_progress: Callable[[Progress], object] | None = None,
 ) -> Result | Status:
-    try:
+    with call_context as call:
         while isinstance(update := call.wait_for_update(), Progress):
             if on_progress is not None:
                 on_progress(update)
         return update
-    finally:
-        call.cancel()

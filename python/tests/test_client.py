@@ -158,6 +158,35 @@ def test_closed_clients_leave_no_connection(cluster: LocalCluster) -> None:
     wait_until(lambda: count_descriptors() <= initial_count)
 
 
+def test_close_waits_for_the_calls_of_other_threads(cluster: LocalCluster) -> None:
+    params = build_plan_params(600)
+    with Client(cluster.list_edges()) as observer, ThreadPoolExecutor() as pool:
+        with Client(cluster.list_edges()) as client:
+            reply = pool.submit(client.call, STACK_PLAN, params)
+            wait_until(lambda: cluster.count_executions(compute_params_sha256(params)))
+        assert observer.lookup(STACK_PLAN, params) == reply.result()
+    with pytest.raises(RuntimeError, match="closed"):
+        client.call(STACK_PLAN, params)
+
+
+def test_close_does_not_wait_for_the_call_that_invokes_it(cluster: LocalCluster) -> None:
+    client = Client(cluster.list_edges())
+    result = client.call(STACK_PLAN, build_plan_params(600), on_progress=lambda _: client.close())
+    assert result.function == STACK_PLAN
+    with pytest.raises(RuntimeError, match="closed"):
+        client.call(OCR, build_ocr_params())
+
+
+def test_async_close_waits_for_the_calls_of_other_tasks(cluster: LocalCluster) -> None:
+    async def close_during_call() -> str:
+        async with AsyncClient(cluster.list_edges()) as client:
+            task = asyncio.create_task(client.call(STACK_PLAN, build_plan_params(100)))
+            await asyncio.sleep(0)
+        return task.result().function
+
+    assert asyncio.run(close_during_call()) == STACK_PLAN
+
+
 def test_refused_connection_names_the_address() -> None:
     with socket.socket() as reserved:
         reserved.bind(("127.0.0.1", 0))
