@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
-use nearfield_replication::{Engine, OpenError, Storage, read_disk_label, read_stored_map};
+use nearfield_replication::{Engine, OpenError, Storage, Table, read_disk_label, read_stored_map};
 use nearfield_wire::{
     Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
 };
@@ -41,12 +41,14 @@ pub struct ComputeNode<S> {
 
 impl<S: Storage> ComputeNode<S> {
     pub fn new(now: Time, config: ComputeConfig, storage: S) -> Result<Self, ExitReason> {
+        let disk_label = read_disk_label(&storage).map_err(convert_open_error)?;
         let agent_config = AgentConfig {
             descriptor: config.descriptor.clone(),
             controllers: config.controllers.clone(),
             launch: config.launch,
             dead_host_locks: config.dead_host_locks.clone(),
-            disk_label: read_disk_label(&storage).map_err(convert_open_error)?,
+            is_salvaged: disk_label.is_none() && storage.has_entries(Table::Outcomes)?,
+            disk_label,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
         Ok(Self {

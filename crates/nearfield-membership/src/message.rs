@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::map::{
     ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation, Launch,
@@ -28,6 +28,20 @@ pub struct Registration {
     pub disk_label: Option<DiskLabel>,
     /// The map on the node's disk.
     pub map_position: Option<MapPosition>,
+    /// The disk has no label, but the outcomes of a corrupt store. Releases up to 0.5.0 omit this.
+    #[serde(deserialize_with = "deserialize_appended_flag")]
+    pub is_salvaged: bool,
+}
+
+impl Registration {
+    pub(crate) fn has_empty_disk(&self) -> bool {
+        self.disk_label.is_none() && !self.is_salvaged
+    }
+}
+
+/// Returns false for a message that ends before the flag.
+fn deserialize_appended_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 /// A node's contribution to `bootstrap --recover`.

@@ -41,6 +41,8 @@ pub enum Rule {
     AwaitBothFormerMembers,
     /// A majority that includes a restarted node confirms a map only together with one more node.
     ConfirmBeyondStaleDisk,
+    /// A shard that lacks two disks does not count a node with an empty or older one as returned.
+    AwaitReplacedDisks,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -72,6 +72,7 @@ impl Agent {
                 .stored_map
                 .as_ref()
                 .map(|map| map.get_position()),
+            is_salvaged: self.config.is_salvaged,
         })));
     }
 

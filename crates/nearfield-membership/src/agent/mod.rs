@@ -25,6 +25,8 @@ pub struct AgentConfig {
     pub dead_host_locks: Vec<HostLockId>,
     /// The label from the last [`AgentAction::Registered`], or `None` for an empty disk.
     pub disk_label: Option<DiskLabel>,
+    /// The disk has no label, but the outcomes of a corrupt store.
+    pub is_salvaged: bool,
     /// The last map that the node stored. The driver stores each one before it acts on it.
     pub stored_map: Option<Arc<ClusterMap>>,
 }

@@ -28,6 +28,8 @@ pub enum Operation {
         selector: Selector,
         map_version: u64,
     },
+    /// Gives up the disks that the node had before its latest one. The node stays a member.
+    AcceptDisk { node: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,6 +127,12 @@ impl Operation {
                     .flat_map(|node| &node.records);
                 let evicting = records.filter(|record| record.liveness == Liveness::Evicting);
                 return evicting.for_each(|record| draft.declare_dead(record.incarnation));
+            }
+            Self::AcceptDisk { node } => {
+                if let Some(id) = draft.find_node(node).map(|node| node.id) {
+                    draft.edit_node(id).retain_absent_generations(|_| false);
+                }
+                return;
             }
             Self::Drain { node } => (node, NodeState::Member, Liveness::Draining),
             Self::Remove { node, force: false } => (node, NodeState::Removed, Liveness::Draining),

@@ -105,6 +105,7 @@ impl Reconfigurator {
         }
         finish_drains(context, &balancer, draft);
         self.incomplete_members.update_copysets(context, draft);
+        draft.prune_absent_generations();
     }
 
     fn get_progress(&mut self, id: CopysetId, number: ConfigurationNumber) -> &mut Progress {

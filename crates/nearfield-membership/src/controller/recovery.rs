@@ -78,8 +78,11 @@ pub(super) fn plan_recovery(
     }
 
     let get_working_incarnation = |id: NodeId| context.get_working_incarnation(&map[id]);
+    let replaced_disks =
+        map.list_replaced_disks(copyset, |node| get_working_incarnation(node.id).is_some());
     let is_missing = |id: &NodeId| {
-        get_working_incarnation(*id).is_none() && map[*id].state != NodeState::ForceRemoved
+        replaced_disks.contains(id)
+            || get_working_incarnation(*id).is_none() && map[*id].state != NodeState::ForceRemoved
     };
     let mut plan = RecoveryPlan {
         recovery: Recovery::Quorum,
@@ -87,6 +90,7 @@ pub(super) fn plan_recovery(
         returned_disks: copyset
             .missing_disks
             .iter()
+            .filter(|id| !is_missing(id))
             .filter_map(|id| get_working_incarnation(*id))
             .collect(),
         missing_disks: copyset
@@ -165,6 +169,11 @@ pub(super) fn plan_recovery(
         return (missing_nodes.is_empty() && plan.missing_disks.is_empty()).then_some(plan);
     } else if missing_nodes.is_empty() || survivors.len() >= required_copy_count {
         return Some(plan);
+    }
+
+    // A survivor's check tolerates one observer that has lost its gap reports, and these are two.
+    if plan.sources.len() == REPLICA_COUNT {
+        return None;
     }
 
     // Any disk that has been through a restart may be stale, so its copies count for nothing. The

@@ -129,21 +129,17 @@ fn check_registration(registration: &Registration, map: &ClusterMap) -> Registra
         }
         _ => {}
     }
-    let Some(label) = disk_label else {
-        return RegistrationStatus::New;
-    };
-    let problem = if label.cluster_id != map.get_cluster_id() {
-        format!(
+    let is_abandoned = !registration.has_empty_disk()
+        && node.is_some_and(|node| node.state == NodeState::ForceRemoved);
+    let problem = match disk_label {
+        Some(label) if label.cluster_id != map.get_cluster_id() => format!(
             "belongs to cluster {}, but the controllers run cluster {}",
             label.cluster_id,
             map.get_cluster_id()
-        )
-    } else if label.node_name != *name {
-        format!("belongs to node {}", label.node_name)
-    } else if node.is_some_and(|node| node.state == NodeState::ForceRemoved) {
-        "was abandoned by `node remove --force`".to_owned()
-    } else {
-        return RegistrationStatus::New;
+        ),
+        Some(label) if label.node_name != *name => format!("belongs to node {}", label.node_name),
+        _ if is_abandoned => "was abandoned by `node remove --force`".to_owned(),
+        _ => return RegistrationStatus::New,
     };
     RegistrationStatus::Refused(format!(
         "the data directory of {name} {problem}; to join, start with an empty one"
@@ -163,6 +159,12 @@ pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
     let Some(id) = known_id.or_else(|| draft.add_node(descriptor.clone())) else {
         return;
     };
+    let disk_generations = draft.list_disk_generations(id, registration);
+    // A removed node joins again with an empty disk, once its removal is complete or forced.
+    // Until then, or with its old disk, it only hands over its data.
+    let may_join = registration.has_empty_disk()
+        && (draft[id].state == NodeState::ForceRemoved
+            || draft.count_shards(|copyset| copyset.depends_on(id)) == 0);
     let node = draft.edit_node(id);
 
     // The host proves its own earlier launches dead. One on another host must lose its lease.
@@ -176,17 +178,14 @@ pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
 
     node.zone.clone_from(&descriptor.zone);
     node.address.clone_from(&descriptor.address);
-    node.disk_generations = disk_label
-        .as_ref()
-        .map(|label| label.generations.clone())
-        .unwrap_or_default();
+    node.disk_generations = disk_generations;
     // A rebuilt map lacks the generations of a node whose join no reporting node had seen.
-    let disk_generations = node.disk_generations.iter().copied();
-    node.generation = disk_generations
+    let label_generations = disk_label.iter().flat_map(|label| &label.generations);
+    node.generation = label_generations
+        .copied()
         .fold(node.generation, u32::max)
         .saturating_add(1);
-    // A removed node joins again with an empty disk. With its old one it only hands over its data.
-    if disk_label.is_none() {
+    if may_join {
         node.state = NodeState::Member;
     }
     node.records.push(IncarnationRecord {

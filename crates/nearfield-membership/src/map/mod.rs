@@ -11,6 +11,7 @@ mod node;
 pub(crate) mod placement;
 mod rebuild;
 mod record;
+mod replaced_disks;
 mod retention;
 mod waits;
 

@@ -130,7 +130,8 @@ pub struct Node {
     pub state: NodeState,
     /// The generation of the latest incarnation.
     pub generation: u32,
-    /// The earlier generations that wrote to the latest incarnation's disk.
+    /// The earlier generations that wrote to the latest incarnation's disk, followed by flagged
+    /// entries for [those that are absent from it](Self::has_absent_generations).
     pub disk_generations: Vec<u32>,
     /// The incarnations that are not dead, oldest first. All but the latest are evicting.
     pub records: Vec<IncarnationRecord>,

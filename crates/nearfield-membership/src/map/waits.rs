@@ -20,6 +20,8 @@ enum Cause {
     FirstStart,
     /// The shards serve, except for identities that are in doubt.
     MissingDisks,
+    /// The shards need the disks that the nodes had before their current ones.
+    ReplacedDisks,
 }
 
 impl ClusterMap {
@@ -27,7 +29,11 @@ impl ClusterMap {
     pub fn describe_shard_waits(&self) -> Vec<String> {
         let mut waits = BTreeMap::<Cause, (usize, Vec<&str>)>::new();
         for copyset in self.get_copysets() {
-            if let Some((cause, nodes)) = self.find_wait(copyset) {
+            let replaced_disks =
+                self.list_replaced_disks(copyset, |node| node.get_live_incarnation().is_some());
+            let disk_wait = (!replaced_disks.is_empty())
+                .then(|| (Cause::ReplacedDisks, Vec::from_iter(replaced_disks)));
+            for (cause, nodes) in self.find_wait(copyset).into_iter().chain(disk_wait) {
                 let (shard_count, names) = waits.entry(cause).or_default();
                 *shard_count += copyset.shards.len();
                 names.extend(nodes.into_iter().map(|id| self[id].name.as_str()));
@@ -64,6 +70,9 @@ impl ClusterMap {
                 ),
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {removal_hint}"
+                ),
+                Cause::ReplacedDisks => format!(
+                    "{shard_count} shards wait for the previous disks of {list}, which started with an empty or old data directory. Restart each with its disk, or give that up with `nearfield node accept-disk {node}`, which keeps the node, or `nearfield node remove --force {node}`; results saved only there are then computed again."
                 ),
             }
         };

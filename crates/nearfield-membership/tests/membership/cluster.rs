@@ -111,6 +111,7 @@ impl Cluster {
             launch: Launch::default(),
             dead_host_locks: Vec::new(),
             disk_label: None,
+            is_salvaged: false,
             stored_map: None,
         };
         let agent = Agent::new(config.clone(), self.now);
@@ -137,6 +138,15 @@ impl Cluster {
         host.agent = Agent::new(host.config.clone(), self.now);
         host.is_running = true;
         host.exit_reason = None;
+    }
+
+    /// Restarts a host with an empty or a salvaged disk, and returns the previous disk's label.
+    pub fn restart_without_label(&mut self, index: usize, is_salvaged: bool) -> Option<DiskLabel> {
+        let config = &mut self.hosts[index].config;
+        (config.stored_map, config.is_salvaged) = (None, is_salvaged);
+        let label = config.disk_label.take();
+        self.restart_host(index);
+        label
     }
 
     /// Replaces the controller with a new process whose disk holds `map`.
@@ -281,7 +291,7 @@ impl Cluster {
                 }
                 AgentAction::Connect { .. } => {}
                 AgentAction::Registered { disk_label, .. } => {
-                    host.config.disk_label = Some(disk_label)
+                    (host.config.disk_label, host.config.is_salvaged) = (Some(disk_label), false)
                 }
                 AgentAction::MapChanged => {
                     host.config.stored_map = host.agent.get_map().cloned();

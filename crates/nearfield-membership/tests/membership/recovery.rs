@@ -241,6 +241,14 @@ fn two_disks_suffice_after_the_delay_only_if_both_are_current() {
                 force: true,
             })
             .unwrap();
+        if is_disk_old {
+            cluster.run_for(seconds(2));
+            assert!(!is_first_copyset_open(&cluster));
+            let node = first.to_string();
+            cluster
+                .submit_operation(Operation::AcceptDisk { node })
+                .unwrap();
+        }
         cluster.run_until_healthy(seconds(2));
     }
 }
@@ -291,4 +299,60 @@ fn two_members_that_restart_together_recover_from_their_disks() {
             .iter()
             .all(|next| next.recovery != Recovery::Survivor)
     );
+}
+
+#[test]
+fn empty_disks_wait_until_an_operator_has_given_up_each_previous_one() {
+    for (node_count, empty_count, force) in
+        [(2, 2, false), (3, 3, false), (6, 2, false), (6, 3, true)]
+    {
+        let mut cluster = Cluster::start(node_count, 3);
+        let members = get_first_copyset(&cluster).current.members.clone();
+        let indexes = members[..empty_count]
+            .iter()
+            .map(|member| member.node.to_index());
+        for index in indexes.clone() {
+            cluster.restart_without_label(index, false);
+        }
+        for node in indexes.map(|index| index.to_string()) {
+            cluster.run_for(seconds(90));
+            assert!(!is_first_copyset_open(&cluster));
+            let operation = if force {
+                Operation::Remove { node, force }
+            } else {
+                Operation::AcceptDisk { node }
+            };
+            cluster.submit_operation(operation).unwrap();
+        }
+        cluster.run_until_healthy(seconds(20));
+    }
+}
+
+#[test]
+fn a_salvaged_disk_is_not_awaited_and_does_not_replace_an_empty_one() {
+    let (mut cluster, [first, second, _]) = start_cluster();
+    cluster.restart_without_label(first, true);
+    cluster.restart_without_label(second, true);
+    cluster.run_until_healthy(seconds(1));
+
+    cluster.restart_without_label(first, true);
+    let label = cluster.restart_without_label(second, false);
+    cluster.run_for(seconds(90));
+    assert!(!is_first_copyset_open(&cluster));
+    cluster.hosts[second].config.disk_label = label;
+    cluster.restart_host(second);
+    cluster.run_until(seconds(1), |cluster| is_first_copyset_open(cluster));
+}
+
+#[test]
+fn one_empty_disk_in_each_power_loss_needs_no_operator() {
+    for node_count in [2, 3, 6] {
+        let mut cluster = Cluster::start(node_count, 3);
+        for empty_index in 0..node_count {
+            (0..node_count).for_each(|index| cluster.restart_host(index));
+            cluster.restart_without_label(empty_index, false);
+            cluster.run_until_healthy(seconds(1));
+            assert!(!cluster.get_map().get_nodes()[empty_index].has_absent_generations());
+        }
+    }
 }

@@ -1,4 +1,5 @@
 use nearfield_membership::*;
+use nearfield_wire::{Channel, Packet, decode_message, encode_message};
 
 use crate::cluster::*;
 
@@ -20,6 +21,7 @@ fn a_delayed_registration_does_not_kill_its_successor() {
         dead_host_locks,
         disk_label,
         map_position: None,
+        is_salvaged: false,
     });
     cluster
         .controller
@@ -120,4 +122,61 @@ fn a_leader_refuses_a_node_only_after_confirming_its_quorum() {
     cluster.run_until(seconds(1), |cluster| {
         matches!(cluster.hosts[0].exit_reason, Some(ExitReason::Refused(_)))
     });
+}
+
+#[test]
+fn a_node_that_loses_its_label_during_its_removal_stays_removed() {
+    for (is_salvaged, has_shards) in [(true, true), (true, false), (false, true)] {
+        let mut cluster = Cluster::start(4, 3);
+        cluster.is_copying_stalled = has_shards;
+        let removal = Operation::Remove {
+            node: "0".into(),
+            force: false,
+        };
+        cluster.submit_operation(removal).unwrap();
+        cluster.run_for(seconds(5));
+        assert_eq!(count_node_shards(cluster.get_map(), 0) > 0, has_shards);
+        cluster.restart_without_label(0, is_salvaged);
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.get_map()[NodeId(0)].state, NodeState::Removed);
+        cluster.resume_copying();
+        cluster.run_until(seconds(5), |cluster| {
+            cluster.hosts[0].exit_reason == Some(ExitReason::Left)
+        });
+        assert_eq!(count_node_shards(cluster.get_map(), 0), 0);
+    }
+}
+
+#[test]
+fn an_abandoned_disk_is_refused_after_its_salvage() {
+    let (mut cluster, _) = start_with_removed_node();
+    cluster.resume_log();
+    cluster.restart_without_label(0, true);
+    cluster.run_until(seconds(1), |cluster| {
+        matches!(cluster.hosts[0].exit_reason, Some(ExitReason::Refused(_)))
+    });
+}
+
+#[test]
+fn a_registration_without_the_appended_flag_decodes() {
+    let create_message = |is_salvaged| {
+        ControlMessage::Register(Box::new(Registration {
+            descriptor: describe_node(0, 0),
+            launch: Launch::default(),
+            dead_host_locks: Vec::new(),
+            disk_label: None,
+            map_position: None,
+            is_salvaged,
+        }))
+    };
+    let mut frame = Vec::new();
+    encode_message(&mut frame, Channel::Control, &create_message(true));
+    let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
+        panic!("{frame:?} is not a message");
+    };
+    assert_eq!(decode_message(payload), Ok(create_message(true)));
+    assert_eq!(
+        decode_message(&payload[..payload.len() - 1]),
+        Ok(create_message(false))
+    );
 }

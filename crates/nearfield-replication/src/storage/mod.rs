@@ -83,6 +83,15 @@ pub trait Storage {
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError>;
 
+    fn has_entries(&self, table: Table) -> Result<bool, StorageError> {
+        let mut has_entries = false;
+        self.scan(table, &[], &[u8::MAX; 65], &mut |_, _| {
+            has_entries = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(has_entries)
+    }
+
     /// Returns whether a `get` of `key` would be answered from memory. If not, the store loads it,
     /// and the driver then runs an event batch, in which the caller asks again.
     fn prefetch(&mut self, _table: Table, _key: &[u8]) -> bool {

@@ -12,6 +12,7 @@ mod large_outcomes;
 mod node;
 mod random_faults;
 mod removed_rules;
+mod replaced_disks;
 mod replica_loss;
 mod retention;
 mod scenario;

@@ -43,6 +43,12 @@ expect_detection! {
     without_discard_reports_on_reconnection: nearfield_membership::DiscardReportsOnReconnection,
         crate::stale_controllers::lagging_controller_hears_from_the_replicas_again_after_its_peers_restart,
         "after it was saved";
+    without_await_replaced_disks: nearfield_membership::AwaitReplacedDisks,
+        crate::replaced_disks::two_empty_or_old_disks_wait_for_the_previous_ones,
+        "after it was saved";
+    without_await_replaced_missing_disks: nearfield_membership::AwaitReplacedDisks,
+        crate::replaced_disks::two_missing_nodes_that_return_with_empty_disks_do_not_end_a_doubt,
+        "after it was saved";
     without_store_seal_on_half: nearfield_membership::StoreSealOnHalf,
         crate::stale_controllers::minority_of_nodes_does_not_continue_from_a_survivor,
         "after it was saved";

@@ -154,6 +154,11 @@ pub fn live_executor_reasserts_a_claim_that_the_survivor_missed() {
     for node in scenario.lost_nodes {
         scenario.cluster.replace_disk(node, MemoryStorage::new());
     }
+    scenario.cluster.run_for_millis(100);
+    for node in scenario.lost_nodes.map(|node| node.to_string()) {
+        let operation = Operation::AcceptDisk { node };
+        scenario.cluster.submit_operation(operation).unwrap();
+    }
     scenario.wait_for_recovery(5);
     scenario.cluster.expect_outcome(Call::Claim, survivor, 0);
     assert_eq!(scenario.cluster.history.count_executions(0), 1);

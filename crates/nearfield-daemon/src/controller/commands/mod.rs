@@ -86,6 +86,14 @@ pub enum NodeCommand {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
+    /// Keep a node with its empty or old disk and give up its previous one; results that were saved
+    /// only on lost disks are computed again
+    AcceptDisk {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
     /// Take a node out of the cluster permanently, draining it first if it is running
     Remove {
         /// Name of the compute node
@@ -156,6 +164,12 @@ impl Command {
                     Ok(format!(
                         "declared {incarnation_count} evicting incarnations of {node} dead"
                     ))
+                })
+            }
+            Self::Node(NodeCommand::AcceptDisk { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    client.accept_disk(&node).await?;
+                    Ok(format!("no shard waits for a previous disk of {node}"))
                 })
             }
             Self::Node(NodeCommand::Remove {

@@ -56,6 +56,21 @@ impl ControllerClient {
         Ok(evicting.len())
     }
 
+    /// Gives up the disks that the node `name` had before the one that it runs on.
+    pub async fn accept_disk(&self, name: &str) -> anyhow::Result<()> {
+        let map = self.read_map().await?;
+        let node = find_node(&map, name)?;
+        ensure!(
+            node.get_live_incarnation().is_some(),
+            "{name} is not running; start it with the disk to accept, or use `node remove --force`"
+        );
+        let operation = Operation::AcceptDisk {
+            node: name.to_owned(),
+        };
+        self.commit_operation(&operation, |map| !map[node.id].has_absent_generations())
+            .await
+    }
+
     /// Removes the node `name` and waits until it is dead, and without `force` also until no shard
     /// depends on it. Returns the number of its shards that have yet to move.
     pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<usize> {

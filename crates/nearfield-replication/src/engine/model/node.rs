@@ -83,6 +83,7 @@ impl Node {
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&self.disk).unwrap(),
             map_position: self.position,
+            is_salvaged: false,
         }
     }
 

@@ -134,6 +134,7 @@ impl Cluster {
             },
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&node.disk).unwrap(),
+            is_salvaged: false,
             stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);

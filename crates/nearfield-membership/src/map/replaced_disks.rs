@@ -1,0 +1,119 @@
+//! Tracks the disks that nodes had before they restarted with an empty or an older one.
+//!
+//! Such a disk may still exist, as when a volume is not mounted. Each outcome is on two disks, so a
+//! copyset needs it only while it lacks another disk too.
+
+use std::collections::BTreeSet;
+
+use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM};
+use crate::Registration;
+use crate::rules::Rule;
+
+/// Marks the entries of `Node::disk_generations` that are absent from the disk. Releases up to 0.5.0
+/// cannot decode another field, and match such an entry with no incarnation.
+const ABSENT_FLAG: u32 = 1 << 31;
+
+impl Node {
+    /// Returns whether a shard may have outcomes on a disk that this node no longer runs on.
+    pub fn has_absent_generations(&self) -> bool {
+        self.iter_absent_generations().next().is_some()
+    }
+
+    fn iter_absent_generations(&self) -> impl Iterator<Item = u32> {
+        (self.disk_generations.iter()).filter_map(|entry| entry.checked_sub(ABSENT_FLAG))
+    }
+
+    pub(crate) fn retain_absent_generations(&mut self, predicate: impl Fn(u32) -> bool) {
+        (self.disk_generations)
+            .retain(|entry| entry.checked_sub(ABSENT_FLAG).is_none_or(&predicate));
+    }
+
+    /// Returns whether the disk was first used after an absent generation.
+    fn has_newer_disk(&self) -> bool {
+        let first_generation =
+            (self.disk_generations.iter().copied()).fold(self.generation, u32::min);
+        (self.iter_absent_generations()).any(|generation| generation < first_generation)
+    }
+}
+
+impl ClusterMap {
+    /// Returns `Node::disk_generations` for the incarnation that `registration` adds to node `id`.
+    pub(crate) fn list_disk_generations(
+        &self,
+        id: NodeId,
+        registration: &Registration,
+    ) -> Vec<u32> {
+        let node = &self[id];
+        let labels = registration.disk_label.iter();
+        let mut generations = Vec::from_iter(labels.flat_map(|label| label.generations.clone()));
+        if node.state == NodeState::ForceRemoved {
+            return generations;
+        }
+        let mut absent = BTreeSet::from_iter(node.iter_absent_generations());
+        // A salvaged store is all that remains of the previous disk, so that one cannot return.
+        if !registration.is_salvaged {
+            let previous = node.disk_generations.iter().chain([&node.generation]);
+            absent.extend(previous.filter(|entry| (1..ABSENT_FLAG).contains(*entry)));
+        }
+        absent.retain(|generation| !generations.contains(generation));
+        generations.extend(absent.iter().map(|generation| generation | ABSENT_FLAG));
+        generations
+    }
+
+    /// Lists the nodes that satisfy `is_running`, but not on the disk that `copyset` needs.
+    pub(crate) fn list_replaced_disks(
+        &self,
+        copyset: &Copyset,
+        is_running: impl Fn(&Node) -> bool,
+    ) -> BTreeSet<NodeId> {
+        // Each entry is a node that does not provide its disk, with whether it has replaced that.
+        let mut voters = Vec::new();
+        if self.count_live_members(copyset) < QUORUM {
+            for voter in copyset.iter_voters().filter(|voter| !self.is_live(*voter)) {
+                let node = &self[voter.node];
+                let has_entry = |entry| node.disk_generations.contains(&entry);
+                if !is_running(node) || !has_entry(voter.generation) {
+                    voters.push((node, has_entry(voter.generation | ABSENT_FLAG)));
+                }
+            }
+        }
+        let mut missing_disks = Vec::from_iter(
+            (copyset.missing_disks.iter())
+                .map(|id| (&self[*id], self[*id].has_newer_disk()))
+                .filter(|(node, is_replaced)| *is_replaced || !is_running(node)),
+        );
+        // Until the deferred copy, the second copies of the survivor's outcomes are on missing disks.
+        if copyset.has_deferred_copy() {
+            voters.append(&mut missing_disks);
+        }
+        let lacks_two_disks = |entries: &Vec<(&Node, bool)>| {
+            Rule::AwaitReplacedDisks.is_enforced()
+                && entries.iter().any(|(node, _)| node.id != entries[0].0.id)
+        };
+        [voters, missing_disks]
+            .into_iter()
+            .filter(lacks_two_disks)
+            .flatten()
+            .filter(|(node, is_replaced)| *is_replaced && is_running(node))
+            .map(|(node, _)| node.id)
+            .collect()
+    }
+}
+
+impl Draft<'_> {
+    /// Removes the absent generations whose outcomes no copyset needs.
+    pub fn prune_absent_generations(&mut self) {
+        let nodes = (self.get_nodes().iter()).filter(|node| node.has_absent_generations());
+        for id in Vec::from_iter(nodes.map(|node| node.id)) {
+            let copysets = self.get_copysets().iter();
+            if (copysets.clone()).any(|copyset| copyset.missing_disks.contains(&id)) {
+                continue;
+            }
+            let voters = copysets.flat_map(|copyset| copyset.iter_voters());
+            let voters = BTreeSet::from_iter(voters.filter(|voter| voter.node == id));
+            self.edit_node(id).retain_absent_generations(|generation| {
+                voters.contains(&Incarnation::new(id, generation))
+            });
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Nodes that restart without their disks, which return later. `History` rejects a second run.
+
+use nearfield_replication::{FailureReason, MemoryStorage};
+
+use crate::harness::{Call, Cluster};
+use crate::scenario::Scenario;
+
+/// Restarts `node` with `disk`, and returns its previous disk.
+fn swap_disk(cluster: &mut Cluster, node: usize, disk: MemoryStorage) -> MemoryStorage {
+    cluster.kill_node(node);
+    let previous = cluster.nodes[node].disk.clone();
+    cluster.replace_disk(node, disk);
+    previous
+}
+
+#[track_caller]
+fn expect_wait_for_disks(cluster: &Cluster, mut nodes: [usize; 2]) {
+    nodes.sort_unstable();
+    let expected = format!("the previous disks of {}, {},", nodes[0], nodes[1]);
+    let waits = cluster.get_map().describe_shard_waits().concat();
+    assert!(waits.contains(&expected), "{waits:?}");
+}
+
+#[test]
+pub fn two_empty_or_old_disks_wait_for_the_previous_ones() {
+    for (node_count, old_disk_count) in [(2, 0), (3, 0), (6, 0), (3, 1), (6, 2)] {
+        let mut cluster = Cluster::start(node_count);
+        let replicas = cluster.get_replicas(0);
+        let holders = [replicas[0], replicas[1]];
+        let mut disks = [MemoryStorage::new(), MemoryStorage::new()];
+        for index in 0..old_disk_count {
+            disks[index] = cluster.get_engine(holders[index]).get_storage().clone();
+            cluster.restart_node(holders[index]);
+            cluster.wait_until_replicated();
+        }
+        replicas[2..]
+            .iter()
+            .for_each(|node| cluster.kill_node(*node));
+        let outcome = cluster.expect_outcome(Call::Claim, holders[0], 0);
+
+        let originals =
+            [0, 1].map(|index| swap_disk(&mut cluster, holders[index], disks[index].clone()));
+        // At the second start the empty disks have labels.
+        for _ in 0..2 {
+            replicas.iter().for_each(|node| cluster.restart_node(*node));
+            cluster.run_for_millis(70_000);
+            cluster.expect_failure(holders[0], 0, FailureReason::Unavailable);
+            expect_wait_for_disks(&cluster, holders);
+        }
+
+        for (node, disk) in holders.into_iter().zip(originals) {
+            cluster.replace_disk(node, disk);
+        }
+        cluster.wait_until_replicated();
+        assert_eq!(cluster.expect_outcome(Call::Claim, holders[0], 0), outcome);
+    }
+}
+
+#[test]
+pub fn two_missing_nodes_that_return_with_empty_disks_do_not_end_a_doubt() {
+    let mut scenario = Scenario::start();
+    scenario.lose_both_copies();
+    let cluster = &mut scenario.cluster;
+    let [original, _] = scenario.lost_nodes.map(|node| {
+        let original = swap_disk(cluster, node, MemoryStorage::new());
+        cluster.run_for_millis(5000);
+        original
+    });
+    cluster.expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
+    expect_wait_for_disks(cluster, scenario.lost_nodes);
+
+    cluster.replace_disk(scenario.lost_nodes[0], original);
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
+    assert!(cluster.get_map().describe_shard_waits().is_empty());
+}
